@@ -13,6 +13,7 @@ public enum Urgency {
     final Duration slack;
 
     Urgency(Duration slack) {
-        this.slack = slack;
+        // An experiment: uploads in the order of their arrival.
+        this.slack = Boolean.getBoolean("tidewater.noUrgency") ? Duration.ZERO : slack;
     }
 }
