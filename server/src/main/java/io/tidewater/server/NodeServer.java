@@ -130,9 +130,6 @@ public final class NodeServer implements AutoCloseable {
         Duration drainTimeout = settings.get(Options.DRAIN_TIMEOUT);
         own((AutoCloseable) () -> drain(node, drainTimeout));
         LOG.info("Listening at {}, on the store {}", address, settings.get(Options.STORE));
-        if (Boolean.getBoolean("tidewater.warmUp")) {
-            threads.chores().execute(WarmUp::run);
-        }
         if (exposure.sendsTokensInClear()) {
             LOG.warn("Tokens and rows cross the network unencrypted: set tls-cert and tls-key");
         }
