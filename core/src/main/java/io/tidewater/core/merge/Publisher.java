@@ -22,13 +22,9 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** Moves the base tables whose home is this shard, one version at a time for each (rule R9). */
 public final class Publisher {
-    /** An experiment: the metadata file goes up {@code before} the commit, {@code after} it, or {@code on-demand}. */
-    private static final String METADATA = System.getProperty("tidewater.metadata", "before");
-
     /** One table's commits in progress. */
     private static final class Line {
         final TreeMap<Merge, Merge> offered =
@@ -204,26 +200,14 @@ public final class Publisher {
                             change.schema(),
                             version.obsolete(),
                             uploads);
-                    List<Lake.Upload> all = version.uploads();
-                    List<Lake.Upload> first = METADATA.equals("before") ? all : all.subList(0, all.size() - 1);
-                    return tenure.upload(first, urgencyOf(home, change.awaited()))
+                    return tenure.upload(version.uploads(), urgencyOf(home, change.awaited()))
                             .thenCompose(_ -> gate.get())
-                            .thenCompose(_ -> tenure.log().commit(record, waiters.paceFor(home)))
-                            .thenRun(() -> storeLate(all.getLast()));
+                            .thenCompose(_ -> tenure.log().commit(record, waiters.paceFor(home)));
                 }))
                 .thenRun(() -> {
                     tenure.counters().increment(Counters.Count.PUBLISHES);
                     waiters.changed(home);
                 });
-    }
-
-    private void storeLate(Lake.Upload metadata) {
-        if (METADATA.equals("after")) {
-            long committed = now();
-            tenure.upload(List.of(metadata), Urgency.LATER)
-                    .thenRun(() -> LoggerFactory.getLogger(Publisher.class)
-                            .info("metadata missing for {} ms", now() - committed));
-        }
     }
 
     private CompletableFuture<Void> inTurn(Tablet home, Supplier<CompletableFuture<Void>> commit) {

@@ -17,7 +17,6 @@ import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.PinnedVersions.Name;
 import io.tidewater.store.MissingObjectException;
 import io.tidewater.store.ObjectStore;
-import io.tidewater.store.Urgency;
 import java.util.Map;
 import java.util.Optional;
 
@@ -51,11 +50,8 @@ final class LookUps {
             String key = PinnedName.metadataKey(receipt);
             try {
                 // A copy, because other readers may share the cached future, and this one's leaving cancels it.
-                byte[] json = exchange.await(lake.metadataJson(key).copy());
-                if ("on-demand".equals(System.getProperty("tidewater.metadata"))) {
-                    exchange.await(store.upload(key, json, Urgency.SOON));
-                }
-                return loaded(exchange, key, json);
+                return loaded(
+                        exchange, key, exchange.await(lake.metadataJson(key).copy()));
             } catch (TidewaterException e) {
                 // A version may expire while a node stands still. It is lost only if the table still names it.
                 Optional<String> missed = MissingObjectException.keyBehind(e);
