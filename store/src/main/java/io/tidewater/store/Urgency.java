@@ -13,7 +13,6 @@ public enum Urgency {
     final Duration slack;
 
     Urgency(Duration slack) {
-        // An experiment: uploads in the order of their arrival.
-        this.slack = Boolean.getBoolean("tidewater.noUrgency") ? Duration.ZERO : slack;
+        this.slack = slack;
     }
 }

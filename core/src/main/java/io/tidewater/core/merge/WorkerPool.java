@@ -32,9 +32,6 @@ public final class WorkerPool {
     /** More checkpoints than this at once on one node are a burst. */
     private static final int MOST_UNPRESSED = 8;
 
-    /** An experiment: how many of the lanes that passes queue in are kept apart. One is first come, first served. */
-    private static final int LANES = Integer.getInteger("tidewater.passLanes", 4);
-
     /** Busy lanes share the workers' time by weight, so neither one large tablet nor many small ones starve the rest. */
     enum Lane {
         /** Tablets of a table that has several, whose checkpoint has the most steps still to go. */
@@ -153,7 +150,6 @@ public final class WorkerPool {
     private int committing;
     private long heldBytes;
     private long timeNow;
-    private final LinkedHashMap<Job, Line> byArrival = new LinkedHashMap<>();
     private boolean dispatchQueued;
 
     public WorkerPool(Settings settings, Executor loop) {
@@ -204,20 +200,13 @@ public final class WorkerPool {
     /** Queues the job, or moves it from another lane. */
     void enqueue(Job job, Lane lane) {
         remove(job);
-        boolean joinsTheSmall = switch (lane) {
-            case TRIGGERED_LARGE -> LANES <= 3;
-            case TRIGGERED_SPREAD -> LANES <= 2;
-            default -> false;
-        };
-        Line line = line(joinsTheSmall ? Lane.TRIGGERED_SMALL : lane);
-        byArrival.put(job, line);
+        Line line = line(lane);
         line.timeSpent = Math.max(line.timeSpent, timeNow);
         line.arrivals.put(job, line.arrived++);
         dispatchSoon();
     }
 
     void remove(Job job) {
-        byArrival.remove(job);
         lines.values().forEach(line -> line.arrivals.remove(job));
     }
 
@@ -256,12 +245,6 @@ public final class WorkerPool {
             if (next == null) {
                 return;
             }
-            if (LANES == 1) {
-                next = byArrival.values().stream()
-                        .filter(this::isReady)
-                        .findFirst()
-                        .orElseThrow();
-            }
             Job job = next.arrivals.firstEntry().getKey();
             long bytes = job.bytes();
             if (heldBytes > 0 && heldBytes + bytes > settings.memoryBytes() / 2) {
@@ -285,7 +268,6 @@ public final class WorkerPool {
 
     private void start(Job job, Line line, long bytes) {
         line.arrivals.remove(job);
-        byArrival.remove(job);
         timeNow = line.timeSpent;
         line.timeSpent += (bytes + FIXED_COST_BYTES) / line.lane.weight;
         line.started++;
