@@ -134,3 +134,12 @@ Found by timing whole commands from outside. See [command start-up](command-star
 Found by review. A pass that decodes its rows fails as `corrupt` if the packs hold more or fewer than the manifest counts.
 One that copied pages in a burst skipped that check, so a pack with good checksums and the wrong rows would have been
 committed. No run is known to have made such a pack. Both paths now share the check, in `UnmergedRows`.
+
+## A node that lost one bucket kept that bucket's shards
+
+Found by reading how a node decides that it is cut off, and then shown by `LostBucketTest`. Any answer from any bucket
+counted as reaching the store. A node that alone had lost one bucket of a striped store therefore looked well, and its
+shards there took no writes for as long as that lasted. Silence is now kept for each bucket. Counting one silent bucket
+as the whole store would have been worse: an outage of that bucket would take every node out of service. So the node
+asks a peer to try the bucket, and gives way only if the peer succeeds. The simulator's store now has two stripes, and
+cuts one from one node or from all.

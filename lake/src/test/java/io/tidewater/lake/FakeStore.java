@@ -60,8 +60,13 @@ final class FakeStore implements ObjectStore {
     }
 
     @Override
-    public Duration unreachableFor() {
-        return Duration.ZERO;
+    public List<Duration> silences() {
+        return List.of(Duration.ZERO);
+    }
+
+    @Override
+    public CompletableFuture<Void> probe(int stripe) {
+        throw refusal();
     }
 
     @Override

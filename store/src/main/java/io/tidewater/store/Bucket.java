@@ -29,6 +29,10 @@ public interface Bucket {
     /** The URL under which outside readers find the key. */
     String locationOf(String key);
 
+    default int stripes() {
+        return 1;
+    }
+
     /** Keys of one stripe share a rate limit. */
     default int stripeOf(String key) {
         return 0;

@@ -2,6 +2,7 @@ package io.tidewater.store;
 
 import io.tidewater.api.error.TidewaterException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,8 +51,19 @@ public interface ObjectStore {
     /** The URL under which outside readers find the key. */
     String locationOf(String key);
 
-    /** How long requests have been failing or waiting without one success; zero when none is. */
-    Duration unreachableFor();
+    /**
+     * For each bucket, in order: how long its requests have been failing or waiting without
+     * one success, or zero when none is.
+     */
+    List<Duration> silences();
+
+    /** How long every bucket has been silent. */
+    default Duration unreachableFor() {
+        return Collections.min(silences());
+    }
+
+    /** Succeeds if that bucket answers one read. */
+    CompletableFuture<Void> probe(int stripe);
 
     /** Whether the store has told a request to slow down in the last few seconds. */
     boolean isThrottling();

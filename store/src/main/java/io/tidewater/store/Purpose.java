@@ -8,6 +8,8 @@ enum Purpose {
     OVERWRITE(Verb.PUT, Purpose.NEVER),
     /** The read that settles a log write. It skips the queue. */
     SETTLE(Verb.GET, 0.95),
+    /** Asks whether a bucket answers at all. It skips the queue and is sent once. */
+    PROBE(Verb.GET, Purpose.NEVER),
     LIST(Verb.LIST, 0.97),
     GET(Verb.GET, 0.95),
     GET_RANGE(Verb.GET, 0.95),
@@ -38,7 +40,7 @@ enum Purpose {
     }
 
     boolean queues() {
-        return this != CREATE && this != OVERWRITE && this != SETTLE;
+        return this != CREATE && this != OVERWRITE && this != SETTLE && this != PROBE;
     }
 
     boolean hedges() {
@@ -46,6 +48,6 @@ enum Purpose {
     }
 
     boolean repeatsAfter(boolean throttled) {
-        return this != OVERWRITE && (throttled || this != CREATE);
+        return this != OVERWRITE && this != PROBE && (throttled || this != CREATE);
     }
 }

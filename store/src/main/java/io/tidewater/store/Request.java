@@ -32,6 +32,7 @@ final class Request<T> {
     private final Predicate<T> conclusive;
     private final Lane lane;
     private final Hedging hedging;
+    private final Silence silence;
     private final long number;
     private final long dueNanos;
 
@@ -72,6 +73,8 @@ final class Request<T> {
         this.lane = traffic.lane(purpose, plan.key());
         this.hedging = traffic.hedging(purpose, sizeBytes);
         this.number = traffic.begin();
+        this.silence = traffic.silenceAt(key);
+        silence.begin();
         this.dueNanos = scheduler.nanoTime() + urgency.slack.toNanos();
         this.result = result;
     }
@@ -170,7 +173,7 @@ final class Request<T> {
 
     private boolean outOfPatience() {
         return scheduler.nanoTime() - firstSentNanos > PATIENCE.toNanos()
-                || (purpose.queues() && traffic.silence().compareTo(PATIENCE.multipliedBy(2)) > 0);
+                || (purpose.queues() && silence.length().compareTo(PATIENCE.multipliedBy(2)) > 0);
     }
 
     private void succeed(T value) {
@@ -192,7 +195,7 @@ final class Request<T> {
             return false;
         }
         finished = true;
-        traffic.end(answered);
+        silence.end(answered);
         for (Attempt loser : List.copyOf(racing)) {
             retire(loser);
             lane.release();

@@ -136,8 +136,14 @@ public final class RetryingStore implements ObjectStore {
     }
 
     @Override
-    public Duration unreachableFor() {
-        return traffic.silence();
+    public List<Duration> silences() {
+        return traffic.silences();
+    }
+
+    @Override
+    public CompletableFuture<Void> probe(int stripe) {
+        String key = StripedBucket.unusedKeyIn(stripe);
+        return run(new Plan<>(Purpose.PROBE, key, 0, () -> bucket.get(key))).thenAccept(_ -> {});
     }
 
     @Override

@@ -86,9 +86,22 @@ public final class StripedBucket implements Bucket {
     }
 
     @Override
+    public int stripes() {
+        return stripes.size();
+    }
+
+    @Override
     public int stripeOf(String key) {
+        return stripeOf(key, stripes.size());
+    }
+
+    public static int stripeOf(String key, int stripes) {
         Matcher shard = SHARD_KEY.matcher(key);
-        return shard.lookingAt() ? Integer.parseInt(shard.group(1)) % stripes.size() : 0;
+        return shard.lookingAt() ? Integer.parseInt(shard.group(1)) % stripes : 0;
+    }
+
+    static String unusedKeyIn(int stripe) {
+        return "objects/" + stripe + "/probe";
     }
 
     private Bucket bucketOf(String key) {

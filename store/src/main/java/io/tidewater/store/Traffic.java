@@ -4,15 +4,15 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.store.Purpose.Verb;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.Stream;
 
-/** What all requests to one store share. Only the counts, the silence and the throttling may be read off the scheduler. */
+/** What all requests to one store share. Only the counts, the silences and the throttling may be read off the scheduler. */
 @SuppressWarnings("EnumOrdinal") // The ordinals only index an array in memory.
 final class Traffic {
-    private static final long NOT_WAITING = Long.MIN_VALUE;
-
     /** Longer than the longest backoff, so that one request that keeps being refused shows without a break. */
     private static final Duration THROTTLING_LINGERS = Duration.ofSeconds(3);
 
@@ -25,9 +25,8 @@ final class Traffic {
     private final Bucket bucket;
     private final Map<Limit, Lane> lanes = new HashMap<>();
     private final Map<Kind, Hedging> hedging = new HashMap<>();
+    private final List<Silence> silences;
     private long begun;
-    private int unfinished;
-    private volatile long silentSinceNanos = NOT_WAITING;
     private volatile long throttledUntilNanos;
 
     private record Kind(Purpose purpose, int sizeClass) {}
@@ -38,6 +37,9 @@ final class Traffic {
         this.scheduler = scheduler;
         this.throttledUntilNanos = scheduler.nanoTime();
         this.bucket = bucket;
+        this.silences = Stream.generate(() -> new Silence(scheduler))
+                .limit(bucket.stripes())
+                .toList();
     }
 
     /** Each bucket has its own rate limits, so one that throttles holds up no other. */
@@ -53,23 +55,15 @@ final class Traffic {
 
     /** Gives the new request's place in the order of arrival. */
     long begin() {
-        unfinished++;
-        if (silentSinceNanos == NOT_WAITING) {
-            silentSinceNanos = scheduler.nanoTime();
-        }
         return begun++;
     }
 
-    void end(boolean answered) {
-        unfinished--;
-        if (answered) {
-            silentSinceNanos = unfinished == 0 ? NOT_WAITING : scheduler.nanoTime();
-        }
+    Silence silenceAt(String key) {
+        return silences.get(bucket.stripeOf(key));
     }
 
-    Duration silence() {
-        long since = silentSinceNanos;
-        return since == NOT_WAITING ? Duration.ZERO : Duration.ofNanos(scheduler.nanoTime() - since);
+    List<Duration> silences() {
+        return silences.stream().map(Silence::length).toList();
     }
 
     /** The wait before the next try: almost none after one failure, and up to a second after many. */

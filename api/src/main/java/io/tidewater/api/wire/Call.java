@@ -184,6 +184,10 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("adopt_shard")
     record AdoptShard(String shard) implements Call<Reply.Pong>, BetweenNodes {}
 
+    /** Asks whether a node reaches the bucket with this number in a striped store. */
+    @JsonTypeName("probe_bucket")
+    record ProbeBucket(int bucket) implements Call<Reply.Done>, BetweenNodes {}
+
     /** Carries a call between two nodes that cannot reach each other. */
     @JsonTypeName("relay")
     record Relay(String address, Call<?> call) implements Call<Reply>, BetweenNodes {}

@@ -139,6 +139,11 @@ public final class Node {
             case Call.GetStatus _ -> reply.complete(steward().clusterStatus());
             case Call.EncodePass pass -> resources.encoder().help(pass, reply);
             case Call.Relay relay -> peers.relay(relay, reply);
+            case Call.ProbeBucket probe ->
+                env.store()
+                        .probe(probe.bucket())
+                        .whenComplete((_, failure) ->
+                                reply.complete(failure == null ? new Reply.Done() : Reply.Failure.of(failure)));
             case Call.Ping ping -> {
                 membership.heard(ping.sender());
                 reply.complete(new Reply.Pong(status()));

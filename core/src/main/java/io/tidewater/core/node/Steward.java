@@ -8,6 +8,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Counters;
 import io.tidewater.core.claim.Takeover;
+import io.tidewater.core.cluster.BucketWatch;
 import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.cluster.Placement;
@@ -52,6 +53,7 @@ final class Steward implements Claims.Listener {
     private final Duration timeout;
     private final ShardMap map;
     private final Membership membership;
+    private final BucketWatch buckets;
     private final Directory directory;
     private final Claims claims;
     private final long startedAtMillis;
@@ -78,6 +80,7 @@ final class Steward implements Claims.Listener {
         this.timing = new Timing(timeout);
         this.map = map;
         this.membership = membership;
+        this.buckets = new BucketWatch(node.env(), timing, membership);
         this.directory = new Directory(map, loop, timing);
         this.claims = new Claims(mine, node, map, peers, this);
         this.startedAtMillis = loop.wallMillis();
@@ -105,7 +108,8 @@ final class Steward implements Claims.Listener {
     }
 
     NodeStatus status() {
-        boolean storeReachable = node.env().store().unreachableFor().compareTo(timing.storeTimeout()) < 0;
+        boolean storeReachable = node.env().store().unreachableFor().compareTo(timing.storeTimeout()) < 0
+                && !buckets.lacksWhatAPeerReaches();
         int failing = claims.served().stream().mapToInt(Shard::failingTablets).sum();
         return new NodeStatus(
                 mine.address(),
@@ -216,6 +220,7 @@ final class Steward implements Claims.Listener {
     private void tick() {
         loop.schedule(timing.tick(), this::tick);
         membership.tick();
+        buckets.tick();
         review();
     }
 

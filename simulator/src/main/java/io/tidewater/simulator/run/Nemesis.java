@@ -42,6 +42,7 @@ final class Nemesis implements SimulatedStore.Observer {
         CUT_PAIR,
         ISOLATE,
         CUT_FROM_STORE,
+        CUT_FROM_BUCKET,
         STORE_OUTAGE,
         HOLD_ONE_KIND_OF_REQUEST,
         DELAY_CLAIMS,
@@ -144,6 +145,7 @@ final class Nemesis implements SimulatedStore.Observer {
                 (dice.chance(0.5) ? everyone() : cluster.addresses())
                         .forEach(other -> cutBothWays(address, other, length));
             case CUT_FROM_STORE -> cutFromStore(address, length);
+            case CUT_FROM_BUCKET -> cutFromBucket(dice.chance(0.7) ? List.of(address) : cluster.addresses(), length);
             case STORE_OUTAGE -> everyone().forEach(host -> cutFromStore(host, length));
             case HOLD_ONE_KIND_OF_REQUEST -> hold(victim.host(), length);
             case DELAY_CLAIMS -> delayClaims(victim);
@@ -212,6 +214,11 @@ final class Nemesis implements SimulatedStore.Observer {
         if (cluster.store().cutOff(host)) {
             later(length, () -> cluster.store().reconnect(host));
         }
+    }
+
+    private void cutFromBucket(List<String> hosts, Duration length) {
+        int stripe = dice.between(0, SimulatedStore.STRIPES - 1);
+        later(length, cluster.store().cutBucket(stripe, hosts, dice.pick(List.of(Fate.VANISHES, Fate.FAILS)))::lift);
     }
 
     private void cutBothWays(String one, String other, Duration length) {

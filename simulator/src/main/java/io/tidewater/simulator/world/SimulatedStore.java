@@ -3,6 +3,7 @@ package io.tidewater.simulator.world;
 import io.tidewater.simulator.world.StoreRequest.Verb;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
+import io.tidewater.store.StripedBucket;
 import io.tidewater.store.ThrottledException;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,6 +20,9 @@ import java.util.function.Supplier;
 
 /** The object store: consistent and durable, but its requests take time and meet any {@link Fate}. */
 public final class SimulatedStore {
+    /** Nodes see the objects as striped over this many buckets. */
+    public static final int STRIPES = 2;
+
     private static final byte[] NO_BYTES = {};
 
     private final World world;
@@ -92,6 +96,14 @@ public final class SimulatedStore {
 
     public void reconnect(String host) {
         cutOff.remove(host);
+    }
+
+    /** One bucket stops answering those hosts, or all their requests to it fail. */
+    public Rule<StoreRequest, Fate> cutBucket(int stripe, List<String> hosts, Fate fate) {
+        return when(
+                request -> hosts.contains(request.sender().name())
+                        && StripedBucket.stripeOf(request.key(), STRIPES) == stripe,
+                fate);
     }
 
     public void heal() {
@@ -263,6 +275,16 @@ public final class SimulatedStore {
         @Override
         public String locationOf(String key) {
             return bucket.locationOf(key);
+        }
+
+        @Override
+        public int stripes() {
+            return STRIPES;
+        }
+
+        @Override
+        public int stripeOf(String key) {
+            return StripedBucket.stripeOf(key, STRIPES);
         }
     }
 }

@@ -1,0 +1,99 @@
+package io.tidewater.core.cluster;
+
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.Environment;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Whether this node has lost a bucket of a striped store that a peer still reaches. Silence alone is not enough: if a
+ * bucket is down for everybody, every node must go on serving the shards of the others. Runs on the loop.
+ */
+public final class BucketWatch {
+    private static final Logger LOG = LoggerFactory.getLogger(BucketWatch.class);
+
+    /** A bucket that is not answering this node. */
+    private static final class Doubt {
+        boolean witnessed;
+        long witnessedNanos;
+        /** Moves on to another peer whenever one does not reach the bucket either. */
+        int turn;
+    }
+
+    private final Environment env;
+    private final Scheduler loop;
+    private final Timing timing;
+    private final Membership membership;
+    private final Map<Integer, Doubt> doubts = new TreeMap<>();
+    private long nextLookNanos;
+
+    public BucketWatch(Environment env, Timing timing, Membership membership) {
+        this.env = env;
+        this.loop = env.loop();
+        this.timing = timing;
+        this.membership = membership;
+        this.nextLookNanos = loop.nanoTime();
+    }
+
+    public boolean lacksWhatAPeerReaches() {
+        return doubts.values().stream().anyMatch(doubt -> doubt.witnessed);
+    }
+
+    public void tick() {
+        List<Duration> silences = env.store().silences();
+        doubts.keySet().removeIf(bucket -> silences.get(bucket).compareTo(timing.storeTimeout()) < 0);
+        long now = loop.nanoTime();
+        if (silences.size() == 1
+                || Collections.max(silences).compareTo(timing.failureTimeout()) < 0
+                || now - nextLookNanos < 0) {
+            return;
+        }
+        nextLookNanos = now + timing.failureTimeout().toNanos();
+        for (int bucket = 0; bucket < silences.size(); bucket++) {
+            // A node sends nothing else to a bucket where it has no shard, and would not see it go or return.
+            env.store().probe(bucket);
+            if (silences.get(bucket).compareTo(timing.storeTimeout()) >= 0) {
+                Doubt doubt = doubts.computeIfAbsent(bucket, _ -> new Doubt());
+                doubt.witnessed &=
+                        now - doubt.witnessedNanos < timing.isolation().toNanos();
+                askAPeer(bucket, doubt);
+            }
+        }
+    }
+
+    private void askAPeer(int bucket, Doubt doubt) {
+        List<String> peers = membership.livePeers().stream()
+                .filter(peer -> peer.storeReachable() && !peer.draining())
+                .map(NodeStatus::address)
+                .filter(membership::reaches)
+                .toList();
+        if (peers.isEmpty()) {
+            return;
+        }
+        String peer = peers.get(doubt.turn % peers.size());
+        CompletableFuture<List<Reply>> asked = env.transport().send(peer, List.of(new Call.ProbeBucket(bucket)));
+        loop.schedule(timing.failureTimeout(), () -> asked.cancel(false));
+        asked.whenCompleteAsync(
+                (replies, failure) -> {
+                    if (failure != null || !(replies.getFirst() instanceof Reply.Done)) {
+                        doubt.turn++;
+                        return;
+                    }
+                    if (!doubt.witnessed) {
+                        LOG.warn("bucket number {} answers {} but not this node, which gives way", bucket, peer);
+                    }
+                    doubt.witnessed = true;
+                    doubt.witnessedNanos = loop.nanoTime();
+                },
+                loop);
+    }
+}
