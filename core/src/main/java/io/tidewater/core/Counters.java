@@ -21,6 +21,7 @@ public final class Counters {
         PUBLISHES("Versions of base tables published"),
         REWRITES("Rounds of base-table maintenance committed"),
         PACKS("Packs written"),
+        PACKS_MIRRORED("Other nodes' packs copied into the cache, in case their shards must be taken"),
         SNAPSHOTS("Snapshots written"),
         DELETED_OBJECTS("Objects deleted"),
         DELETED_ORPHANS("Uploads deleted because they were never committed"),

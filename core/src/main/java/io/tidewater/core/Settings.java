@@ -24,6 +24,7 @@ import java.util.stream.Stream;
  * @param packRetention how long a spent pack stays, for scans that planned to read it
  * @param sweepInterval how often each shard deletes what has outlived its waiting period
  * @param failureTimeout how long a node may show no sign of life before its shards are taken
+ * @param standby whether a node reads the snapshots and packs of the shards that it would inherit
  */
 public record Settings(
         int workers,
@@ -42,7 +43,8 @@ public record Settings(
         Duration retention,
         Duration packRetention,
         Duration sweepInterval,
-        Duration failureTimeout) {
+        Duration failureTimeout,
+        boolean standby) {
     public Settings {
         require(workers >= 1, "workers must be at least 1");
         require(shards >= 1 && shards <= 1000, "shards must be from 1 to 1000");
@@ -92,6 +94,8 @@ public record Settings(
         private Duration packRetention = Duration.ofMinutes(1);
         private Duration sweepInterval = Duration.ofSeconds(20);
         private Duration failureTimeout = Duration.ofMillis(1200);
+
+        private boolean standby = true;
 
         private Builder() {}
 
@@ -180,6 +184,11 @@ public record Settings(
             return this;
         }
 
+        public Builder standby(boolean value) {
+            standby = value;
+            return this;
+        }
+
         public Settings build() {
             return new Settings(
                     workers,
@@ -198,7 +207,8 @@ public record Settings(
                     retention,
                     packRetention,
                     sweepInterval,
-                    failureTimeout);
+                    failureTimeout,
+                    standby);
         }
     }
 }

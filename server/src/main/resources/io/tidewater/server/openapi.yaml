@@ -650,12 +650,13 @@ components:
         pool: {$ref: '#/components/schemas/PoolStatus'}
     ShardStatus:
       type: object
-      required: [id, epoch, serving, position, tablets, load, rows_per_second, unmerged_bytes, oldest_unmerged_millis]
+      required: [id, epoch, serving, position, snapshot_position, tablets, load, rows_per_second, unmerged_bytes, oldest_unmerged_millis]
       properties:
         id: {type: string}
         epoch: {type: integer, format: int64}
         serving: {type: boolean}
         position: {type: integer, format: int64}
+        snapshot_position: {type: integer, format: int64}
         tablets: {type: integer, format: int32}
         load: {type: integer, format: int64}
         rows_per_second: {type: integer, format: int64}

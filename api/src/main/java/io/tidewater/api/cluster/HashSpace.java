@@ -26,8 +26,12 @@ public final class HashSpace {
     private static int hash(String text) {
         var crc = new CRC32();
         crc.update(text.getBytes(StandardCharsets.UTF_8));
-        int hash = (int) crc.getValue();
-        hash = (hash ^ (hash >>> 16)) * 0x85ebca6b;
+        return mix((int) crc.getValue());
+    }
+
+    /** Makes every bit of the result depend on every bit of the value. */
+    public static int mix(int value) {
+        int hash = (value ^ (value >>> 16)) * 0x85ebca6b;
         hash = (hash ^ (hash >>> 13)) * 0xc2b2ae35;
         return hash ^ (hash >>> 16);
     }

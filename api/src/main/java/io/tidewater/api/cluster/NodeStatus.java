@@ -24,6 +24,7 @@ public record NodeStatus(
     /**
      * A shard that the node serves, or is taking over while {@code serving} is false.
      *
+     * @param snapshotPosition that of its newest snapshot, or 0
      * @param load the cost of its recent appends, in bytes a second
      * @param unmergedBytes rows that are not in a base table yet, before compression
      * @param problem why it cannot be served, why its appends are told to wait, or why a pass is failing
@@ -33,6 +34,7 @@ public record NodeStatus(
             long epoch,
             boolean serving,
             long position,
+            long snapshotPosition,
             int tablets,
             long load,
             long rowsPerSecond,

@@ -59,6 +59,18 @@ public final class Replay {
         return load(shard, 1);
     }
 
+    /** Carries an earlier replay on to the log's end, or starts afresh if it failed or a newer snapshot has been stored. */
+    public CompletableFuture<Result> resume(ShardId shard, CompletableFuture<Result> earlier) {
+        return earlier.thenCompose(result -> follow(
+                                shard,
+                                result.manifest().position(),
+                                CompletableFuture.completedFuture(result.manifest()),
+                                null)
+                        .thenCombine(isOvertaken(result), (_, overtaken) -> !overtaken))
+                .exceptionally(_ -> false)
+                .thenCompose(current -> current ? earlier : load(shard));
+    }
+
     /** What {@link #load} would have given for a child at the moment of the split, from its parent's last state. */
     public CompletableFuture<Result> inherit(ShardId child, Snapshot parent) {
         return CompletableFuture.supplyAsync(

@@ -70,7 +70,8 @@ public final class Takeover {
         return runFrom(replay.inherit(shard, parent));
     }
 
-    private CompletableFuture<Outcome> runFrom(CompletableFuture<Replay.Result> loaded) {
+    /** Goes on from a replay that was begun elsewhere. */
+    public CompletableFuture<Outcome> runFrom(CompletableFuture<Replay.Result> loaded) {
         return env.loop().resume(loaded.thenCompose(this::saveInherited)).thenCompose(this::decide);
     }
 

@@ -90,6 +90,9 @@ public final class Membership {
         int dead = (int) suspects.stream().filter(peer -> peer.dead).count();
         boolean anySuspect = suspects.size() > dead;
         for (Peer peer : List.copyOf(peers.values())) {
+            if (peer.pinging || peer.ticksUnanswered > 0) {
+                peer.ticksUnanswered++;
+            }
             if (!peer.pinging && now - peer.nextPingNanos >= 0) {
                 ping(peer);
             }
@@ -136,6 +139,12 @@ public final class Membership {
     public boolean reaches(String peerAddress) {
         Peer peer = peers.get(peerAddress);
         return peer != null && peer.everReached && !peer.dead && !isSuspect(peer);
+    }
+
+    /** Whether a ping has gone unanswered for longer than a collection usually takes. It is a reason to prepare, not to act. */
+    public boolean isLate(String peerAddress) {
+        Peer peer = peers.get(peerAddress);
+        return peer != null && peer.ticksUnanswered >= 2;
     }
 
     /** Whether this node has long been cut from most live nodes, so that its tablets cannot reach their homes. */
@@ -225,6 +234,7 @@ public final class Membership {
                             && replies.getFirst() instanceof Reply.Pong pong
                             && pong.status().address().equals(peer.address)) {
                         peer.everReached = true;
+                        peer.ticksUnanswered = 0;
                         peer.reachedNanos = loop.nanoTime();
                         heard(pong.status());
                     } else if (failure != null

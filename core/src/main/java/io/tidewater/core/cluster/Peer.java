@@ -25,6 +25,10 @@ final class Peer {
     long nextPingNanos;
     long nextReadNanos;
     boolean pinging;
+
+    /** Ticks, not time, so that a pause of this node does not count against the peer. */
+    int ticksUnanswered;
+
     boolean reading;
 
     /** Heartbeats that have moved since it last spoke directly. The first may have been its last before it died. */

@@ -1,8 +1,10 @@
 package io.tidewater.core.cluster;
 
+import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.ShardMap;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -11,9 +13,9 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.PriorityQueue;
 import java.util.Set;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * Who should own what, as pure functions of the live nodes' statuses. Every node works out the same answers and acts on
@@ -63,26 +65,59 @@ public final class Placement {
     }
 
     /**
-     * Deals shards that have no owner, one to a node before any gets a second, and the nodes with the fewest first. It
-     * goes by counts, on which nodes agree more surely than on load.
+     * Deals shards that have no owner, one to a node before any gets a second. Each shard has its own order of preference
+     * among the nodes, so that its heir is known beforehand, and every node is heir to about as many.
      */
     public Map<ShardId, String> deal(List<ShardId> orphans) {
-        record Hand(long taking, int held, String address) {}
-        var hands = new PriorityQueue<>(Comparator.comparingLong(Hand::taking)
-                .thenComparingInt(Hand::held)
-                .thenComparing(Hand::address));
-        for (NodeStatus node : orphans.isEmpty() ? List.<NodeStatus>of() : able) {
-            long taking =
-                    node.shards().stream().filter(shard -> !shard.serving()).count();
-            hands.add(new Hand(taking, node.shards().size(), node.address()));
+        return deal(orphans, able);
+    }
+
+    /** The shards that a node would be dealt if one other died, each with its present owner. */
+    public Map<ShardId, String> inheritance(String heir, ShardMap map) {
+        var owners = new LinkedHashMap<ShardId, String>();
+        for (NodeStatus owner : able) {
+            List<ShardId> shards = owner.shards().stream()
+                    .filter(ShardStatus::serving)
+                    .map(shard -> ShardId.parse(shard.id(), map.roots()))
+                    .sorted(Comparator.comparingLong(ShardId::start))
+                    .toList();
+            List<NodeStatus> others = able.stream()
+                    .filter(node -> !node.address().equals(owner.address()))
+                    .toList();
+            deal(shards, others).forEach((shard, taker) -> {
+                if (taker.equals(heir)) {
+                    owners.put(shard, owner.address());
+                }
+            });
         }
+        return owners;
+    }
+
+    private static Map<ShardId, String> deal(List<ShardId> orphans, List<NodeStatus> takers) {
+        if (orphans.isEmpty() || takers.isEmpty()) {
+            return Map.of();
+        }
+        long[] taking = takers.stream()
+                .mapToLong(node ->
+                        node.shards().stream().filter(shard -> !shard.serving()).count())
+                .toArray();
         var dealt = new LinkedHashMap<ShardId, String>();
-        for (ShardId orphan : hands.isEmpty() ? List.<ShardId>of() : orphans) {
-            Hand next = hands.remove();
-            dealt.put(orphan, next.address());
-            hands.add(new Hand(next.taking() + 1, next.held() + 1, next.address()));
+        for (ShardId orphan : orphans) {
+            int next = IntStream.range(0, takers.size())
+                    .boxed()
+                    .min(Comparator.<Integer>comparingLong(i -> taking[i])
+                            .thenComparingInt(i -> preference(orphan, takers.get(i))))
+                    .orElseThrow();
+            taking[next]++;
+            dealt.put(orphan, takers.get(next).address());
         }
         return dealt;
+    }
+
+    /** Rendezvous hashing. */
+    private static int preference(ShardId shard, NodeStatus node) {
+        return HashSpace.mix(
+                HashSpace.mix(shard.name().hashCode()) + node.address().hashCode());
     }
 
     /** At most one move for each node: the heaviest gives to the lightest, the next to the next, and so on. */

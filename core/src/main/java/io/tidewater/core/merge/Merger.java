@@ -154,6 +154,9 @@ public final class Merger {
                 return;
             }
             state = Progress.State.QUEUED;
+            if (isTriggered()) {
+                prefetchBase();
+            }
             tenure.counters().increment(Counters.Count.PASSES_QUEUED);
             pool.enqueue(this, lane());
         }
@@ -173,9 +176,7 @@ public final class Merger {
                 return Futures.done();
             }
             state = Progress.State.RUNNING;
-            if (tablet.isHome()) {
-                tenure.env().lake().prefetch(tablet.home().base());
-            }
+            prefetchBase();
             return new Pass(
                             tenure,
                             encoder,
@@ -188,6 +189,12 @@ public final class Merger {
                         worker.encoded();
                     })
                     .whenComplete((_, failure) -> ended(failure));
+        }
+
+        private void prefetchBase() {
+            if (tablet.isHome()) {
+                tenure.env().lake().prefetch(tablet.home().base());
+            }
         }
 
         private void ended(@Nullable Throwable failure) {

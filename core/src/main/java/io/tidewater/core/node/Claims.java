@@ -12,6 +12,9 @@ import io.tidewater.core.Counters;
 import io.tidewater.core.Futures;
 import io.tidewater.core.claim.Replay;
 import io.tidewater.core.claim.Takeover;
+import io.tidewater.core.cluster.Directory;
+import io.tidewater.core.cluster.Membership;
+import io.tidewater.core.cluster.Placement;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.manifest.Manifest;
@@ -80,6 +83,7 @@ final class Claims {
     private final Scheduler loop;
     private final ShardMap map;
     private final Replay replay;
+    private final Standby standby;
     private final Transport peers;
     private final Listener listener;
     private final TreeMap<ShardId, Slot> slots = new TreeMap<>(Comparator.comparing(ShardId::name));
@@ -87,12 +91,19 @@ final class Claims {
     /** Rule R4: a claim is served under at most once. */
     private final Map<ShardId, Long> servedEpochs = new HashMap<>();
 
-    Claims(LogRecord.Claim mine, NodeResources node, ShardMap map, Transport peers, Listener listener) {
+    Claims(
+            LogRecord.Claim mine,
+            NodeResources node,
+            ShardMap map,
+            Membership membership,
+            Transport peers,
+            Listener listener) {
         this.mine = mine;
         this.node = node;
         this.loop = node.env().loop();
         this.map = map;
         this.replay = new Replay(node.env().store(), node.env().background(), map.roots());
+        this.standby = new Standby(mine.address(), node, map, membership, replay, () -> !isQuiet());
         this.peers = peers;
         this.listener = listener;
     }
@@ -130,6 +141,7 @@ final class Claims {
                                 id.name(),
                                 0,
                                 false,
+                                0,
                                 0,
                                 0,
                                 0,
@@ -185,7 +197,13 @@ final class Claims {
 
     /** Starts taking the shard, unless it is here already. */
     void take(ShardId id) {
-        take(id, Takeover::run);
+        take(id, takeover -> takeover.runFrom(standby.replay(id)));
+    }
+
+    void standBy(Placement placement, Directory directory) {
+        if (node.settings().standby()) {
+            standby.tick(placement, directory, served());
+        }
     }
 
     /** Reads shards and forgets them, so that the first real takeover does not run in code that is not compiled yet. */

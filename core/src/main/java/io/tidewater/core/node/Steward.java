@@ -82,7 +82,7 @@ final class Steward implements Claims.Listener {
         this.membership = membership;
         this.buckets = new BucketWatch(node.env(), timing, membership);
         this.directory = new Directory(map, loop, timing);
-        this.claims = new Claims(mine, node, map, peers, this);
+        this.claims = new Claims(mine, node, map, membership, peers, this);
         this.startedAtMillis = loop.wallMillis();
         this.steadyAtNanos = loop.nanoTime() + timeout.toNanos();
         this.nextMoveNanos = loop.nanoTime();
@@ -222,6 +222,7 @@ final class Steward implements Claims.Listener {
         membership.tick();
         buckets.tick();
         review();
+        claims.standBy(placement, directory);
     }
 
     private void review() {

@@ -74,6 +74,10 @@ public final class Packer {
         tenure.repeat(interval.dividedBy(CHECKS_PER_INTERVAL), this::round);
     }
 
+    public long snapshotPosition() {
+        return snapshotPosition;
+    }
+
     /** Whether a new owner would have about as little to replay now as it ever will. */
     public boolean logIsShort() {
         return manifest.holdings().loggedBytes() < SHORT_LOG_BYTES || env.loop().nanoTime() - shortUntilNanos < 0;

@@ -1,10 +1,17 @@
 package io.tidewater.core.port;
 
+import java.util.List;
 import java.util.Optional;
 
 /** A bounded local copy of packs. It may forget anything, and what it returns is checked. Thread-safe; may block. */
 public interface PackCache {
     void put(String key, byte[] pack);
+
+    /** Whether the pack is not here, and would fit without displacing another. */
+    boolean wantsSpare(String key, long sizeBytes);
+
+    /** Keeps a pack that may never be read. It displaces none, and is the first to go. */
+    void putSpare(String key, List<byte[]> pieces);
 
     Optional<byte[]> read(String key, long offset, int length);
 

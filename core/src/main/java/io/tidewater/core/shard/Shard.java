@@ -127,6 +127,7 @@ public final class Shard {
                 manifest.epoch(),
                 true,
                 manifest.position(),
+                packer.snapshotPosition(),
                 manifest.tablets().size(),
                 (long) traffic.load(),
                 (long) traffic.rowsPerSecond(),

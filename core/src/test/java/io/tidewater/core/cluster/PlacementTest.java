@@ -6,6 +6,7 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.ShardMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -79,7 +80,36 @@ class PlacementTest {
                 .mapToObj(index -> ShardId.root(index, 12))
                 .toList();
         assertThat(placement(load -> load).deal(orphans).values())
-                .containsExactly("node-0", "node-1", "node-0", "node-1");
+                .containsExactlyInAnyOrder("node-0", "node-1", "node-0", "node-1");
+    }
+
+    @Test
+    void everyNodeIsHeirToAFewShardsAndIsDealtThose() {
+        start(30, 90, _ -> 0);
+        rebalance();
+        Placement placement = placement(load -> load);
+        var map = new ShardMap(90);
+        for (NodeStatus heir : placement.able()) {
+            Map<ShardId, String> inheritance = placement.inheritance(heir.address(), map);
+            assertThat(inheritance).hasSizeLessThanOrEqualTo(9);
+            inheritance.forEach((shard, owner) -> {
+                var survivors = new Placement(placement.able().stream()
+                        .filter(node -> !node.address().equals(owner))
+                        .toList());
+                List<ShardId> orphans = map.shards().stream()
+                        .filter(id -> placement.able().stream()
+                                .anyMatch(node -> node.address().equals(owner)
+                                        && node.shards().stream()
+                                                .anyMatch(held -> held.id().equals(id.name()))))
+                        .toList();
+                assertThat(survivors.deal(orphans)).containsEntry(shard, heir.address());
+            });
+        }
+        assertThat(placement.able().stream()
+                        .mapToInt(heir ->
+                                placement.inheritance(heir.address(), map).size())
+                        .sum())
+                .isEqualTo(90);
     }
 
     @Test
@@ -87,7 +117,7 @@ class PlacementTest {
         start(2, 6, index -> index == 0 ? 50_000_000 : 10_000_000);
         rebalance();
         List<ShardId> orphans = List.of(ShardId.root(6, 12), ShardId.root(7, 12));
-        assertThat(placement(load -> load).deal(orphans).values()).containsExactly("node-1", "node-0");
+        assertThat(placement(load -> load).deal(orphans).values()).containsExactlyInAnyOrder("node-1", "node-0");
     }
 
     @Test
@@ -167,6 +197,6 @@ class PlacementTest {
     }
 
     private static ShardStatus shard(String id, long load) {
-        return new ShardStatus(id, 1, true, 0, 0, load, 0, 0, 0, null);
+        return new ShardStatus(id, 1, true, 0, 0, 0, load, 0, 0, 0, null);
     }
 }

@@ -21,6 +21,10 @@ import java.util.List;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.LongAdder;
 import org.jspecify.annotations.Nullable;
@@ -28,8 +32,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Packs as files, of which the oldest go first. Nothing is synced, because the cache starts empty and readers check
- * what they get. Any trouble with the disk only turns into misses.
+ * Packs as files, of which the spare ones go first, and then the oldest. Nothing need be durable, because the cache starts
+ * empty and readers check what they get. Any trouble with the disk only turns into misses.
  */
 public final class DiskPackCache implements PackCache, AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(DiskPackCache.class);
@@ -43,12 +47,19 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     /** A channel copies through a native buffer of the transfer's size, and each thread keeps its largest. */
     private static final int TRANSFER_BYTES = 256 << 10;
 
-    private record Cached(Path file, long size) {}
+    private record Cached(Path file, long size, boolean spare) {}
 
     private final Path directory;
     private final long capacity;
     private final FileChannel lock;
     private final AtomicLong nextFile = new AtomicLong();
+    private final Executor flusher = new ThreadPoolExecutor(
+            0,
+            1,
+            1,
+            TimeUnit.MINUTES,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("cache-flush").daemon().factory());
     private final LongAdder hits = new LongAdder();
     private final LongAdder misses = new LongAdder();
     private final LoadingCache<Path, FileChannel> channels = Caffeine.newBuilder()
@@ -71,17 +82,46 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
 
     @Override
     public void put(String key, byte[] pack) {
-        if (pack.length > capacity || find(key) != null) {
+        put(key, List.of(pack), false);
+    }
+
+    @Override
+    public boolean wantsSpare(String key, long sizeBytes) {
+        return find(key) == null && sizeBytes <= Math.min(capacity - sizeBytes(), freeOnDisk());
+    }
+
+    @Override
+    public void putSpare(String key, List<byte[]> pieces) {
+        put(key, pieces, true);
+    }
+
+    private void put(String key, List<byte[]> pieces, boolean spare) {
+        long length = pieces.stream().mapToLong(piece -> piece.length).sum();
+        if (length > capacity || find(key) != null) {
             return;
         }
-        var cached = new Cached(directory.resolve(nextFile.incrementAndGet() + ".pack"), pack.length);
-        long spare = directory.toFile().getUsableSpace() - RESERVE_BYTES;
+        var cached = new Cached(directory.resolve(nextFile.incrementAndGet() + ".pack"), length, spare);
         var displaced = new ArrayList<Cached>();
-        boolean fits = reserve(pack.length, spare, displaced);
+        boolean fits = reserve(cached, freeOnDisk(), displaced);
         displaced.forEach(this::delete);
-        if (fits && !(write(cached.file(), pack) && register(key, cached))) {
+        if (fits && write(cached.file(), pieces) && register(key, cached)) {
+            flusher.execute(() -> flush(cached.file()));
+        } else if (fits) {
             release(cached);
         }
+    }
+
+    /** Left alone, gigabytes of unwritten pages pile up, and the kernel then writes them at once and stalls the disk. */
+    private static void flush(Path file) {
+        try (var channel = FileChannel.open(file)) {
+            channel.force(false);
+        } catch (IOException e) {
+            LOG.trace("Cannot flush a cached pack, which may have been evicted", e);
+        }
+    }
+
+    private long freeOnDisk() {
+        return directory.toFile().getUsableSpace() - RESERVE_BYTES;
     }
 
     @Override
@@ -129,18 +169,24 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     }
 
     private synchronized boolean register(String key, Cached cached) {
-        return packs.putIfAbsent(key, cached) == null;
+        if (packs.putIfAbsent(key, cached) != null) {
+            return false;
+        }
+        if (cached.spare()) {
+            packs.putFirst(key, cached);
+        }
+        return true;
     }
 
-    private synchronized boolean reserve(long bytes, long spareOnDisk, List<Cached> displaced) {
-        long bound = Math.min(capacity, size + spareOnDisk);
-        while (size + bytes > bound && !packs.isEmpty()) {
-            Cached oldest = packs.pollFirstEntry().getValue();
-            size -= oldest.size();
-            displaced.add(oldest);
+    private synchronized boolean reserve(Cached wanted, long freeOnDisk, List<Cached> displaced) {
+        long bound = Math.min(capacity, size + freeOnDisk);
+        while (size + wanted.size() > bound && !wanted.spare() && !packs.isEmpty()) {
+            Cached first = packs.pollFirstEntry().getValue();
+            size -= first.size();
+            displaced.add(first);
         }
-        boolean fits = size + bytes <= bound;
-        size += fits ? bytes : 0;
+        boolean fits = size + wanted.size() <= bound;
+        size += fits ? wanted.size() : 0;
         return fits;
     }
 
@@ -151,10 +197,12 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         }
     }
 
-    private static boolean write(Path file, byte[] pack) {
+    private static boolean write(Path file, List<byte[]> pieces) {
         try (var channel = FileChannel.open(file, CREATE_NEW, WRITE)) {
-            for (int done = 0; done < pack.length; ) {
-                done += channel.write(ByteBuffer.wrap(pack, done, Math.min(TRANSFER_BYTES, pack.length - done)));
+            for (byte[] piece : pieces) {
+                for (int done = 0; done < piece.length; ) {
+                    done += channel.write(ByteBuffer.wrap(piece, done, Math.min(TRANSFER_BYTES, piece.length - done)));
+                }
             }
             return true;
         } catch (IOException e) {

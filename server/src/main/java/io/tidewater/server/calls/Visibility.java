@@ -62,6 +62,7 @@ final class Visibility {
                         shard.epoch(),
                         shard.serving(),
                         shard.position(),
+                        shard.snapshotPosition(),
                         shard.tablets(),
                         shard.load(),
                         shard.rowsPerSecond(),

@@ -75,6 +75,12 @@ final class ProtocolOptions {
                     Settings.Builder::overlapCommits,
                     "Whether a worker starts its next pass while its last one uploads and commits."),
             tunable(
+                    "standby",
+                    Kind.BOOLEAN,
+                    Settings::standby,
+                    Settings.Builder::standby,
+                    "Whether a node keeps the snapshots and packs of the shards that it would take if another node died."),
+            tunable(
                     "row-memory",
                     Kind.SIZE,
                     Settings::memoryBytes,

@@ -34,6 +34,24 @@ class DiskPackCacheTest {
     }
 
     @Test
+    void aSparePackDisplacesNoneAndGoesFirst() throws IOException {
+        try (var cache = new DiskPackCache(dir, 250)) {
+            cache.put("own", pack(0, 100));
+            assertThat(cache.wantsSpare("own", 100)).isFalse();
+            assertThat(cache.wantsSpare("spare", 100)).isTrue();
+            cache.putSpare("spare", List.of(pack(1, 60), pack(2, 40)));
+            assertThat(cache.read("spare", 60, 40)).contains(pack(2, 40));
+            assertThat(cache.wantsSpare("another", 100)).isFalse();
+            cache.putSpare("another", List.of(pack(3, 100)));
+            assertThat(cache.read("another", 0, 1)).isEmpty();
+
+            cache.put("newer", pack(4, 100));
+            assertThat(cache.read("spare", 0, 1)).isEmpty();
+            assertThat(cache.read("own", 0, 100)).contains(pack(0, 100));
+        }
+    }
+
+    @Test
     void startsEmptyAndLeavesOtherFilesAlone() throws IOException {
         Files.writeString(dir.resolve("1.pack"), "from an earlier run");
         Path other = Files.writeString(dir.resolve("notes.txt"), "somebody's");

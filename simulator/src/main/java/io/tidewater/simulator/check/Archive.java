@@ -66,5 +66,13 @@ final class Archive implements PackCache {
     public void put(String key, byte[] pack) {}
 
     @Override
+    public boolean wantsSpare(String key, long sizeBytes) {
+        return false;
+    }
+
+    @Override
+    public void putSpare(String key, List<byte[]> pieces) {}
+
+    @Override
     public void evict(String key) {}
 }

@@ -98,6 +98,7 @@ public final class RandomRun {
                 .mergeBytes(mergeBytes)
                 .passBytes(dice.pick(List.of(1L, 200L, 1L << 20)))
                 .overlapCommits(dice.chance(0.7))
+                .standby(dice.chance(0.8))
                 .memoryBytes(dice.pick(List.of(2_000L, 1L << 30, 1L << 30)))
                 .tabletBacklogBytes(dice.chance(0.2) ? mergeBytes * 2 : 1L << 30)
                 .backlogBytes(dice.chance(0.1) ? 1_000 : 1L << 30)

@@ -1,8 +1,10 @@
 package io.tidewater.simulator.world;
 
 import io.tidewater.core.port.PackCache;
+import java.io.ByteArrayOutputStream;
 import java.util.Arrays;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 
@@ -41,6 +43,19 @@ public final class Disk implements PackCache {
             Arrays.fill(written, world.dice().between(0, pack.length), pack.length, (byte) 0);
         }
         packs.put(key, written);
+    }
+
+    @Override
+    public boolean wantsSpare(String key, long sizeBytes) {
+        return !packs.containsKey(key);
+    }
+
+    @Override
+    public void putSpare(String key, List<byte[]> pieces) {
+        world.coverage().count("mirrored pack");
+        var pack = new ByteArrayOutputStream();
+        pieces.forEach(pack::writeBytes);
+        put(key, pack.toByteArray());
     }
 
     @Override

@@ -1,0 +1,141 @@
+package io.tidewater.core.node;
+
+import io.tidewater.core.Environment;
+import io.tidewater.core.claim.EarlyReplay;
+import io.tidewater.core.claim.Replay;
+import io.tidewater.core.cluster.Directory;
+import io.tidewater.core.cluster.Membership;
+import io.tidewater.core.cluster.Placement;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.ShardMap;
+import io.tidewater.core.manifest.Holdings;
+import io.tidewater.core.pack.PackMirror;
+import io.tidewater.core.shard.NodeResources;
+import io.tidewater.core.shard.Shard;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps this node ready for the shards that it would be dealt if their owner died: it holds each one's last snapshot and
+ * has its packs in the cache, and reads its log as soon as the owner is late with a ping. Runs on the loop.
+ */
+final class Standby {
+    /** After a death every survivor has new shards to stand by for, and reading them at once would slow the takeover. */
+    private static final int TIMEOUTS_BEFORE_READING = 5;
+
+    /** A dead owner's shards are nobody's to inherit any more, just when they are about to be taken. */
+    private static final int TIMEOUTS_OF_GRACE = 3;
+
+    private static final class Watch {
+        final long sinceNanos;
+        String owner;
+        long wantedNanos;
+
+        /** When the log was read, if the owner has been late ever since. */
+        @Nullable
+        Long lateNanos;
+
+        @Nullable
+        EarlyReplay start;
+
+        List<Holdings.Pack> packs = List.of();
+
+        Watch(String owner, long now) {
+            this.owner = owner;
+            this.sinceNanos = now;
+        }
+    }
+
+    private final String address;
+    private final Environment env;
+    private final long timeoutNanos;
+    private final ShardMap map;
+    private final Membership membership;
+    private final Replay replay;
+    private final PackMirror mirror;
+    private final Map<ShardId, Watch> watches = new LinkedHashMap<>();
+    private long nextPlanNanos;
+
+    Standby(
+            String address,
+            NodeResources node,
+            ShardMap map,
+            Membership membership,
+            Replay replay,
+            BooleanSupplier shardsAreMoving) {
+        this.address = address;
+        this.env = node.env();
+        this.timeoutNanos = node.settings().failureTimeout().toNanos();
+        this.map = map;
+        this.membership = membership;
+        this.replay = replay;
+        this.mirror = new PackMirror(
+                env, node.counters(), () -> node.pool().hasTriggered() || shardsAreMoving.getAsBoolean());
+        this.nextPlanNanos = env.loop().nanoTime();
+    }
+
+    void tick(Placement placement, Directory directory, List<Shard> served) {
+        long now = env.loop().nanoTime();
+        if (now - nextPlanNanos >= 0) {
+            nextPlanNanos = now + timeoutNanos;
+            placement.inheritance(address, map).forEach((shard, owner) -> {
+                Watch watch = watches.computeIfAbsent(shard, _ -> new Watch(owner, now));
+                watch.owner = owner;
+                watch.wantedNanos = now;
+            });
+            watches.values().removeIf(watch -> now - watch.wantedNanos > TIMEOUTS_OF_GRACE * timeoutNanos);
+        }
+        watches.forEach((shard, watch) -> {
+            Directory.Holder holder = directory.holderOf(shard);
+            if (holder != null && holder.node().address().equals(watch.owner)) {
+                follow(shard, watch, holder.shard().snapshotPosition(), now);
+            }
+        });
+        mirror.keep(
+                watches.values().stream()
+                        .flatMap(watch -> watch.packs.reversed().stream())
+                        .sorted(Comparator.comparingInt(Holdings.Pack::level))
+                        .toList(),
+                served.stream()
+                        .flatMap(shard -> shard.manifest().holdings().packs().stream())
+                        .map(Holdings.Pack::key)
+                        .collect(Collectors.toSet()));
+    }
+
+    private void follow(ShardId shard, Watch watch, long snapshotPosition, long now) {
+        if (now - watch.sinceNanos < TIMEOUTS_BEFORE_READING * timeoutNanos) {
+            return;
+        }
+        if (watch.start == null) {
+            watch.start = new EarlyReplay(env, replay, shard);
+        }
+        watch.packs = watch.start.packs();
+        if (!membership.isLate(watch.owner)) {
+            watch.lateNanos = null;
+            watch.start.readSnapshot(snapshotPosition);
+        } else if (watch.lateNanos == null) {
+            watch.lateNanos = now;
+            watch.start.readLog();
+        }
+    }
+
+    /** Replays the shard for a takeover, from as far as this node has read. */
+    CompletableFuture<Replay.Result> replay(ShardId shard) {
+        Watch watch = watches.get(shard);
+        EarlyReplay start = watch == null ? null : watch.start;
+        if (watch == null || start == null) {
+            return replay.load(shard);
+        }
+        watch.start = null;
+        // An owner that is only cut from this node goes on writing, and a claim would follow it one object at a time.
+        return start.finish(watch.lateNanos != null
+                && membership.isDead(watch.owner)
+                && env.loop().nanoTime() - watch.lateNanos < 2 * timeoutNanos);
+    }
+}

@@ -1,0 +1,105 @@
+package io.tidewater.core.pack;
+
+import io.tidewater.core.Counters;
+import io.tidewater.core.Environment;
+import io.tidewater.core.manifest.Holdings;
+import java.util.ArrayList;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Copies other nodes' packs into the cache, where there is room to spare. It fetches one piece at a time, which is
+ * several times the rate at which packs are made and too slow to be felt. Runs on the loop.
+ */
+public final class PackMirror {
+    private static final int PIECE_BYTES = 8 << 20;
+
+    private final Environment env;
+    private final Counters counters;
+    private final BooleanSupplier mustWait;
+
+    /** Packs that were copied, or that could not be. None is tried twice. */
+    private final Set<String> tried = new LinkedHashSet<>();
+
+    private final List<byte[]> pieces = new ArrayList<>();
+    private List<Holdings.Pack> wanted = List.of();
+    private Holdings.@Nullable Pack current;
+    private boolean busy;
+
+    public PackMirror(Environment env, Counters counters, BooleanSupplier mustWait) {
+        this.env = env;
+        this.counters = counters;
+        this.mustWait = mustWait;
+    }
+
+    /** Copies these, the first first. Earlier copies are evicted, unless they have become the node's {@code own}. */
+    public void keep(List<Holdings.Pack> packs, Set<String> own) {
+        wanted = packs;
+        Set<String> keys = packs.stream().map(Holdings.Pack::key).collect(Collectors.toSet());
+        List<String> spent = tried.stream()
+                .filter(key -> !keys.contains(key) && !own.contains(key))
+                .toList();
+        tried.retainAll(keys);
+        if (!spent.isEmpty()) {
+            env.chores().execute(() -> spent.forEach(env.cache()::evict));
+        }
+        advance();
+    }
+
+    private void advance() {
+        if (busy || mustWait.getAsBoolean()) {
+            return;
+        }
+        if (current != null && wanted.contains(current)) {
+            await(current, copyPiece(current));
+            return;
+        }
+        pieces.clear();
+        Holdings.Pack next = wanted.stream()
+                .filter(pack -> !tried.contains(pack.key()))
+                .findFirst()
+                .orElse(null);
+        current = next;
+        if (next != null) {
+            await(next, env.offload(() -> !env.cache().wantsSpare(next.key(), next.sizeBytes())));
+        }
+    }
+
+    /** A pack that fails is left to be read in ranges, by a reader that can report what is wrong with it. */
+    private void await(Holdings.Pack pack, CompletableFuture<Boolean> finished) {
+        busy = true;
+        finished.whenComplete((done, failure) -> {
+            busy = false;
+            if (failure != null || done) {
+                tried.add(pack.key());
+                current = null;
+                pieces.clear();
+            }
+            advance();
+        });
+    }
+
+    private CompletableFuture<Boolean> copyPiece(Holdings.Pack pack) {
+        int offset = pieces.size() * PIECE_BYTES;
+        int length = Math.min(PIECE_BYTES, pack.sizeBytes() - offset);
+        return env.loop()
+                .resume(env.store().getRange(pack.key(), offset, length))
+                .thenCompose(piece -> {
+                    pieces.add(piece);
+                    if (offset + length < pack.sizeBytes()) {
+                        return CompletableFuture.completedFuture(false);
+                    }
+                    List<byte[]> whole = List.copyOf(pieces);
+                    counters.increment(Counters.Count.PACKS_MIRRORED);
+                    return env.loop()
+                            .resume(CompletableFuture.runAsync(
+                                    () -> env.cache().putSpare(pack.key(), whole), env.chores()))
+                            .thenApply(_ -> true);
+                });
+    }
+}

@@ -1,0 +1,76 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.sentBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Counters.Count;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.StoreRequest;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** What a shard's heir has read before its owner dies. */
+class StandbyTest {
+    @AutoClose
+    final Story story = new Story();
+
+    @BeforeEach
+    void packSomeRows() {
+        story.write(5);
+        story.write(5);
+        story.pass(15);
+    }
+
+    @Test
+    void theHeirMergesWithoutReadingASnapshotOrAPack() {
+        assertThat(story.count(Count.PACKS_MIRRORED)).isPositive();
+        var reads =
+                story.hold(reading(Keys.snapshotsOf(story.manifest().shard())).or(reading(".pack")));
+        story.restartOwner();
+        story.checkpoint();
+        assertThat(reads.hits()).isZero();
+        reads.lift();
+        assertThat(story.rowsInBase()).isEqualTo(10);
+    }
+
+    @Test
+    void anHeirWhoseSnapshotIsOutOfDateLosesNothing() {
+        Machine old = story.owner();
+        var reads = story.hold(sentBy(old)
+                .negate()
+                .and(reading(Keys.snapshotsOf(story.manifest().shard()))));
+        story.write(5);
+        story.cleanUp();
+        story.write(5);
+        assertThat(reads.hits()).isPositive();
+        old.kill();
+        reads.lift();
+        story.awaitOwnerOtherThan(old);
+        story.checkpoint();
+        assertThat(story.rowsInBase()).isEqualTo(21);
+    }
+
+    @Test
+    void rowsThatALateOwnerTakesAfterItsLogWasReadAreKept() {
+        Client.Writer writer = story.open("job");
+        Machine old = story.owner();
+        story.confine(story.client, old);
+        story.estrange(old);
+        story.world.runFor(Duration.ofMillis(700));
+        story.await(writer.append(5));
+        story.awaitOwnerOtherThan(old);
+        story.cluster.heal();
+        story.checkpoint();
+        assertThat(story.rowsInBase()).isEqualTo(15);
+    }
+
+    private static Predicate<StoreRequest> reading(String partOfKey) {
+        return request ->
+                request.verb() == StoreRequest.Verb.GET && request.key().contains(partOfKey);
+    }
+}
