@@ -12,6 +12,7 @@ import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.record.TabletRef;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -75,8 +76,8 @@ class UnmergedRowsTest {
         return new LoggedRows(
                 1,
                 schemaId,
-                BatchCodec.encode(RowBatch.builder(schemaId == 0 ? BEFORE : AFTER)
+                ByteBuffer.wrap(BatchCodec.encode(RowBatch.builder(schemaId == 0 ? BEFORE : AFTER)
                         .addRow(row)
-                        .build()));
+                        .build())));
     }
 }

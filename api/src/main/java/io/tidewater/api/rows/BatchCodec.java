@@ -40,14 +40,18 @@ public final class BatchCodec {
      * keys and for decimals of over 18 digits.
      */
     public static int validate(Schema schema, byte[] bytes) {
-        if (bytes.length > Limits.MAX_BATCH_BYTES) {
+        return validate(schema, ByteBuffer.wrap(bytes));
+    }
+
+    /** The same, for the buffer's remaining bytes. */
+    public static int validate(Schema schema, ByteBuffer bytes) {
+        if (bytes.remaining() > Limits.MAX_BATCH_BYTES) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "the batch is " + bytes.length + " bytes, and the limit is " + (Limits.MAX_BATCH_BYTES >> 20)
+                    "the batch is " + bytes.remaining() + " bytes, and the limit is " + (Limits.MAX_BATCH_BYTES >> 20)
                             + " MiB: send fewer rows at a time");
         }
-        return new BatchValidator(new BatchInput(bytes, 0, bytes.length), Limits.MAX_DECOMPRESSED_BYTES)
-                .validate(schema);
+        return new BatchValidator(BatchInput.of(bytes), Limits.MAX_DECOMPRESSED_BYTES).validate(schema);
     }
 
     /** Checks a batch's values as {@link #validate(Schema, byte[])} does, whatever its size. */

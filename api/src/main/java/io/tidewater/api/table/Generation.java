@@ -2,6 +2,7 @@ package io.tidewater.api.table;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import java.nio.ByteBuffer;
 import java.util.List;
 
 /**
@@ -17,8 +18,12 @@ public record Generation(
     @JsonPropertyOrder({"key", "offset", "length"})
     public record PackRange(String key, long offset, int length) {}
 
-    /** One batch in the native encoding, from the log object at {@code position}. */
+    /** One batch in the native encoding, from the log object at {@code position}. Readers share the buffer, and must not move it. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({"position", "schema_id", "batch"})
-    public record LoggedRows(long position, int schemaId, byte[] batch) {}
+    public record LoggedRows(long position, int schemaId, ByteBuffer batch) {
+        public int sizeBytes() {
+            return batch.remaining();
+        }
+    }
 }

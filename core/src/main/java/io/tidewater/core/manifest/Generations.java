@@ -123,8 +123,8 @@ public final class Generations {
         }
         generation.logged.add(batch);
         generation.rows += rows;
-        generation.bytes += batch.batch().length;
-        account(batch.batch().length, batch.batch().length);
+        generation.bytes += batch.sizeBytes();
+        account(batch.sizeBytes(), batch.sizeBytes());
     }
 
     /** An empty generation stays open, so that seals that come together share one. */
@@ -204,7 +204,7 @@ public final class Generations {
     private static long sizeOf(List<LoggedRows> batches) {
         long size = 0;
         for (LoggedRows batch : batches) {
-            size += batch.batch().length;
+            size += batch.sizeBytes();
         }
         return size;
     }

@@ -3,6 +3,7 @@ package io.tidewater.core.manifest;
 import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
+import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -27,6 +28,7 @@ public final class Holdings {
     private final Garbage garbage;
     private final Map<String, Use> packs = new LinkedHashMap<>();
     private final List<String> spent = new ArrayList<>();
+    private final Slabs slabs = new Slabs();
     private long unmergedBytes;
     private long loggedBytes;
 
@@ -98,6 +100,13 @@ public final class Holdings {
     void account(long moreUnmergedBytes, long moreLoggedBytes) {
         unmergedBytes += moreUnmergedBytes;
         loggedBytes += moreLoggedBytes;
+        if (loggedBytes == 0) {
+            slabs.release();
+        }
+    }
+
+    ByteBuffer keep(byte[] batch) {
+        return slabs.keep(batch, loggedBytes);
     }
 
     private Use useOf(String key) {

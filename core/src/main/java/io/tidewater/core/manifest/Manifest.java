@@ -192,7 +192,8 @@ public final class Manifest {
                 if (append.rows() > 0) {
                     tablet.generations()
                             .add(
-                                    new Generation.LoggedRows(position, append.schemaId(), append.batch()),
+                                    new Generation.LoggedRows(
+                                            position, append.schemaId(), holdings.keep(append.batch())),
                                     append.rows(),
                                     writtenAtMillis);
                 }

@@ -1,6 +1,7 @@
 package io.tidewater.core.merge;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.core.Futures;
 import io.tidewater.core.Settings;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -273,7 +274,7 @@ public final class WorkerPool {
         line.started++;
         heldBytes += bytes;
         var worker = new Worker(line.lane.isTriggered() && bytes <= MOST_HELPED_BYTES);
-        job.run(worker).whenComplete((_, _) -> {
+        Futures.done().thenCompose(_ -> job.run(worker)).whenComplete((_, _) -> {
             worker.release();
             committing--;
             line.started--;

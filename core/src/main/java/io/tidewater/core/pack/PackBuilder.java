@@ -66,9 +66,9 @@ public final class PackBuilder {
         int start = 0;
         long bytes = 0;
         for (int i = 0; i < logged.size(); i++) {
-            bytes += logged.get(i).batch().length;
+            bytes += logged.get(i).sizeBytes();
             if (i + 1 == logged.size()
-                    || bytes + logged.get(i + 1).batch().length > BLOCK_BYTES
+                    || bytes + logged.get(i + 1).sizeBytes() > BLOCK_BYTES
                     || logged.get(i + 1).schemaId() != logged.get(i).schemaId()) {
                 runs.add(logged.subList(start, i + 1));
                 start = i + 1;
@@ -81,7 +81,7 @@ public final class PackBuilder {
     static RowBatch join(TableDefinition table, List<LoggedRows> run) {
         return BatchCodec.decodeAll(
                 table.schemas().get(run.getFirst().schemaId()),
-                run.stream().map(rows -> ByteBuffer.wrap(rows.batch())).toList());
+                run.stream().map(LoggedRows::batch).toList());
     }
 
     /** Throws {@link ErrorCode#CORRUPT} unless the bytes are whole blocks. */

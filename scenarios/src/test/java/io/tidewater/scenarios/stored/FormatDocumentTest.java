@@ -16,6 +16,7 @@ import io.tidewater.core.layout.Trash;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.record.LogObject;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Arrays;
@@ -31,16 +32,28 @@ import org.junit.jupiter.api.Test;
 /** The stored types are plain records, so a rename in one would change the format unnoticed. */
 class FormatDocumentTest {
     private static final Map<Class<?>, String> LEAVES = Map.of(
-            int.class, "int",
-            Integer.class, "int",
-            long.class, "int",
-            Long.class, "int",
-            double.class, "float",
-            boolean.class, "bool",
-            String.class, "text",
-            byte[].class, "bytes",
-            TableName.class, "text",
-            Schema.class, "schema");
+            int.class,
+            "int",
+            Integer.class,
+            "int",
+            long.class,
+            "int",
+            Long.class,
+            "int",
+            double.class,
+            "float",
+            boolean.class,
+            "bool",
+            String.class,
+            "text",
+            byte[].class,
+            "bytes",
+            ByteBuffer.class,
+            "bytes",
+            TableName.class,
+            "text",
+            Schema.class,
+            "schema");
 
     private final Map<String, String> rules = new LinkedHashMap<>();
 
