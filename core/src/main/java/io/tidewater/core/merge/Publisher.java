@@ -10,6 +10,7 @@ import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.Urgency;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -25,11 +26,15 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves the base tables whose home is this shard, one version at a time for each (rule R9). */
 public final class Publisher {
+    /** About what a version takes in a burst, which is what waiting for the other tablets can save. */
+    private static final Duration LONGEST_HOLD = Duration.ofMillis(250);
+
     /** One table's commits in progress. */
     private static final class Line {
         final TreeMap<Merge, Merge> offered =
                 new TreeMap<>(Comparator.comparingInt(Merge::tablet).thenComparingLong(Merge::from));
         CompletableFuture<?> last = Futures.done();
+        CompletableFuture<Void> hold = Futures.done();
         int commits;
         boolean appendDue;
         int failures;
@@ -83,16 +88,37 @@ public final class Publisher {
     void publishMerged(Tablet home) {
         Line line = lineOf(home);
         if (line.appendDue) {
+            if (!line.hold.isDone() && !isPremature(home, line)) {
+                line.hold.complete(null);
+            }
             return;
         }
         line.appendDue = true;
-        inTurn(home, () -> {
-            line.appendDue = false;
-            List<Merge> merges = unpublished(home, line);
-            CompletableFuture<Void> appended =
-                    merges.isEmpty() ? Futures.done() : append(home, merges, true, Futures::done);
-            return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure));
-        });
+        inTurn(
+                home,
+                () -> holdForOthers(home, line).thenCompose(_ -> {
+                    line.appendDue = false;
+                    List<Merge> merges = unpublished(home, line);
+                    CompletableFuture<Void> appended =
+                            merges.isEmpty() ? Futures.done() : append(home, merges, true, Futures::done);
+                    return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure));
+                }));
+    }
+
+    /** A checkpoint's merges come within moments of each other, and a version of the first would make the rest queue. */
+    private CompletableFuture<Void> holdForOthers(Tablet home, Line line) {
+        if (isPremature(home, line)) {
+            var hold = new CompletableFuture<Void>();
+            line.hold = hold;
+            tenure.env().loop().schedule(LONGEST_HOLD, () -> hold.complete(null));
+        }
+        return line.hold;
+    }
+
+    private boolean isPremature(Tablet home, Line line) {
+        var reached = new ArrayList<>(home.home().published());
+        unpublished(home, line).forEach(merge -> reached.set(merge.tablet(), merge.to()));
+        return reached.size() > 1 && waiters.allWantMoreThan(home, reached);
     }
 
     /**
