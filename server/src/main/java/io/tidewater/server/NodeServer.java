@@ -123,7 +123,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
         listener.serve(new Dispatch(endpoints, exposure.gate(address), admission));
-threads.hurryLoops();
+        threads.hurryLoops();
 
         // The port closes before what its last requests need, and after the drain, during which it still redirects.
         opened.remove(listener);

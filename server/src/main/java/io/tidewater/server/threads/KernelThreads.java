@@ -1,22 +1,22 @@
 package io.tidewater.server.threads;
 
-import java.nio.file.Files;
-import java.util.List;
-import java.time.Duration;
-import org.slf4j.LoggerFactory;
-import java.util.Map;
-import java.io.IOException;
-import java.util.stream.Stream;
-import java.nio.file.Path;
 import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 import static java.lang.foreign.ValueLayout.JAVA_LONG;
 
+import java.io.IOException;
 import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.lang.foreign.Linker;
 import java.lang.foreign.MemorySegment;
 import java.lang.invoke.MethodHandle;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
 
 /** This process's threads as Linux schedules them. None of it needs privilege, and on other systems it does nothing. */
 final class KernelThreads {
@@ -69,9 +69,14 @@ final class KernelThreads {
         try (var arena = Arena.ofConfined()) {
             MemorySegment attributes = arena.allocate(SCHED_ATTR_BYTES, Long.BYTES);
             attributes.set(JAVA_INT, 0, SCHED_ATTR_BYTES);
-            attributes.set(JAVA_INT, NICE_OFFSET, (int) function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT)).invokeExact(PRIO_PROCESS, thread));
+            attributes.set(JAVA_INT, NICE_OFFSET, (int)
+                    function("getpriority", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT))
+                            .invokeExact(PRIO_PROCESS, thread));
             attributes.set(JAVA_LONG, RUNTIME_OFFSET, slice.toNanos());
-            var _ = (long) function("syscall", FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT), Linker.Option.firstVariadicArg(1))
+            var _ = (long) function(
+                            "syscall",
+                            FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT),
+                            Linker.Option.firstVariadicArg(1))
                     .invokeExact(call.longValue(), thread, attributes, 0);
         } catch (Throwable e) {
             warn(e);
@@ -92,6 +97,7 @@ final class KernelThreads {
     }
 
     private static void warn(Throwable cause) {
-        LoggerFactory.getLogger(KernelThreads.class).warn("Cannot change how a thread is scheduled: {}", cause.toString());
+        LoggerFactory.getLogger(KernelThreads.class)
+                .warn("Cannot change how a thread is scheduled: {}", cause.toString());
     }
 }

@@ -1,8 +1,8 @@
 package io.tidewater.server.threads;
 
-import java.time.Duration;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.time.ThreadScheduler;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -22,7 +22,7 @@ public final class NodeThreads implements AutoCloseable {
 
     private static final Duration LOOP_SLICE = Duration.ofNanos(300_000);
 
-private final int cores = Runtime.getRuntime().availableProcessors();
+    private final int cores = Runtime.getRuntime().availableProcessors();
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
     private final ThreadScheduler loop = new ThreadScheduler("protocol", NodeThreads::halt);
     private final ThreadScheduler store = new ThreadScheduler("store", NodeThreads::halt);
@@ -40,14 +40,15 @@ private final int cores = Runtime.getRuntime().availableProcessors();
     }
 
     /**
- * Every request passes through the loops several times, and in a burst waited for a core each time. Call it once they
- * are all running.
- */
-public void hurryLoops() {
-KernelThreads.named("protocol", "store", "vert.x-eventloo").forEach(id -> KernelThreads.setSlice(id, LOOP_SLICE));
-}
+     * Every request passes through the loops several times, and in a burst waited for a core each time. Call it once they
+     * are all running.
+     */
+    public void hurryLoops() {
+        KernelThreads.named("protocol", "store", "vert.x-eventloo")
+                .forEach(id -> KernelThreads.setSlice(id, LOOP_SLICE));
+    }
 
-/** Event loops for the node's port. One serves about 20,000 requests a second. */
+    /** Event loops for the node's port. One serves about 20,000 requests a second. */
     public int eventLoops() {
         return Math.clamp(cores / 2, 1, 8);
     }

@@ -1,14 +1,5 @@
 package io.tidewater.server.threads;
 
-import static java.lang.foreign.ValueLayout.JAVA_INT;
-
-import java.io.IOException;
-import java.lang.foreign.FunctionDescriptor;
-import java.lang.foreign.Linker;
-import java.nio.file.Files;
-import java.nio.file.Path;
-import org.slf4j.LoggerFactory;
-
 /**
  * A thread's standing with the kernel's scheduler. The JVM ignores {@link Thread#setPriority} on Linux, but there
  * niceness belongs to each thread, and raising it needs no privilege. Elsewhere every thread stays as it is.
@@ -18,8 +9,6 @@ public enum Priority {
     BELOW_APPENDS(5),
     BELOW_PASSES(10);
 
-    
-
     private final int niceness;
 
     Priority(int niceness) {
@@ -28,11 +17,11 @@ public enum Priority {
 
     void applyToThisThread() {
         if (niceness != 0) {
-KernelThreads.setNiceness(KernelThreads.CALLER, niceness);
-}
+            KernelThreads.setNiceness(KernelThreads.CALLER, niceness);
+        }
     }
 
-/** A burst sets off a second or two of compiling, whose results would come too late for it. */
+    /** A burst sets off a second or two of compiling, whose results would come too late for it. */
     static void lowerOptimizingCompiler() {
         KernelThreads.named("C2 CompilerThre").forEach(id -> KernelThreads.setNiceness(id, BELOW_PASSES.niceness));
     }
