@@ -244,11 +244,15 @@ class FencingTest {
         List<Machine> rivals = story.cluster.machines().stream()
                 .filter(machine -> !machine.equals(owner))
                 .toList();
-        var firstClaim = story.hold(sentBy(rivals.getFirst()).and(story.logging(LogRecord.Claim.class)));
-        var secondClaim = story.hold(sentBy(rivals.getLast()).and(story.logging(LogRecord.Claim.class)));
+        var claims = rivals.stream()
+                .map(rival -> story.hold(sentBy(rival).and(story.logging(LogRecord.Claim.class))))
+                .toList();
         owner.pause();
-        story.untilHit(firstClaim);
-        rivals.getFirst().kill();
+        story.until(() -> claims.stream().anyMatch(claim -> claim.hits() > 0));
+        int heir = claims.getFirst().hits() > 0 ? 0 : 1;
+        var firstClaim = claims.get(heir);
+        var secondClaim = claims.get(1 - heir);
+        rivals.get(heir).kill();
         story.untilHit(secondClaim);
 
         lastWrite.lift();

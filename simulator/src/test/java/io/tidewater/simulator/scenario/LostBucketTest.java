@@ -32,7 +32,7 @@ class LostBucketTest {
     @ParameterizedTest
     @CsvSource({"0, VANISHES", "0, FAILS", "1, VANISHES", "1, FAILS"})
     void aNodeThatAloneLosesABucketGivesWayUntilItIsBack(int bucket, Fate fate) {
-        TableName table = createIn(bucket, _ -> true);
+        TableName table = createIn(bucket, this::usesBothBuckets);
         Machine cut = ownerOf(table);
         keepWriting(createIn(1 - bucket, cut::equals));
 
@@ -80,6 +80,16 @@ class LostBucketTest {
                 .orElseThrow();
         story.await(story.client.createTable(table, 1));
         return table;
+    }
+
+    private boolean usesBothBuckets(Machine machine) {
+        return IntStream.range(0, 100)
+                        .mapToObj(i -> new TableName("shop", "table" + i))
+                        .filter(name -> ownerOf(name).equals(machine))
+                        .map(this::bucketOf)
+                        .distinct()
+                        .count()
+                == 2;
     }
 
     private int bucketOf(TableName table) {
