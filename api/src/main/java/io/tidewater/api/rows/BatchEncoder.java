@@ -90,12 +90,8 @@ final class BatchEncoder {
     }
 
     private void writeVarint(int value) {
-        int rest = value;
-        do {
-            int at = take(1);
-            out[at] = (byte) (rest < 0x80 ? rest : rest | 0x80);
-            rest >>>= 7;
-        } while (rest != 0);
+        int at = take(Varint.sizeOf(value));
+        Varint.write(value, out, at);
     }
 
     /** Claims the next bytes, and returns where they start. It may replace {@code out}. */

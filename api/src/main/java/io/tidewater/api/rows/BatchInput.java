@@ -1,5 +1,6 @@
 package io.tidewater.api.rows;
 
+import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 
 /** A position in an encoded batch. Every read is checked against the batch's end. */
@@ -50,18 +51,20 @@ final class BatchInput {
     }
 
     int readVarint() {
-        if (position < end && bytes[position] >= 0) {
-            return bytes[position++];
+        return position < end && bytes[position] >= 0 ? bytes[position++] : readLongVarint();
+    }
+
+    private int readLongVarint() {
+        var rest = ByteBuffer.wrap(bytes, position, end - position);
+        try {
+            int value = Varint.read(rest);
+            position = rest.position();
+            return value;
+        } catch (BufferUnderflowException e) {
+            throw malformed("it ends early");
+        } catch (IllegalArgumentException e) {
+            throw malformed(String.valueOf(e.getMessage()));
         }
-        long value = 0;
-        for (int shift = 0; shift < 35; shift += 7) {
-            byte next = bytes[take(1)];
-            value |= (next & 0x7FL) << shift;
-            if (next >= 0 && value <= Integer.MAX_VALUE) {
-                return (int) value;
-            }
-        }
-        throw malformed("a length is out of range");
     }
 
     /** Fails unless the bytes left could hold this many slots in each of so many columns. */

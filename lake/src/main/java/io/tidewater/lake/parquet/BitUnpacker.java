@@ -1,5 +1,7 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.Varint;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Reads Parquet's hybrid of run lengths and bit packing, any number of values at a time. */
@@ -41,18 +43,13 @@ final class BitUnpacker {
     }
 
     private void startRun() {
-        long header = 0;
-        int next;
-        int shift = 0;
-        do {
-            next = nextByte();
-            header |= (long) (next & 0x7F) << shift;
-            shift += 7;
-        } while (next >= 0x80 && shift < Integer.SIZE);
+        var rest = ByteBuffer.wrap(bytes, at, end - at);
+        long header = Varint.read(rest);
+        at = rest.position();
         packed = (header & 1) == 1;
         leftInRun = packed ? (header >>> 1) * 8 : header >>> 1;
         repeated = 0;
-        for (shift = 0; !packed && shift < bits; shift += Byte.SIZE) {
+        for (int shift = 0; !packed && shift < bits; shift += Byte.SIZE) {
             repeated |= nextByte() << shift;
         }
     }

@@ -1,5 +1,6 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.LittleEndian;
 import java.io.OutputStream;
 import java.util.Arrays;
@@ -59,11 +60,8 @@ final class ByteSink extends OutputStream {
     }
 
     void writeVarint(int value) {
-        int rest = value;
-        for (; (rest & ~0x7F) != 0; rest >>>= 7) {
-            write(rest | 0x80);
-        }
-        write(rest);
+        int at = extend(Varint.sizeOf(value));
+        Varint.write(value, bytes, at);
     }
 
     void fill(int value, int count) {

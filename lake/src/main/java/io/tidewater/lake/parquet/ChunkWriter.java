@@ -1,5 +1,6 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Type;
@@ -80,11 +81,11 @@ final class ChunkWriter {
 
     /** Takes the pages of the block's next column as they are. */
     void addSaved(ByteBuffer block) {
-        slots += PageBlocks.readVarint(block);
-        nulls += PageBlocks.readVarint(block);
-        bounds.addNans(PageBlocks.readVarint(block));
-        plainPages += PageBlocks.readVarint(block);
-        uncompressedBytes += PageBlocks.readVarint(block);
+        slots += Varint.read(block);
+        nulls += Varint.read(block);
+        bounds.addNans(Varint.read(block));
+        plainPages += Varint.read(block);
+        uncompressedBytes += Varint.read(block);
         work.body.truncate(0);
         PageBlocks.copyBytes(block, work.body);
         bounds.add(work.body);

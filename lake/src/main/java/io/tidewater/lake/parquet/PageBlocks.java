@@ -1,5 +1,6 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.core.port.BlockCodec;
@@ -60,21 +61,11 @@ public final class PageBlocks implements BlockCodec {
                 4096, blocks.stream().mapToInt(ByteBuffer::remaining).reduce(0, Math::addExact));
     }
 
-    static int readVarint(ByteBuffer block) {
-        int value = 0;
-        for (int shift = 0; shift < Integer.SIZE; shift += 7) {
-            byte next = block.get();
-            value |= (next & 0x7F) << shift;
-            if (next >= 0 && value >= 0) {
-                return value;
-            }
-        }
-        throw new IllegalArgumentException("a block has a number that is out of range");
-    }
+    
 
     /** Moves a length and that many bytes, without the length. */
     static void copyBytes(ByteBuffer block, ByteSink to) {
-        int length = readVarint(block);
+        int length = Varint.read(block);
         if (length > block.remaining()) {
             throw new IllegalArgumentException("a block is cut short");
         }

@@ -1,5 +1,6 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import java.io.IOException;
@@ -83,7 +84,7 @@ public final class ParquetWriter {
             for (long bytes = 0; next < blocks.size() && bytes < ROW_GROUP_BYTES / 2 && rows < ROW_GROUP_ROWS; next++) {
                 ByteBuffer block = blocks.get(next).duplicate();
                 bytes += block.remaining();
-                rows += PageBlocks.readVarint(block);
+                rows += Varint.read(block);
                 group.add(block);
             }
             writeRowGroup(rows, writer -> group.forEach(writer::addSaved));
