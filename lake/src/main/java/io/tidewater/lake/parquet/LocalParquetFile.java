@@ -26,7 +26,7 @@ public final class LocalParquetFile implements Closeable {
         this.channel = channel;
         var origin = new Origin(path.toString(), ErrorCode.BAD_REQUEST);
         this.reader = origin.reading(() ->
-                new ParquetReader(origin, tail(Footer.length(tail(Footer.TRAILER_BYTES), channel.size()))));
+                new ParquetReader(origin, Footer.read(tail(Footer.length(tail(Footer.TRAILER_BYTES), channel.size())))));
         this.schema = origin.reading(reader::inferSchema);
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
@@ -24,7 +25,7 @@ public final class PageBlocks implements BlockCodec {
             block.truncate(0);
             block.writeVarint(batch.rowCount());
             long rowBytes = 1 + batch.sizeBytes() / batch.rowCount();
-            for (Leaf leaf : new WrittenSchema(batch.schema()).leaves()) {
+            for (Leaf leaf : WrittenSchema.of(batch.schema()).leaves()) {
                 var writer = new ChunkWriter(leaf, work, false);
                 writer.add(batch, 0, batch.rowCount(), rowBytes);
                 writer.saveTo(block);
@@ -42,14 +43,8 @@ public final class PageBlocks implements BlockCodec {
         try {
             var writer = new ParquetWriter(schema, file);
             writer.writeBlocks(blocks);
-            long rows = writer.finish().rows();
-            byte[] bytes = Arrays.copyOf(file.array(), file.size());
-            Iterator<RowGroupReader> groups = ParquetReader.ofDataFile("a pack's blocks", rows, bytes)
-                    .rowGroups(schema)
-                    .iterator();
-            return Iterators.flatMap(
-                    groups,
-                    group -> group.batches(range -> ByteBuffer.wrap(bytes, (int) range.offset(), range.length())));
+var origin = new ParquetReader.Origin("a pack's blocks", ErrorCode.CORRUPT);
+            return new ParquetReader(origin, writer.finishRowGroups()).batches(schema, file.array());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -1,5 +1,9 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.RowBatch;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
+import io.tidewater.lake.object.Iterators;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Field;
@@ -35,9 +39,9 @@ public final class ParquetReader {
         }
     }
 
-    ParquetReader(Origin origin, byte[] tail) throws IOException {
+    ParquetReader(Origin origin, FileMetaData metadata) throws IOException {
         this.origin = origin;
-        this.metadata = Footer.read(tail);
+        this.metadata = metadata;
         this.fields = StoredSchema.parse(metadata.schema);
         if (metadata.row_groups.stream().mapToLong(group -> group.num_rows).sum() != metadata.num_rows) {
             throw new IOException("its row groups do not add up to its row count");
@@ -54,7 +58,7 @@ public final class ParquetReader {
         var origin = new Origin(key, ErrorCode.CORRUPT);
         return origin.reading(() -> {
             Footer.verify(tail);
-            var reader = new ParquetReader(origin, tail);
+            var reader = new ParquetReader(origin, Footer.read(tail));
             if (reader.rowCount() != rows) {
                 throw new IOException("it has " + reader.rowCount() + " rows, but is listed with " + rows);
             }
@@ -73,6 +77,11 @@ public final class ParquetReader {
                 .filter(field -> ids.contains(field.field().id()))
                 .toList();
         return rowGroups(selected, new Schema(fieldsOf(selected)));
+    }
+
+    /** The batches of all the {@link #rowGroups}, given the file's bytes from its start. */
+    public Iterator<RowBatch> batches(Schema wanted, byte[] file) {
+        return Iterators.flatMap(rowGroups(wanted).iterator(), group -> group.batches(range -> ByteBuffer.wrap(file, (int) range.offset(), range.length())));
     }
 
     /** The file's own columns, numbered afresh. */

@@ -50,7 +50,7 @@ public final class ParquetWriter {
     /** The stream stays the caller's to close. */
     public ParquetWriter(Schema schema, OutputStream out) {
         this.schema = schema;
-        this.written = new WrittenSchema(schema);
+        this.written = WrittenSchema.of(schema);
         this.out = out;
         this.fileBounds = written.leaves().stream().map(Bounds::of).toList();
     }
@@ -96,20 +96,21 @@ public final class ParquetWriter {
 
     /** Writes the remaining rows and the footer. */
     public FileSummary finish() throws IOException {
+        FileMetaData metadata = finishRowGroups();
+        Footer.write(metadata, out);
+        out.flush();
+        return new FileSummary(metadata.num_rows, rowGroups.stream().map(RowGroup::getFile_offset).toList(), summarizeColumns(metadata.num_rows));
+    }
+
+    /** Writes the remaining rows, and gives what the footer would say. */
+    FileMetaData finishRowGroups() throws IOException {
         if (pendingRows > 0) {
             writePending();
         }
         start();
         long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
         var order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
-        Footer.write(
-                new FileMetaData(1, written.elements(), rows, rowGroups)
-                        .setCreated_by(CREATED_BY)
-                        .setColumn_orders(Collections.nCopies(written.leaves().size(), order)),
-                out);
-        out.flush();
-        return new FileSummary(
-                rows, rowGroups.stream().map(RowGroup::getFile_offset).toList(), summarizeColumns(rows));
+        return new FileMetaData(1, written.elements(), rows, rowGroups).setCreated_by(CREATED_BY).setColumn_orders(Collections.nCopies(written.leaves().size(), order));
     }
 
     private void start() throws IOException {

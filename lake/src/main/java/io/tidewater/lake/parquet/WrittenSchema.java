@@ -1,5 +1,7 @@
 package io.tidewater.lake.parquet;
 
+import com.github.benmanes.caffeine.cache.LoadingCache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import static org.apache.parquet.format.Type.BOOLEAN;
 import static org.apache.parquet.format.Type.BYTE_ARRAY;
 import static org.apache.parquet.format.Type.DOUBLE;
@@ -29,16 +31,28 @@ import org.apache.parquet.format.TimeUnit;
 import org.apache.parquet.format.TimestampType;
 import org.apache.parquet.format.UUIDType;
 
-/** A schema in Parquet's terms, mapped as Iceberg's specification says. */
+/** A schema in Parquet's terms, mapped as Iceberg's specification says. It is shared, and must not be changed. */
 final class WrittenSchema {
     private static final int MAX_INT32_PRECISION = 9;
+    private static final int MAX_CACHED_COLUMNS = 20_000;
+
+    /** A pack has a block for each of thousands of tables, and most tables share a schema with many others. */
+    private static final LoadingCache<Schema, WrittenSchema> RECENT = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(MAX_CACHED_COLUMNS)
+            .weigher((Schema _, WrittenSchema written) -> written.elements.size())
+            .build(WrittenSchema::new);
 
     private final List<SchemaElement> elements = new ArrayList<>();
     private final List<Leaf> leaves = new ArrayList<>();
 
-    WrittenSchema(Schema schema) {
+    private WrittenSchema(Schema schema) {
         elements.add(new SchemaElement("table").setNum_children(schema.size()));
         addFields(schema.fields(), List.of(), List.of(), List.of(), 0, 0);
+    }
+
+    static WrittenSchema of(Schema schema) {
+        return RECENT.get(schema);
     }
 
     List<SchemaElement> elements() {
