@@ -16,15 +16,4 @@ public final class Futures {
     public static CompletableFuture<Void> done() {
         return CompletableFuture.completedFuture(null);
     }
-
-    /** Gives {@code to} the outcome of {@code from}. */
-    public static <T> void pipe(CompletableFuture<? extends T> from, CompletableFuture<T> to) {
-        from.whenComplete((value, failure) -> {
-            if (failure == null) {
-                to.complete(value);
-            } else {
-                to.completeExceptionally(failure);
-            }
-        });
-    }
 }

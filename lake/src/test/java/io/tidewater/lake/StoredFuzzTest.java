@@ -17,6 +17,7 @@ import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.record.LogObject;
@@ -95,7 +96,7 @@ class StoredFuzzTest {
                 Envelope.PACK_BLOCK,
                 key,
                 pack.bytes(),
-                bytes -> new UnmergedRows(TABLE, generations, List.of(bytes), new PageBlocks())
+                bytes -> new UnmergedRows(TABLE, generations, List.of(new CheckedRange(key, bytes)), new PageBlocks())
                         .batches()
                         .forEachRemaining(RowBatch::rows));
     }

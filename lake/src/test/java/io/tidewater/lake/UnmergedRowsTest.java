@@ -9,6 +9,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Generation.LoggedRows;
 import io.tidewater.api.table.Generation.PackRange;
+import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.record.TabletRef;
@@ -34,7 +35,7 @@ class UnmergedRowsTest {
                 0,
                 List.of(new PackRange("pack", 0, pack.length)),
                 List.of(logged(0, 4, "/d"), logged(1, 5L, "/e", null)));
-        var rows = new UnmergedRows(table.definition, List.of(generation), List.of(pack), table.lake.blocks());
+        var rows = rowsOf(table, generation, pack);
 
         table.appendBlocks(rows.blocks());
         var decoded = new ArrayList<RowBatch>();
@@ -56,12 +57,17 @@ class UnmergedRowsTest {
         var table = new TestTable(BEFORE);
         byte[] pack = pack(table, List.of(logged(0, 1, "/a")));
         var generation = new Generation(1, 2, 0, 0, List.of(new PackRange("short.pack", 0, pack.length)), List.of());
-        var rows = new UnmergedRows(table.definition, List.of(generation), List.of(pack), table.lake.blocks());
+        var rows = rowsOf(table, generation, pack);
 
         assertThatThrownBy(() -> rows.join(table.lake, table.nextPrefix()))
                 .hasMessageContaining("by 1 rows: [short.pack]");
         assertThatThrownBy(() -> rows.batches().forEachRemaining(_ -> {}))
                 .hasMessageContaining("by 1 rows: [short.pack]");
+    }
+
+    private static UnmergedRows rowsOf(TestTable table, Generation generation, byte[] pack) {
+        var range = new CheckedRange(generation.packed().getFirst().key(), pack);
+        return new UnmergedRows(table.definition, List.of(generation), List.of(range), table.lake.blocks());
     }
 
     private static byte[] pack(TestTable table, List<LoggedRows> logged) {

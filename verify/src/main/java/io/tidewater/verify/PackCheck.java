@@ -7,12 +7,12 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.core.manifest.Holdings;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
-import io.tidewater.core.pack.PackBuilder;
+import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.lake.parquet.PageBlocks;
 import io.tidewater.store.ObjectStore;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -72,11 +72,12 @@ final class PackCheck {
             faults.add("object %s has %d bytes, but is listed with %d", pack.key(), bytes.length, pack.sizeBytes());
             return;
         }
-        PackBuilder.check(pack.key(), bytes);
+        // Blocks that no generation uses any more are checked too, since packing again reads the whole pack.
+        var _ = new CheckedRange(pack.key(), bytes);
         for (Piece piece : piecesByPack.getOrDefault(pack.key(), List.of())) {
-            var range = ByteBuffer.wrap(bytes, (int) piece.range.offset(), piece.range.length());
-            piece.tally.rows.addAndGet(
-                    UnmergedRows.count(piece.tally.tablet.definition(), pack.key(), range, new PageBlocks()));
+            int start = (int) piece.range.offset();
+            var range = new CheckedRange(pack.key(), Arrays.copyOfRange(bytes, start, start + piece.range.length()));
+            piece.tally.rows.addAndGet(UnmergedRows.count(piece.tally.tablet.definition(), range, new PageBlocks()));
         }
         soundPacks.add(pack.key());
     }

@@ -126,7 +126,7 @@ public enum Envelope {
     }
 
     /** Checks the envelope at the buffer's position, moves past it, and gives its stored length. */
-    public int check(String key, ByteBuffer buffer) {
+    private int check(String key, ByteBuffer buffer) {
         int start = buffer.position();
         if (buffer.remaining() < HEADER_BYTES + CHECKSUM_BYTES
                 || buffer.getShort(start) != MAGIC

@@ -10,13 +10,16 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
+import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Lake;
 import java.time.Duration;
+import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Turns generations into Parquet. In a burst of checkpoints it copies the packs' pages rather than encode them afresh, and
@@ -41,7 +44,7 @@ public final class Encoder {
     /** Encodes another node's pass if a worker is free now, since the owner can otherwise do it as soon. On the loop. */
     public void help(Call.EncodePass pass, CompletableFuture<Reply> reply) {
         boolean started = pool.runIfIdle(() -> env.loop()
-                .resume(encodeHere(pass))
+                .resume(encodeHere(pass, () -> check(pass)))
                 .whenComplete((encoded, failure) ->
                         reply.complete(failure == null ? toReply(encoded) : Reply.Failure.of(failure))));
         if (!started) {
@@ -55,7 +58,11 @@ public final class Encoder {
         return env.loop()
                 .resume(reader.fetch(GenerationReader.rangesOf(generations)))
                 .thenCompose(ranges -> {
-                    var pass = new Call.EncodePass(table, generations, ranges, keyPrefix);
+                    var pass = new Call.EncodePass(
+                            table,
+                            generations,
+                            ranges.stream().map(CheckedRange::bytes).toList(),
+                            keyPrefix);
                     if (worker.isPressed()
                             && env.lake()
                                     .canJoin(
@@ -63,30 +70,41 @@ public final class Encoder {
                                             generations.stream()
                                                     .mapToLong(Generation::bytes)
                                                     .sum())) {
-                        return joinHere(pass);
+                        return joinHere(pass, ranges);
                     }
                     String helper = worker.moveToHelper();
                     return helper == null
-                            ? encodeHere(pass)
+                            ? encodeHere(pass, () -> ranges)
                             : encodeAt(helper, pass)
                                     .exceptionallyComposeAsync(
-                                            _ -> worker.moveBack().thenCompose(_ -> encodeHere(pass)), env.loop());
+                                            _ -> worker.moveBack().thenCompose(_ -> encodeHere(pass, () -> ranges)),
+                                            env.loop());
                 });
     }
 
-    private CompletableFuture<Lake.Encoded> encodeHere(Call.EncodePass pass) {
+    private CompletableFuture<Lake.Encoded> encodeHere(Call.EncodePass pass, Supplier<List<CheckedRange>> ranges) {
         return CompletableFuture.supplyAsync(
-                () -> env.lake().encode(pass.table(), rowsOf(pass).batches(), pass.keyPrefix()), env.workers());
+                () -> env.lake().encode(pass.table(), rowsOf(pass, ranges.get()).batches(), pass.keyPrefix()),
+                env.workers());
     }
 
-    private CompletableFuture<Lake.Encoded> joinHere(Call.EncodePass pass) {
+    private CompletableFuture<Lake.Encoded> joinHere(Call.EncodePass pass, List<CheckedRange> ranges) {
         counters.increment(Counters.Count.PASSES_COPIED);
-        return CompletableFuture.supplyAsync(() -> rowsOf(pass).join(env.lake(), pass.keyPrefix()), env.workers());
+        return CompletableFuture.supplyAsync(
+                () -> rowsOf(pass, ranges).join(env.lake(), pass.keyPrefix()), env.workers());
     }
 
-    private UnmergedRows rowsOf(Call.EncodePass pass) {
+    private UnmergedRows rowsOf(Call.EncodePass pass, List<CheckedRange> ranges) {
         return new UnmergedRows(
-                pass.table(), pass.generations(), pass.ranges(), env.lake().blocks());
+                pass.table(), pass.generations(), ranges, env.lake().blocks());
+    }
+
+    /** The owner checked these bytes, but they have crossed the network since. */
+    private static List<CheckedRange> check(Call.EncodePass pass) {
+        Iterator<byte[]> sent = pass.ranges().iterator();
+        return GenerationReader.rangesOf(pass.generations()).stream()
+                .map(range -> new CheckedRange(range.key(), sent.next()))
+                .toList();
     }
 
     private CompletableFuture<Lake.Encoded> encodeAt(String helper, Call.EncodePass pass) {

@@ -34,13 +34,8 @@ public final class GenerationReader {
      * current schema, and throws rather than end with any row missing.
      */
     public CompletableFuture<Iterator<RowBatch>> read(TableDefinition table, Generation generation) {
-        return read(table, List.of(generation));
-    }
-
-    /** Like {@link #read(TableDefinition, Generation)}, for several generations in order. */
-    public CompletableFuture<Iterator<RowBatch>> read(TableDefinition table, List<Generation> generations) {
-        return fetch(rangesOf(generations))
-                .thenApply(ranges -> new UnmergedRows(table, generations, ranges, codec).batches());
+        return fetch(generation.packed())
+                .thenApply(ranges -> new UnmergedRows(table, List.of(generation), ranges, codec).batches());
     }
 
     public static List<PackRange> rangesOf(List<Generation> generations) {
@@ -49,8 +44,8 @@ public final class GenerationReader {
                 .toList();
     }
 
-    /** The checked bytes of each range. */
-    public CompletableFuture<List<byte[]>> fetch(List<PackRange> ranges) {
+    /** A range that is damaged in the cache is read from the store instead. */
+    public CompletableFuture<List<CheckedRange>> fetch(List<PackRange> ranges) {
         if (ranges.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
@@ -59,19 +54,16 @@ public final class GenerationReader {
                 .thenCompose(Futures::all);
     }
 
-    private CompletableFuture<byte[]> fetch(PackRange range) {
+    private CompletableFuture<CheckedRange> fetch(PackRange range) {
         Optional<byte[]> cached = cache.read(range.key(), range.offset(), range.length());
         if (cached.isPresent()) {
             try {
-                PackBuilder.check(range.key(), cached.get());
-                return CompletableFuture.completedFuture(cached.get());
+                return CompletableFuture.completedFuture(new CheckedRange(range.key(), cached.get()));
             } catch (TidewaterException damagedOnDisk) {
                 cache.evict(range.key());
             }
         }
-        return store.getRange(range.key(), range.offset(), range.length()).thenApply(bytes -> {
-            PackBuilder.check(range.key(), bytes);
-            return bytes;
-        });
+        return store.getRange(range.key(), range.offset(), range.length())
+                .thenApply(bytes -> new CheckedRange(range.key(), bytes));
     }
 }

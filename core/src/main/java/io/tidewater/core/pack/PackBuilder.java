@@ -1,6 +1,5 @@
 package io.tidewater.core.pack;
 
-import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.Generation;
@@ -46,7 +45,7 @@ public final class PackBuilder {
         });
     }
 
-    /** A pack of the blocks that are still in use in other packs, which are checked and copied as they are. */
+    /** A pack of the blocks that are still in use in other packs, copied as they are. */
     public static Built fromPacks(List<Source> sources, Map<String, byte[]> packs) {
         return new PackBuilder().build(sources, source -> {
             var blocks = new ArrayList<ByteBuffer>();
@@ -82,14 +81,6 @@ public final class PackBuilder {
         return BatchCodec.decodeAll(
                 table.schemas().get(run.getFirst().schemaId()),
                 run.stream().map(LoggedRows::batch).toList());
-    }
-
-    /** Throws {@link ErrorCode#CORRUPT} unless the bytes are whole blocks. */
-    public static void check(String key, byte[] blocks) {
-        var buffer = ByteBuffer.wrap(blocks);
-        do {
-            Envelope.PACK_BLOCK.check(key, buffer);
-        } while (buffer.hasRemaining());
     }
 
     private static ByteBuffer block(int schemaId, byte[] rows) {

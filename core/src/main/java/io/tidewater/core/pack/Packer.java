@@ -22,7 +22,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 
 /**
  * Moves a shard's logged rows into packs, so that memory is freed and the log can be trimmed, and packs old packs again
@@ -129,7 +128,7 @@ public final class Packer {
                 .thenApplyAsync(
                         contents -> {
                             var byKey = new HashMap<String, byte[]>();
-                            IntStream.range(0, keys.size()).forEach(i -> byKey.put(keys.get(i), contents.get(i)));
+                            contents.forEach(pack -> byKey.put(pack.key(), pack.bytes()));
                             return PackBuilder.fromPacks(sources, byKey);
                         },
                         env.chores());

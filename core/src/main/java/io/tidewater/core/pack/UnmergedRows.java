@@ -45,11 +45,12 @@ public final class UnmergedRows {
 
     private final TableDefinition table;
     private final List<Generation> generations;
-    private final List<byte[]> fetched;
+    private final List<CheckedRange> fetched;
     private final BlockCodec codec;
 
-    /** {@code fetched} holds the checked bytes of {@link GenerationReader#rangesOf} the generations. */
-    public UnmergedRows(TableDefinition table, List<Generation> generations, List<byte[]> fetched, BlockCodec codec) {
+    /** {@code fetched} holds the {@link GenerationReader#rangesOf} the generations. */
+    public UnmergedRows(
+            TableDefinition table, List<Generation> generations, List<CheckedRange> fetched, BlockCodec codec) {
         this.table = table;
         this.generations = generations;
         this.fetched = fetched;
@@ -69,7 +70,7 @@ public final class UnmergedRows {
                     parts = parts().iterator();
                 }
                 while (!current.hasNext() && parts.hasNext()) {
-                    current = batchesOf(parts.next());
+                    current = batchesOf(parts.next(), table, codec);
                 }
                 if (!current.hasNext()) {
                     requireAll(rowsGiven);
@@ -103,7 +104,8 @@ public final class UnmergedRows {
             if (part instanceof Packed packed && packed.schemaId == table.schemaId()) {
                 blocks.addAll(packed.blocks);
             } else {
-                batchesOf(part).forEachRemaining(batch -> blocks.add(ByteBuffer.wrap(codec.encode(batch))));
+                batchesOf(part, table, codec)
+                        .forEachRemaining(batch -> blocks.add(ByteBuffer.wrap(codec.encode(batch))));
             }
         }
         return blocks;
@@ -124,13 +126,12 @@ public final class UnmergedRows {
     }
 
     /** The rows in one range of a pack, for a caller that knows of no generation. */
-    public static long count(TableDefinition table, String key, ByteBuffer range, BlockCodec codec) {
-        var rows = new UnmergedRows(table, List.of(), List.of(), codec);
+    public static long count(TableDefinition table, CheckedRange range, BlockCodec codec) {
         var parts = new ArrayList<Part>();
-        addBlocks(parts, key, range);
+        addBlocks(parts, range);
         long count = 0;
         for (Part part : parts) {
-            for (Iterator<RowBatch> batches = rows.batchesOf(part); batches.hasNext(); ) {
+            for (Iterator<RowBatch> batches = batchesOf(part, table, codec); batches.hasNext(); ) {
                 count += batches.next().rowCount();
             }
         }
@@ -139,20 +140,17 @@ public final class UnmergedRows {
 
     private List<Part> parts() {
         var parts = new ArrayList<Part>();
-        Iterator<byte[]> ranges = fetched.iterator();
+        Iterator<CheckedRange> ranges = fetched.iterator();
         for (Generation generation : generations) {
-            for (PackRange range : generation.packed()) {
-                addBlocks(parts, range.key(), ByteBuffer.wrap(ranges.next()));
-            }
+            generation.packed().forEach(_ -> addBlocks(parts, ranges.next()));
             PackBuilder.runs(generation.logged()).forEach(run -> parts.add(new Logged(run)));
         }
         return parts;
     }
 
-    private static void addBlocks(List<Part> parts, String key, ByteBuffer range) {
-        while (range.hasRemaining()) {
-            ByteBuffer payload = Envelope.PACK_BLOCK.open(key, range);
-            int schemaId = reading(Set.of(key), payload::getInt);
+    private static void addBlocks(List<Part> parts, CheckedRange range) {
+        for (ByteBuffer payload : range.payloads()) {
+            int schemaId = reading(Set.of(range.key()), payload::getInt);
             if (parts.isEmpty()
                     || !(parts.getLast() instanceof Packed last
                             && last.schemaId == schemaId
@@ -161,12 +159,12 @@ public final class UnmergedRows {
             }
             var run = (Packed) parts.getLast();
             run.bytes += payload.remaining();
-            run.keys.add(key);
+            run.keys.add(range.key());
             run.blocks.add(payload);
         }
     }
 
-    private Iterator<RowBatch> batchesOf(Part part) {
+    private static Iterator<RowBatch> batchesOf(Part part, TableDefinition table, BlockCodec codec) {
         return switch (part) {
             case Logged logged ->
                 List.of(PackBuilder.join(table, logged.run()).project(table.schema()))

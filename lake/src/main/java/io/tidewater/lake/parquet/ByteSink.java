@@ -1,7 +1,7 @@
 package io.tidewater.lake.parquet;
 
-import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.LittleEndian;
+import io.tidewater.api.rows.Varint;
 import java.io.OutputStream;
 import java.util.Arrays;
 

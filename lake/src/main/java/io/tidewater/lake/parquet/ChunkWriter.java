@@ -1,8 +1,8 @@
 package io.tidewater.lake.parquet;
 
-import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Type;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -25,8 +25,8 @@ public final class LocalParquetFile implements Closeable {
     private LocalParquetFile(Path path, FileChannel channel) {
         this.channel = channel;
         var origin = new Origin(path.toString(), ErrorCode.BAD_REQUEST);
-        this.reader = origin.reading(() ->
-                new ParquetReader(origin, Footer.read(tail(Footer.length(tail(Footer.TRAILER_BYTES), channel.size())))));
+        this.reader = origin.reading(() -> new ParquetReader(
+                origin, Footer.read(tail(Footer.length(tail(Footer.TRAILER_BYTES), channel.size())))));
         this.schema = origin.reading(reader::inferSchema);
     }
 

@@ -1,11 +1,10 @@
 package io.tidewater.lake.parquet;
 
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.core.port.BlockCodec;
-import io.tidewater.lake.object.Iterators;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -43,7 +42,7 @@ public final class PageBlocks implements BlockCodec {
         try {
             var writer = new ParquetWriter(schema, file);
             writer.writeBlocks(blocks);
-var origin = new ParquetReader.Origin("a pack's blocks", ErrorCode.CORRUPT);
+            var origin = new ParquetReader.Origin("a pack's blocks", ErrorCode.CORRUPT);
             return new ParquetReader(origin, writer.finishRowGroups()).batches(schema, file.array());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -55,8 +54,6 @@ var origin = new ParquetReader.Origin("a pack's blocks", ErrorCode.CORRUPT);
         return Math.addExact(
                 4096, blocks.stream().mapToInt(ByteBuffer::remaining).reduce(0, Math::addExact));
     }
-
-    
 
     /** Moves a length and that many bytes, without the length. */
     static void copyBytes(ByteBuffer block, ByteSink to) {

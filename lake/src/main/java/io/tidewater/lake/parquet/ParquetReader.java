@@ -1,14 +1,14 @@
 package io.tidewater.lake.parquet;
 
-import io.tidewater.api.rows.RowBatch;
-import java.nio.ByteBuffer;
-import java.util.Iterator;
-import io.tidewater.lake.object.Iterators;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.lake.object.Iterators;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;
@@ -81,7 +81,9 @@ public final class ParquetReader {
 
     /** The batches of all the {@link #rowGroups}, given the file's bytes from its start. */
     public Iterator<RowBatch> batches(Schema wanted, byte[] file) {
-        return Iterators.flatMap(rowGroups(wanted).iterator(), group -> group.batches(range -> ByteBuffer.wrap(file, (int) range.offset(), range.length())));
+        return Iterators.flatMap(
+                rowGroups(wanted).iterator(),
+                group -> group.batches(range -> ByteBuffer.wrap(file, (int) range.offset(), range.length())));
     }
 
     /** The file's own columns, numbered afresh. */

@@ -1,7 +1,7 @@
 package io.tidewater.lake.parquet;
 
-import io.tidewater.api.rows.Varint;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -99,7 +99,10 @@ public final class ParquetWriter {
         FileMetaData metadata = finishRowGroups();
         Footer.write(metadata, out);
         out.flush();
-        return new FileSummary(metadata.num_rows, rowGroups.stream().map(RowGroup::getFile_offset).toList(), summarizeColumns(metadata.num_rows));
+        return new FileSummary(
+                metadata.num_rows,
+                rowGroups.stream().map(RowGroup::getFile_offset).toList(),
+                summarizeColumns(metadata.num_rows));
     }
 
     /** Writes the remaining rows, and gives what the footer would say. */
@@ -110,7 +113,9 @@ public final class ParquetWriter {
         start();
         long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
         var order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
-        return new FileMetaData(1, written.elements(), rows, rowGroups).setCreated_by(CREATED_BY).setColumn_orders(Collections.nCopies(written.leaves().size(), order));
+        return new FileMetaData(1, written.elements(), rows, rowGroups)
+                .setCreated_by(CREATED_BY)
+                .setColumn_orders(Collections.nCopies(written.leaves().size(), order));
     }
 
     private void start() throws IOException {
