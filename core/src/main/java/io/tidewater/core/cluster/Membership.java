@@ -29,6 +29,9 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
+    /** For this long after a peer's last answer, a ping that fails is sent again almost at once. */
+    private static final int EAGER_TICKS = 8;
+
     private final String address;
     private final Environment env;
     private final Scheduler loop;
@@ -168,9 +171,13 @@ public final class Membership {
 
     /** Tells every peer this node's status now, rather than at the next ping. */
     public void announce() {
-        List.copyOf(peers.values()).stream()
-                .filter(peer -> !peer.dead && !peer.pinging)
-                .forEach(this::ping);
+        List.copyOf(peers.values()).stream().filter(peer -> !peer.dead).forEach(this::pingUnlessPinging);
+    }
+
+    private void pingUnlessPinging(Peer peer) {
+        if (!peer.pinging) {
+            ping(peer);
+        }
     }
 
     private Peer peerAt(String peerAddress) {
@@ -230,6 +237,7 @@ public final class Membership {
                 (replies, failure) -> {
                     timeout.cancel();
                     peer.pinging = false;
+                    peer.ticksUnanswered = Math.max(1, peer.ticksUnanswered);
                     if (failure == null
                             && replies.getFirst() instanceof Reply.Pong pong
                             && pong.status().address().equals(peer.address)) {
@@ -242,6 +250,9 @@ public final class Membership {
                             && peer.movedHeartbeats < 2) {
                         // A firewall can refuse too, which shows when the heartbeat goes on moving.
                         declareDead(peer, "nothing is listening there");
+                    } else if (failure != null && !peer.dead && peer.ticksUnanswered < EAGER_TICKS) {
+                        // A dying process closes its connections one by one, and its port may be the last.
+                        loop.schedule(timing.tick().dividedBy(8), () -> pingUnlessPinging(peer));
                     }
                 },
                 loop);
