@@ -20,7 +20,6 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -95,11 +94,24 @@ public final class ShardLog {
         return manifest.position() + (sending.isEmpty() ? 1 : 2);
     }
 
-    /** Whether rows for the tablet are among the records that are not applied yet. */
-    public boolean holdsRowsFor(TabletRef tablet) {
-        return Stream.concat(sending.stream(), waiting.stream())
-                .anyMatch(entry -> entry.record() instanceof LogRecord.Append append
-                        && append.tablet().equals(tablet));
+    /**
+     * Submits a seal ahead of the waiting records. None of them is acknowledged, so it need not cover their rows.
+     *
+     * @param rowsAreFinal runs, before the seal is sent, as soon as no rows for the tablet are ahead of it
+     */
+    public CompletableFuture<Reply> sealFirst(TabletRef tablet, Runnable rowsAreFinal) {
+        if (!isOpen()) {
+            return CompletableFuture.failedFuture(moved());
+        }
+        CompletableFuture<Reply> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
+        waiting.addFirst(waiting.removeLast());
+        sending.stream()
+                .filter(entry -> entry.record() instanceof LogRecord.Append append
+                        && append.tablet().index() == tablet.index()
+                        && append.tablet().table().equals(tablet.table()))
+                .findAny()
+                .ifPresentOrElse(rows -> rows.outcome().thenRun(rowsAreFinal), rowsAreFinal);
+        return sealed;
     }
 
     /** Writes what is waiting, then the fence, and closes. */

@@ -17,7 +17,6 @@ import io.tidewater.core.manifest.Views;
 import io.tidewater.core.merge.Merger;
 import io.tidewater.core.merge.Publisher;
 import io.tidewater.core.merge.Waiters;
-import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
 import java.time.Duration;
 import java.util.List;
@@ -49,11 +48,12 @@ final class CheckpointCalls {
     CompletableFuture<Reply> seal(Call.Seal call) {
         tenure.counters().increment(Counters.Count.SEALS);
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        CompletableFuture<Reply> logged = tenure.log().submit(new LogRecord.Seal(ref), Pace.NOW);
-        Tablet known = tenure.manifest().find(ref);
-        if (call.trigger() && known != null && !tenure.log().holdsRowsFor(known.ref())) {
-            merger.triggerAheadOfSeal(known);
-        }
+        CompletableFuture<Reply> logged = tenure.log().sealFirst(ref, () -> {
+            Tablet known = tenure.manifest().find(ref);
+            if (call.trigger() && known != null) {
+                merger.triggerAheadOfSeal(known);
+            }
+        });
         return logged.thenCompose(outcome -> {
             if (!(outcome instanceof Reply.Sealed sealed)) {
                 return CompletableFuture.completedFuture(outcome);
