@@ -2,7 +2,6 @@ package io.tidewater.core.layout;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
-import com.github.luben.zstd.ZstdDecompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -37,7 +36,6 @@ public enum Envelope {
 
     // Making a context costs more than compressing a small block with it.
     private static final ConcurrentLinkedDeque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();
-    private static final ConcurrentLinkedDeque<ZstdDecompressCtx> DECOMPRESSORS = new ConcurrentLinkedDeque<>();
 
     private final byte kind;
 
@@ -114,13 +112,11 @@ public enum Envelope {
             throw corrupt(key, "states the wrong length");
         }
         var payload = new byte[length];
-        ZstdDecompressCtx decompressor = Objects.requireNonNullElseGet(DECOMPRESSORS.poll(), ZstdDecompressCtx::new);
+
         try {
-            decompressor.decompressByteArray(payload, 0, length, buffer.array(), from, stored);
+            Zstandard.decompress(buffer.array(), from, stored, payload, 0);
         } catch (ZstdException e) {
             throw corrupt(key, "does not decompress");
-        } finally {
-            DECOMPRESSORS.push(decompressor);
         }
         return ByteBuffer.wrap(payload);
     }

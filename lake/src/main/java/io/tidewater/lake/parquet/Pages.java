@@ -1,9 +1,9 @@
 package io.tidewater.lake.parquet;
 
-import com.github.luben.zstd.Zstd;
 import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.snappy.SnappyDecompressor;
 import io.tidewater.api.Limits;
+import io.tidewater.core.layout.Zstandard;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -81,7 +81,7 @@ final class Pages {
         int inLength = in.length - from;
         int outLength = out.length - from;
         return switch (codec) {
-            case ZSTD -> Zstd.decompressByteArray(out, from, outLength, in, from, inLength);
+            case ZSTD -> Zstandard.decompress(in, from, inLength, out, from);
             case SNAPPY -> new SnappyDecompressor().decompress(in, from, inLength, out, from, outLength);
             case LZ4_RAW -> new Lz4Decompressor().decompress(in, from, inLength, out, from, outLength);
             case GZIP -> {

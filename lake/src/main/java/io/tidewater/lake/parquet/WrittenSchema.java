@@ -16,7 +16,6 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.parquet.format.ConvertedType;
 import org.apache.parquet.format.DateType;
