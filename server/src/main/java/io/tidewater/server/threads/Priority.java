@@ -22,7 +22,7 @@ public enum Priority {
     }
 
     /** A burst sets off a second or two of compiling, whose results would come too late for it. */
-    static void lowerOptimizingCompiler() {
+    public static void lowerOptimizingCompiler() {
         KernelThreads.named("C2 CompilerThre").forEach(id -> KernelThreads.setNiceness(id, BELOW_PASSES.niceness));
     }
 }
