@@ -32,6 +32,12 @@ public final class Limits {
     /** Streams are remembered until they are deleted, so this bounds a tablet's part of its manifest. */
     public static final int MAX_STREAMS_PER_TABLET = 100_000;
 
+    /** Characters in the id that a writer draws when it opens a stream. */
+    public static final int MAX_WRITER_ID_LENGTH = 128;
+
+    /** How long one call may ask a node to hold it. */
+    public static final long MAX_WAIT_MILLIS = 60_000;
+
     /** A checkpoint seals every tablet of its table. */
     public static final int MAX_TABLETS_PER_TABLE = 256;
 

@@ -22,7 +22,6 @@ import org.jspecify.annotations.Nullable;
 /** A node's view of who has each shard, which gives clients their routes. It is only ever a hint. Runs on the loop. */
 @SuppressWarnings("UndefinedEquals") // Futures are keys by identity.
 public final class Directory {
-    private static final long LONGEST_WAIT_MILLIS = 60_000;
 
     /** A node that serves a shard or is taking it over. */
     public record Holder(NodeStatus node, ShardStatus shard) {}
@@ -156,8 +155,7 @@ public final class Directory {
             return;
         }
         doubters.put(reply, call.doubted());
-        Scheduler.Timer expiry = loop.schedule(
-                Duration.ofMillis(Math.min(call.waitMillis(), LONGEST_WAIT_MILLIS)), () -> reply.complete(routes));
+        Scheduler.Timer expiry = loop.schedule(Duration.ofMillis(call.waitMillis()), () -> reply.complete(routes));
         reply.whenCompleteAsync(
                 (_, _) -> {
                     expiry.cancel();

@@ -97,7 +97,8 @@ public final class Node {
 
     /**
      * Answers a call without forwarding it. The future never fails: a refusal is a {@link Reply.Failure}. Cancelling it
-     * ends a long poll. An append's rows are usually checked on the calling thread.
+     * ends a long poll. An append's rows are usually checked on the calling thread. The caller has checked the
+     * call's other fields against the stated limits.
      */
     public CompletableFuture<Reply> handle(Call<?> call) {
         var reply = new CompletableFuture<Reply>();

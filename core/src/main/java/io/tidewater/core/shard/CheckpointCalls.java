@@ -26,7 +26,6 @@ import org.jspecify.annotations.Nullable;
 
 /** The steps of a checkpoint, and reading a tablet. Nothing here outlives the request that it serves (rule R10). */
 final class CheckpointCalls {
-    private static final long LONGEST_WATCH_MILLIS = 60_000;
 
     private final Tenure tenure;
     private final Lookup lookup;
@@ -103,9 +102,7 @@ final class CheckpointCalls {
                             waiters.until(tablet, call.generations(), () -> isPublished(tablet, call.generations()));
                     Scheduler.Timer expiry = tenure.env()
                             .loop()
-                            .schedule(
-                                    Duration.ofMillis(Math.clamp(call.waitMillis(), 0, LONGEST_WATCH_MILLIS)),
-                                    () -> woken.complete(null));
+                            .schedule(Duration.ofMillis(call.waitMillis()), () -> woken.complete(null));
                     abandoned.whenCompleteAsync(
                             (_, _) -> woken.cancel(false), tenure.env().loop());
                     return woken.whenComplete((_, _) -> expiry.cancel()).thenCompose(_ -> {

@@ -12,7 +12,6 @@ import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.port.RowDecoder;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
-import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -91,12 +90,6 @@ public final class RowChecker {
     }
 
     private LogRecord.Append check(Call.Append call, List<Schema> tableSchemas, int limitBytes) {
-        if (call.offset() < 0) {
-            throw new TidewaterException(ErrorCode.BAD_REQUEST, "an offset cannot be negative");
-        }
-        if (call.cursor() != null) {
-            requireAtMost(Limits.MAX_CURSOR_BYTES, call.cursor().getBytes(StandardCharsets.UTF_8).length, "a cursor");
-        }
         Schema schema = tableSchemas.get(call.schemaId());
         byte[] batch = call.rows();
         if (batch.length == 0) {
@@ -104,7 +97,7 @@ public final class RowChecker {
         } else if (call.format() != RowFormat.NATIVE) {
             batch = BatchCodec.encode(decoder.decode(call.format(), batch, schema, limitBytes));
         }
-        requireAtMost(Limits.MAX_BATCH_BYTES, batch.length, "a batch");
+
         int rows = BatchCodec.validate(schema, batch);
         return new LogRecord.Append(
                 refOf(call),
@@ -116,12 +109,5 @@ public final class RowChecker {
                 call.cursor(),
                 rows,
                 batch);
-    }
-
-    private static void requireAtMost(int limit, int bytes, String what) {
-        if (bytes > limit) {
-            throw new TidewaterException(
-                    ErrorCode.LIMIT_EXCEEDED, what + " of " + bytes + " bytes is over the limit of " + limit);
-        }
     }
 }

@@ -1,8 +1,6 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -21,7 +19,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Opening, appending to, listing and deleting streams. */
 final class StreamCalls {
-    private static final int MAX_WRITER_LENGTH = 128;
 
     /** Longer than a client waits between tries, so that the status does not flicker while one is being refused. */
     private static final Duration REFUSAL_LINGERS = Duration.ofSeconds(5);
@@ -46,8 +43,6 @@ final class StreamCalls {
     }
 
     CompletableFuture<Reply> open(Call.OpenStream call) {
-        requireLength("a stream's name", call.stream(), Limits.MAX_STREAM_NAME_LENGTH);
-        requireLength("a writer's id", call.writer(), MAX_WRITER_LENGTH);
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
         Optional.ofNullable(tenure.manifest().find(ref)).ifPresent(checker::remember);
         return tenure.log().submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), Pace.NOW);
@@ -135,13 +130,5 @@ final class StreamCalls {
         refusedAtNanos = tenure.env().loop().nanoTime();
         tenure.counters().increment(Counters.Count.APPENDS_REFUSED);
         return Reply.Failure.of(ErrorCode.BUSY, why);
-    }
-
-    private static void requireLength(String what, String text, int limit) {
-        if (text.isEmpty() || text.length() > limit) {
-            throw new TidewaterException(
-                    text.isEmpty() ? ErrorCode.BAD_REQUEST : ErrorCode.LIMIT_EXCEEDED,
-                    what + " has 1 to " + limit + " characters, not " + text.length());
-        }
     }
 }

@@ -1,6 +1,5 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -22,12 +21,9 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Pattern;
 
 /** Creating, describing, altering, dropping and listing tables. */
 final class TableCalls {
-    private static final Pattern UUID_TEXT = Pattern.compile("[0-9a-f]{8}(-[0-9a-f]{4}){3}-[0-9a-f]{12}");
-
     private final Tenure tenure;
     private final Manifest manifest;
     private final Lookup lookup;
@@ -47,14 +43,6 @@ final class TableCalls {
     }
 
     CompletableFuture<Reply> create(Call.CreateTable call) {
-        if (!UUID_TEXT.matcher(call.tableId()).matches()) {
-            throw new TidewaterException(ErrorCode.BAD_REQUEST, "a table's id must be a UUID in lower case");
-        }
-        if (call.tablets() < 1 || call.tablets() > Limits.MAX_TABLETS_PER_TABLE) {
-            throw new TidewaterException(
-                    ErrorCode.LIMIT_EXCEEDED,
-                    "a table has 1 to " + Limits.MAX_TABLETS_PER_TABLE + " tablets, not " + call.tablets());
-        }
         var definition = new TableDefinition(
                 call.table(),
                 call.tableId(),

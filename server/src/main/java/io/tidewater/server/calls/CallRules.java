@@ -14,7 +14,7 @@ import org.jspecify.annotations.Nullable;
 
 /** What a call must satisfy whatever the state of the cluster. The protocol never sees one that does not. */
 public final class CallRules {
-    static final long MAX_WAIT_MILLIS = 60_000;
+
     public static final int MAX_PAGE = 10_000;
 
     /** Far below overflow, whatever is added to it. */
@@ -41,7 +41,7 @@ public final class CallRules {
             }
             case Call.OpenStream open -> {
                 stream(open.tableId(), open.stream());
-                name("writer", open.writer(), MAX_SHORT_TEXT);
+                name("writer", open.writer(), Limits.MAX_WRITER_ID_LENGTH);
                 within("epoch", open.epoch(), 0, Long.MAX_VALUE);
             }
             case Call.DeleteStream delete -> {
@@ -69,11 +69,11 @@ public final class CallRules {
             case Call.Watch watch -> {
                 tableId(watch.tableId());
                 generations(watch.generations());
-                within("wait_millis", watch.waitMillis(), 0, MAX_WAIT_MILLIS);
+                within("wait_millis", watch.waitMillis(), 0, Limits.MAX_WAIT_MILLIS);
             }
             case Call.GetRoutes routes -> {
                 within("the length of doubted", routes.doubted().size(), 0, MAX_PAGE);
-                within("wait_millis", routes.waitMillis(), 0, MAX_WAIT_MILLIS);
+                within("wait_millis", routes.waitMillis(), 0, Limits.MAX_WAIT_MILLIS);
             }
             case Call.Relay relay -> {
                 require(!(relay.call() instanceof Call.Relay), "a relay cannot carry a relay");
