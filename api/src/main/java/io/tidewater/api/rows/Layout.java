@@ -1,6 +1,7 @@
 package io.tidewater.api.rows;
 
 import io.tidewater.api.schema.Type;
+import java.util.Arrays;
 
 /** How a type's values are held: one for each kind of {@link Column}. */
 public enum Layout {
@@ -39,6 +40,14 @@ public enum Layout {
             case LIST, MAP -> REPEATED;
             case STRUCT -> STRUCTS;
         };
+    }
+
+    /** A big-endian number in two's complement, extended to {@link #WIDE_BYTES}. */
+    public static byte[] signExtended(byte[] number, int offset, int length) {
+        byte[] wide = new byte[WIDE_BYTES];
+        Arrays.fill(wide, (byte) (number[offset] >> 7));
+        System.arraycopy(number, offset, wide, WIDE_BYTES - length, length);
+        return wide;
     }
 
     /** Whether a type held as bytes always has {@link #WIDE_BYTES} of them. */

@@ -4,7 +4,6 @@ import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
-import java.util.Arrays;
 
 /** Fits numbers to columns. Only a float or double column rounds, and nothing overflows. */
 final class Numbers {
@@ -57,10 +56,7 @@ final class Numbers {
             return;
         }
         byte[] shortest = unscaled.toByteArray();
-        byte[] wide = new byte[Layout.WIDE_BYTES];
-        Arrays.fill(wide, (byte) (unscaled.signum() < 0 ? -1 : 0));
-        System.arraycopy(shortest, 0, wide, wide.length - shortest.length, shortest.length);
-        column.appendBytes(wide);
+        column.appendBytes(Layout.signExtended(shortest, 0, shortest.length));
     }
 
     private static BigInteger unscaled(Number number, Type.Decimal type) {

@@ -2,6 +2,7 @@ package io.tidewater.bench.data;
 
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.Layout;
+import io.tidewater.api.rows.Times;
 import io.tidewater.api.rows.Values;
 import io.tidewater.api.schema.Type;
 import io.tidewater.bench.plan.Dice;
@@ -20,7 +21,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Generates one column's values straight into arrays. Each is a function of its slot alone. Thread-safe. */
 final class ColumnMaker {
-    private static final long MICROS_A_DAY = 86_400_000_000L;
 
     private final ColumnSpec spec;
     private final Dice dice;
@@ -70,7 +70,7 @@ final class ColumnMaker {
             case Gen.Random _ when kind == Type.Kind.BOOLEAN -> this::booleans;
             case Gen.Random(Range length) -> bytes(length, LongUnaryOperator.identity(), randomFiller());
             case Gen.Text(Range length) -> bytes(length, LongUnaryOperator.identity(), new Text.Words(dice));
-            case Gen.Clock(Range lag) -> clock(lag, kind == Type.Kind.DATE ? MICROS_A_DAY : 1);
+            case Gen.Clock(Range lag) -> clock(lag, kind == Type.Kind.DATE ? Times.MICROS_PER_DAY : 1);
             case Gen.Repeated(Range length, List<ColumnSpec> parts) -> repeated(length, makersOf(parts, dice));
             case Gen.Struct(List<ColumnSpec> fields) -> struct(makersOf(fields, dice));
         };

@@ -2,17 +2,13 @@ package io.tidewater.bench.data;
 
 import static java.nio.charset.StandardCharsets.US_ASCII;
 
+import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.bench.plan.Dice;
 import io.tidewater.bench.workload.Range;
-import java.lang.invoke.MethodHandles;
-import java.lang.invoke.VarHandle;
-import java.nio.ByteOrder;
 
 /** Ways to fill a stretch of an array from a hash. */
 final class Text {
     private static final byte[] ALPHABET = "abcdefghijklmnopqrstuvwxyz0123456789".getBytes(US_ASCII);
-    private static final VarHandle LONGS = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
-
     /** Each letter uses up a little over five bits of a hash. */
     private static final int LETTERS_A_HASH = 10;
 
@@ -65,8 +61,8 @@ final class Text {
                 int slot = (int) FREQUENCY.rank(Dice.derive(hash, word)) * SLOT;
                 int length = slots[slot + SLOT - 1];
                 if (at + SLOT <= to) {
-                    LONGS.set(into, at, (long) LONGS.get(slots, slot));
-                    LONGS.set(into, at + Long.BYTES, (long) LONGS.get(slots, slot + Long.BYTES));
+                    LittleEndian.putLong(into, at, LittleEndian.getLong(slots, slot));
+                    LittleEndian.putLong(into, at + Long.BYTES, LittleEndian.getLong(slots, slot + Long.BYTES));
                 } else {
                     System.arraycopy(slots, slot, into, at, Math.min(length, to - at));
                 }

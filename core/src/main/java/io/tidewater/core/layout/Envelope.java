@@ -13,7 +13,6 @@ import java.util.Arrays;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
-import java.util.zip.CRC32C;
 
 /**
  * The wrapping of everything that the core stores: {@code "TW"}, a kind, the format version, the stored and the
@@ -95,7 +94,7 @@ public enum Envelope {
                 .put((byte) FORMAT_VERSION)
                 .putInt(stored)
                 .putInt(length);
-        buffer.putInt(end, checksum(out, 0, end));
+        buffer.putInt(end, Checksums.crc32c(out, 0, end));
         return out.length == end + CHECKSUM_BYTES ? out : Arrays.copyOf(out, end + CHECKSUM_BYTES);
     }
 
@@ -142,17 +141,11 @@ public enum Envelope {
             throw corrupt(key, "is cut short");
         }
         int end = start + HEADER_BYTES + stored;
-        if (buffer.getInt(end) != checksum(buffer.array(), buffer.arrayOffset() + start, end - start)) {
+        if (buffer.getInt(end) != Checksums.crc32c(buffer.array(), buffer.arrayOffset() + start, end - start)) {
             throw corrupt(key, "fails its checksum");
         }
         buffer.position(end + CHECKSUM_BYTES);
         return stored;
-    }
-
-    private static int checksum(byte[] bytes, int offset, int length) {
-        var crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
     }
 
     private static TidewaterException corrupt(String key, String how) {

@@ -2,9 +2,9 @@ package io.tidewater.lake.object;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.core.layout.Checksums;
 import io.tidewater.core.port.Lake.Upload;
 import java.util.HexFormat;
-import java.util.zip.CRC32C;
 
 /**
  * Keys that carry their object's checksum: {@code <stem>-<crc32c>.<extension>}. Iceberg's formats have no place for a
@@ -28,8 +28,6 @@ public final class CheckedKeys {
     }
 
     private static String checksum(byte[] bytes) {
-        var crc = new CRC32C();
-        crc.update(bytes);
-        return HexFormat.of().toHexDigits((int) crc.getValue());
+        return HexFormat.of().toHexDigits(Checksums.crc32c(bytes, 0, bytes.length));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.Layout;
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.schema.Type;
 import java.math.BigInteger;
@@ -63,10 +64,7 @@ abstract sealed class Bounds {
      */
     private static byte[] signExtended(BigInteger negative) {
         byte[] fewest = negative.toByteArray();
-        byte[] bytes = new byte[2 * Long.BYTES];
-        Arrays.fill(bytes, (byte) -1);
-        System.arraycopy(fewest, 0, bytes, bytes.length - fewest.length, fewest.length);
-        return bytes;
+        return Layout.signExtended(fewest, 0, fewest.length);
     }
 
     private static long integer(byte[] bytes, int at, int width) {

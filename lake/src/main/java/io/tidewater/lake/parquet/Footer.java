@@ -1,12 +1,12 @@
 package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.LittleEndian;
+import io.tidewater.core.layout.Checksums;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
-import java.util.zip.CRC32C;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
 
@@ -25,7 +25,7 @@ final class Footer {
         footer.extend(Integer.BYTES);
         Util.writeFileMetaData(metadata, footer);
         int length = footer.size() - Integer.BYTES;
-        LittleEndian.putInt(footer.array(), 0, checksum(footer.array(), Integer.BYTES, length));
+        LittleEndian.putInt(footer.array(), 0, Checksums.crc32c(footer.array(), Integer.BYTES, length));
         footer.writeInt(length);
         footer.write(MAGIC);
         out.write(footer.array(), 0, footer.size());
@@ -51,7 +51,7 @@ final class Footer {
     /** For files that Tidewater wrote. */
     static void verify(byte[] tail) throws IOException {
         int start = metadataStart(tail);
-        if (LittleEndian.getInt(tail, start - Integer.BYTES) != checksum(tail, start, metadataLength(tail))) {
+        if (LittleEndian.getInt(tail, start - Integer.BYTES) != Checksums.crc32c(tail, start, metadataLength(tail))) {
             throw new IOException("its footer fails its checksum");
         }
     }
@@ -62,11 +62,5 @@ final class Footer {
 
     private static int metadataLength(byte[] tail) {
         return LittleEndian.getInt(tail, tail.length - TRAILER_BYTES);
-    }
-
-    private static int checksum(byte[] bytes, int offset, int length) {
-        var crc = new CRC32C();
-        crc.update(bytes, offset, length);
-        return (int) crc.getValue();
     }
 }

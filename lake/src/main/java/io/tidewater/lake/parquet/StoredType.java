@@ -18,7 +18,6 @@ import io.tidewater.api.rows.Times;
 import io.tidewater.api.schema.Type;
 import java.io.IOException;
 import java.math.BigInteger;
-import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 import java.util.function.UnaryOperator;
 import org.apache.parquet.format.ConvertedType;
@@ -151,13 +150,10 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
 
     private static DenseValues signExtend(DenseValues values) {
         var wide = new DenseValues();
-        byte[] value = new byte[Layout.WIDE_BYTES];
         int[] offsets = values.offsets();
         for (int i = 0; i < values.size(); i++) {
-            int length = offsets[i + 1] - offsets[i];
-            Arrays.fill(value, (byte) (values.data()[offsets[i]] >> 7));
-            System.arraycopy(values.data(), offsets[i], value, value.length - length, length);
-            wide.addBytes(value, 0, value.length);
+            wide.addBytes(
+                    Layout.signExtended(values.data(), offsets[i], offsets[i + 1] - offsets[i]), 0, Layout.WIDE_BYTES);
         }
         return wide;
     }

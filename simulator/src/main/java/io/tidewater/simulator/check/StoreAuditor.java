@@ -67,7 +67,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
     /** Uploads that no table uses, and lists of what is still to be deleted. */
     List<String> garbage() {
         return objects.keySet().stream()
-                .filter(key -> key.startsWith(Keys.UPLOADS) || key.startsWith("trash/"))
+                .filter(key -> key.startsWith(Keys.UPLOADS) || key.startsWith(Keys.TRASH))
                 .filter(key -> keysInUse.values().stream().noneMatch(keys -> keys.contains(key)))
                 .toList();
     }

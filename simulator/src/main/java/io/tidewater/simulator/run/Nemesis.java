@@ -200,7 +200,7 @@ final class Nemesis implements SimulatedStore.Observer {
 
     private void hold(Host sender, Duration length) {
         StoreRequest.Verb verb = dice.pick(Arrays.asList(StoreRequest.Verb.values()));
-        String prefix = dice.pick(List.of("", "shards/", Keys.UPLOADS, Keys.NODES));
+        String prefix = dice.pick(List.of("", Keys.SHARDS, Keys.UPLOADS, Keys.NODES));
         var rule = cluster.store()
                 .when(
                         request -> request.sender().equals(sender)

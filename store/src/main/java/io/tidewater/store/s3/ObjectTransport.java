@@ -63,8 +63,7 @@ final class ObjectTransport implements AutoCloseable {
         client = vertx.httpClientBuilder()
                 .with(options)
                 .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS))
-                // A connection's failure reaches its request, if it has one, and would otherwise be logged as an error
-                // too.
+                // A connection's failure already reaches its request, and need not be logged as well.
                 .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
                 .build();
     }
