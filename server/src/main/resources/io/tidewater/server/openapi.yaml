@@ -354,7 +354,7 @@ components:
         table_id: {type: string}
         tablet: {type: integer, format: int32}
         stream: {type: string}
-        writer: {type: string}
+        writer: {type: string, minLength: 1, maxLength: 128}
         epoch: {type: integer, format: int64}
     AppendCall:
       type: object
