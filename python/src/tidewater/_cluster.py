@@ -9,7 +9,7 @@ from random import Random
 
 from ._errors import ErrorCode, TidewaterError
 from ._protocol import RING_SIZE, Message, Transport, exchange, wait_of
-from ._timing import DOUBT_AFTER, REQUEST_TIMEOUT, RETRY
+from ._timing import DOUBT_AFTER, REQUEST_TIMEOUT, RETRY, Patience, now
 
 
 class RouteTable:
@@ -47,18 +47,22 @@ class Nodes:
         self.live: list[str] = []
         self.ever_answered = False
         self.last_fault = ""
+        self.patience = Patience()
         self._transport = transport
         self._random = random
         self._doubted = doubted
         self._failures_in_a_row: Counter[str] = Counter()
 
     async def send(self, address: str, calls: list[Message], timeout: float) -> list[Message]:
+        wait = max(map(wait_of, calls))
+        due = now() + wait
         try:
-            async with asyncio.timeout(timeout + max(map(wait_of, calls))):
+            async with asyncio.timeout(timeout + wait):
                 replies = await exchange(self._transport, address, calls)
         except TimeoutError:
             raise TidewaterError(ErrorCode.UNAVAILABLE, f"{address} did not answer") from None
         self.ever_answered = True
+        self.patience.answered(now() - due)
         del self._failures_in_a_row[address]
         return replies
 
@@ -84,7 +88,7 @@ class Nodes:
                 address = min(untried, key=self.risks)
                 untried.remove(address)
                 # One silent node is probably frozen. More mean that the cluster or this process is slow.
-                patience = min(REQUEST_TIMEOUT, DOUBT_AFTER * (1 << min(silences, 10)))
+                patience = min(REQUEST_TIMEOUT, self.patience.stretch(DOUBT_AFTER) * (1 << min(silences, 10)))
                 try:
                     [reply] = await self.send(address, [call_for(address)], patience)
                     if reply["result"] == "error":

@@ -39,6 +39,7 @@ class RouteFinder:
         self._trusted: str | None = None
         self._suspicion: asyncio.TimerHandle | None = None
         self._quick_polls = 0
+        self._fruitless_polls = 0
         self._last_start = -math.inf
 
     def look(self) -> None:
@@ -72,7 +73,9 @@ class RouteFinder:
             return
         self._trusted = None
         self._nodes.live = reply["nodes"]
-        if self._table.learn_all(reply["routes"]):
+        changed = self._table.learn_all(reply["routes"])
+        self._fruitless_polls = self._fruitless_polls + 1 if not changed and self._listener.in_doubt() else 0
+        if changed:
             self._listener.routes_changed()
 
     def _suspect(self) -> None:
@@ -90,6 +93,9 @@ class RouteFinder:
         self._trusted = None if wary else address
         if self._suspicion is not None:
             self._suspicion.cancel()
-        self._suspicion = asyncio.get_running_loop().call_later(_SUSPECT_AFTER, self._suspect)
-        wait = _WARY_WAIT_MILLIS if wary else _WAIT_MILLIS
+        stretch = self._nodes.patience.stretch
+        self._suspicion = asyncio.get_running_loop().call_later(stretch(_SUSPECT_AFTER), self._suspect)
+        # A node that answered and knew of no change is slow rather than frozen, and more polls would slow it further.
+        wary_wait = int(stretch(_WARY_WAIT_MILLIS << min(self._fruitless_polls, 4)))
+        wait = min(wary_wait, _WAIT_MILLIS) if wary else _WAIT_MILLIS
         return {"op": "routes", "doubted": self._table.routes, "wait_millis": wait if self._table.routes else 0}

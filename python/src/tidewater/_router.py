@@ -97,7 +97,7 @@ class Router:
         for pending in members:
             group.add(pending)
         group.request = asyncio.create_task(self._request(group, address, members))
-        group.timer = self._loop.call_later(DOUBT_AFTER, self._doubt, group)
+        group.timer = self._loop.call_later(self._nodes.patience.stretch(DOUBT_AFTER), self._doubt, group)
 
     def _doubt(self, group: Group) -> None:
         """The owner may be slow or frozen, and only the other nodes can tell. The request stays open meanwhile."""

@@ -19,6 +19,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -32,12 +33,16 @@ final class NodeConnections {
     /** Load balancers commonly forget a connection after a minute, sometimes without telling either end. */
     private static final Duration MAX_IDLE = Duration.ofSeconds(50);
 
+    /** Spare connections are left by a slow spell, and a node that thousands of clients use has few to spare. */
+    private static final Duration MAX_SPARE = Duration.ofSeconds(3);
+
     private final String address;
     private final Endpoint endpoint;
     private final EventLoop loop;
     private final @Nullable Tls tls;
     private final Set<Channel> open = new HashSet<>();
     private final Deque<Connection> idle = new ArrayDeque<>();
+    private boolean sweepDue;
     private boolean closed;
 
     NodeConnections(String address, Endpoint endpoint, EventLoop loop, @Nullable Tls tls) {
@@ -107,7 +112,7 @@ final class NodeConnections {
     }
 
     private void equip(Channel channel) {
-        var connection = new Connection(address, channel, idle::addFirst);
+        var connection = new Connection(address, channel, this::rest);
         if (tls != null) {
             channel.pipeline().addLast(tls.handlerFor(channel, endpoint));
         }
@@ -117,6 +122,26 @@ final class NodeConnections {
             open.remove(channel);
             idle.remove(connection);
         });
+    }
+
+    private void rest(Connection connection) {
+        idle.addFirst(connection);
+        sweepLater();
+    }
+
+    private void sweepLater() {
+        if (idle.size() > 1 && !sweepDue) {
+            sweepDue = true;
+            loop.schedule(this::sweep, MAX_SPARE.toNanos(), TimeUnit.NANOSECONDS);
+        }
+    }
+
+    private void sweep() {
+        sweepDue = false;
+        while (idle.size() > 1 && idle.getLast().idleNanos() > MAX_SPARE.toNanos()) {
+            idle.removeLast().channel().close();
+        }
+        sweepLater();
     }
 
     void close() {

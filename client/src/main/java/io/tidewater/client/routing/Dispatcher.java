@@ -36,7 +36,8 @@ final class Dispatcher implements RouteFinder.Listener {
     private final Map<@Nullable String, Group> resting = new HashMap<>();
 
     Dispatcher(Transport transport, Scheduler scheduler, RouterOptions options, Nodes nodes) {
-        this.context = new Inquiry.Context(transport, scheduler, options, nodes, this::doubts);
+        this.context = new Inquiry.Context(
+                transport, scheduler, options, nodes, new Patience(scheduler, options.doubtAfter()), this::doubts);
         this.scheduler = scheduler;
         this.finder = new RouteFinder(context, table, this);
     }
@@ -72,8 +73,9 @@ final class Dispatcher implements RouteFinder.Listener {
             calls.add(pending.call);
         }
         var request = Requests.send(context.transport(), address, calls);
+        long sentNanos = scheduler.nanoTime();
         group.request = request;
-        group.timer = scheduler.schedule(context.options().doubtAfter(), () -> unanswered(group, address));
+        group.timer = scheduler.schedule(context.patience().doubtAfter(), () -> unanswered(group, address));
         request.whenCompleteAsync(
                 (replies, thrown) -> {
                     if (!groups.contains(group)) {
@@ -81,6 +83,7 @@ final class Dispatcher implements RouteFinder.Listener {
                     }
                     TidewaterException fault = Requests.faultOf(address, calls.size(), replies, thrown);
                     if (fault == null) {
+                        context.patience().answered(sentNanos, calls.get(0));
                         answered(group, address, members, replies);
                     } else {
                         failed(group, address, fault);

@@ -19,7 +19,12 @@ import org.jspecify.annotations.Nullable;
 final class Inquiry {
     /** What every inquiry of one router shares. */
     record Context(
-            Transport transport, Scheduler scheduler, RouterOptions options, Nodes nodes, Predicate<String> doubted) {}
+            Transport transport,
+            Scheduler scheduler,
+            RouterOptions options,
+            Nodes nodes,
+            Patience patience,
+            Predicate<String> doubted) {}
 
     final CompletableFuture<Reply> result = new CompletableFuture<>();
 
@@ -63,6 +68,7 @@ final class Inquiry {
         var sent = Requests.send(context.transport(), next, List.of(call));
         request = sent;
         int attempt = attemptsAbandoned;
+        long sentNanos = scheduler.nanoTime();
         timer = scheduler.schedule(patience().plusMillis(Requests.waitMillis(call)), () -> {
             silences++;
             failed(next, new TidewaterException(ErrorCode.UNAVAILABLE, next + " did not answer"));
@@ -70,7 +76,7 @@ final class Inquiry {
         sent.whenCompleteAsync(
                 (replies, thrown) -> {
                     if (attempt == attemptsAbandoned) {
-                        finished(next, call, replies, thrown);
+                        finished(next, call, sentNanos, replies, thrown);
                     }
                 },
                 scheduler);
@@ -78,18 +84,19 @@ final class Inquiry {
 
     /** One silent node is probably frozen. More mean that the cluster or this process is slow, so waits grow. */
     private Duration patience() {
-        Duration grown = context.options().doubtAfter().multipliedBy(1L << Math.min(silences, 10));
+        Duration grown = context.patience().doubtAfter().multipliedBy(1L << Math.min(silences, 10));
         Duration cap = context.options().requestTimeout();
         return grown.compareTo(cap) < 0 ? grown : cap;
     }
 
-    private void finished(String from, Call<?> call, List<Reply> replies, @Nullable Throwable thrown) {
+    private void finished(String from, Call<?> call, long sentNanos, List<Reply> replies, @Nullable Throwable thrown) {
         TidewaterException fault = Requests.faultOf(from, 1, replies, thrown);
         if (fault != null) {
             failed(from, fault);
             return;
         }
         context.nodes().answered(from);
+        context.patience().answered(sentNanos, call);
         Reply reply = Requests.checked(call, replies.get(0));
         if (reply instanceof Reply.Failure failure) {
             failed(from, failure.toException());

@@ -49,6 +49,7 @@ final class RouteFinder {
     private boolean pollIsWary;
     private boolean pausing;
     private int quickPolls;
+    private int fruitlessPolls;
     private long lastStartNanos;
 
     RouteFinder(Inquiry.Context context, RouteTable table, Listener listener) {
@@ -102,9 +103,17 @@ final class RouteFinder {
         List<Route> known = table.routes();
         pollIsWary = context.doubted().test(address) || context.nodes().shaky(address);
         cancelSuspicion();
-        suspicion = pollIsWary ? null : context.scheduler().schedule(SUSPECT_AFTER, () -> suspect(address));
-        long wait = pollIsWary ? WARY_WAIT_MILLIS : WAIT_MILLIS;
+        suspicion = pollIsWary
+                ? null
+                : context.scheduler().schedule(context.patience().stretch(SUSPECT_AFTER), () -> suspect(address));
+        long wait = pollIsWary ? waryWaitMillis() : WAIT_MILLIS;
         return new Call.GetRoutes(known, known.isEmpty() ? 0 : wait);
+    }
+
+    /** A node that answered and knew of no change is slow rather than frozen, and more polls would only slow it further. */
+    private long waryWaitMillis() {
+        Duration usual = Duration.ofMillis(WARY_WAIT_MILLIS << Math.min(fruitlessPolls, 4));
+        return Math.min(WAIT_MILLIS, context.patience().stretch(usual).toMillis());
     }
 
     private void suspect(String address) {
@@ -143,7 +152,9 @@ final class RouteFinder {
         }
         var routes = (Reply.Routes) reply;
         context.nodes().learn(routes.nodes());
-        if (table.learnAll(routes.routes())) {
+        boolean changed = table.learnAll(routes.routes());
+        fruitlessPolls = !changed && listener.inDoubt() ? fruitlessPolls + 1 : 0;
+        if (changed) {
             listener.routesChanged();
         }
     }

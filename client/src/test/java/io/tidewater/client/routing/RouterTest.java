@@ -77,6 +77,26 @@ class RouterTest {
     }
 
     @Test
+    void silenceRaisesNoDoubtWhileAnswersAreSlowButDoesOnceTheyAreQuickAgain() {
+        router.call(append(0, 10));
+        run(2_000);
+        nodes.last().answer(new Reply.Appended(1));
+        nodes.polls.forEach(poll -> poll.answer(FakeNodes.allOn("a")));
+        run(0);
+        nodes.polls.clear();
+
+        router.call(append(1, 10));
+        run(2_000);
+        assertThat(nodes.polls).isEmpty();
+
+        nodes.last().answer(new Reply.Appended(2));
+        run(20_000);
+        router.call(append(2, 10));
+        run(710);
+        assertThat(nodes.polls).hasSize(1);
+    }
+
+    @Test
     void aRequestIsAbortedOnlyWhenAllItsCallsAreCancelled() {
         var first = router.call(append(0, 10));
         var second = router.call(append(1, 10));
