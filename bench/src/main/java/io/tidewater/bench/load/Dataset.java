@@ -57,19 +57,24 @@ final class Dataset {
         return Objects.requireNonNull(makers.get(table.group().name()));
     }
 
-    /** A scan that breaks off in a way that a retry may cure is run again from its start. */
     Sighting read(Tidewater client, Read read, boolean baseOnly, Reader reader) throws InterruptedException {
         ScanRequest request = ScanRequest.all()
                 .withBaseOnly(baseOnly)
                 .withColumns(read.scope().allColumns() ? null : List.of(ColumnSpec.ROW_ID))
-                .withWhere(
-                        read.scope().lastMicros() == null
-                                ? null
-                                : ColumnSpec.DUE_AT + " >= '" + RowMaker.dueAt(read.sinceMicros()) + "'");
+                .withWhere(read.scope().lastMicros() == null ? null : dueAt(">=", read.sinceMicros()));
+        return scan(client, read.table(), request, reader);
+    }
+
+    /** A condition on the time at which a row was flushed. */
+    static String dueAt(String comparison, long micros) {
+        return ColumnSpec.DUE_AT + " " + comparison + " '" + RowMaker.dueAt(micros) + "'";
+    }
+
+    /** A scan that breaks off in a way that a retry may cure is run again from its start. */
+    Sighting scan(Tidewater client, Table table, ScanRequest request, Reader reader) throws InterruptedException {
         while (true) {
-            try (Scan scan = client.scan(nameOf(read.table()).toString(), request)) {
-                var inspection =
-                        new Inspection(makerOf(read.table()), read.scope().allColumns());
+            try (Scan scan = client.scan(nameOf(table).toString(), request)) {
+                var inspection = new Inspection(makerOf(table), request.columns() == null);
                 for (RowBatch batch : scan) {
                     inspection.add(batch);
                     reader.progressed();

@@ -1,18 +1,20 @@
 package io.tidewater.bench.load;
 
+import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.bench.history.Sighting;
 import io.tidewater.bench.plan.Plan;
-import io.tidewater.bench.plan.Read;
 import io.tidewater.bench.plan.Table;
-import io.tidewater.bench.workload.Workload.Scope;
 import io.tidewater.client.Tidewater;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** Reads whole tables after the drain, and gives up on a cluster that has stopped answering. Thread-safe. */
@@ -23,15 +25,19 @@ public final class FinalReader implements Dataset.Reader, AutoCloseable {
     /** Each client has one thread for all its sockets. */
     private static final int CLIENTS = 8;
 
+    private static final int ROWS_A_SPAN = 1_000_000;
+
     private static final Duration PATIENCE = Duration.ofMinutes(2);
 
     private final Dataset dataset;
+    private final long durationMicros;
     private final List<Tidewater> clients;
     private final AtomicLong lastProgressNanos = new AtomicLong(System.nanoTime());
     private final ScheduledExecutorService watchdog = Executors.newSingleThreadScheduledExecutor();
 
     public FinalReader(Plan plan, Access access) {
         this.dataset = new Dataset(plan, access);
+        this.durationMicros = plan.workload().durationMicros();
         this.clients = Stream.generate(access::connect).limit(CLIENTS).toList();
         watchdog.scheduleWithFixedDelay(
                 () -> {
@@ -44,10 +50,35 @@ public final class FinalReader implements Dataset.Reader, AutoCloseable {
                 TimeUnit.SECONDS);
     }
 
+    /** One scan is checked at about a core's speed, so a large table is read as spans of time, side by side. */
     public Sighting read(Table table) {
+        int spans = Math.clamp((long) (table.rowsPerSecond() * durationMicros / 1e6 / ROWS_A_SPAN), 1, CLIENTS);
+        if (spans == 1) {
+            return read(table, 0, 1);
+        }
+        try (var threads = Executors.newFixedThreadPool(spans)) {
+            List<CompletableFuture<Sighting>> reads = IntStream.range(0, spans)
+                    .mapToObj(span -> CompletableFuture.supplyAsync(() -> read(table, span, spans), threads))
+                    .toList();
+            return reads.stream()
+                    .map(CompletableFuture::join)
+                    .reduce(Sighting::plus)
+                    .orElseThrow();
+        }
+    }
+
+    /** The first span has no beginning and the last no end, so that any row at all lies in exactly one. */
+    private Sighting read(Table table, int span, int spans) {
+        var bounds = new ArrayList<String>();
+        if (span > 0) {
+            bounds.add(Dataset.dueAt(">=", durationMicros * span / spans));
+        }
+        if (span < spans - 1) {
+            bounds.add(Dataset.dueAt("<", durationMicros * (span + 1) / spans));
+        }
+        ScanRequest request = ScanRequest.all().withWhere(bounds.isEmpty() ? null : String.join(" and ", bounds));
         try {
-            Tidewater client = clients.get(table.number() % CLIENTS);
-            return dataset.read(client, new Read(table, 0, Scope.EVERYTHING), false, this);
+            return dataset.scan(clients.get((table.number() + span) % CLIENTS), table, request, this);
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("the final read was interrupted");
