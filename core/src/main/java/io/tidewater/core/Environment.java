@@ -8,6 +8,7 @@ import io.tidewater.core.port.RowDecoder;
 import io.tidewater.store.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -17,12 +18,14 @@ import java.util.function.Supplier;
  * @param background encodes and decodes log objects, replays, and reads packs
  * @param chores makes packs and snapshots, which nobody waits for
  * @param workers encodes Parquet for passes
+ * @param busyNanos the CPU time that appends have taken, divided by the number of cores
  */
 public record Environment(
         Scheduler loop,
         Executor background,
         Executor chores,
         Executor workers,
+        LongSupplier busyNanos,
         ObjectStore store,
         Transport transport,
         Lake lake,

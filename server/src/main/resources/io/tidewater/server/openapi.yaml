@@ -646,6 +646,7 @@ components:
         steady: {type: boolean}
         draining: {type: boolean}
         store_reachable: {type: boolean}
+        capacity: {type: integer, format: int64}
         shards: {type: array, items: {$ref: '#/components/schemas/ShardStatus'}}
         pool: {$ref: '#/components/schemas/PoolStatus'}
     ShardStatus:

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param run names this run of its process
  * @param beat rises with every status that this run gives out
  * @param steady whether it has been up long enough to be handed shards
+ * @param capacity the load that would keep all its cores busy; absent until it has been busy for a while
  */
 public record NodeStatus(
         String address,
@@ -19,6 +20,7 @@ public record NodeStatus(
         boolean steady,
         boolean draining,
         boolean storeReachable,
+        @Nullable Long capacity,
         List<ShardStatus> shards,
         PoolStatus pool) {
     /**

@@ -67,7 +67,16 @@ class DiagnosisTest {
     private static Diagnosis cluster(boolean serving, boolean storeReachable, String... silent) {
         var shard = new ShardStatus("7", 1, serving, 0, 0, 1, 0, 0, 0, 0, null);
         var node = new NodeStatus(
-                "http://a", "run", 0, 1, true, false, storeReachable, List.of(shard), new PoolStatus(4, 0, 0, 0, 0, 0));
+                "http://a",
+                "run",
+                0,
+                1,
+                true,
+                false,
+                storeReachable,
+                null,
+                List.of(shard),
+                new PoolStatus(4, 0, 0, 0, 0, 0));
         var route = new Route("7", 0, HashSpace.SIZE, "http://a");
         return new Diagnosis(new Reply.Status(List.of(node), List.of(silent), List.of(route), serving));
     }

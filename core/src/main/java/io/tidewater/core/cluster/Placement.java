@@ -13,6 +13,7 @@ import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -26,19 +27,22 @@ public final class Placement {
     private static final long IDLE_LOAD = 200_000;
 
     /** A shard below this load is never split for being hot. */
-    private static final long HOT_LOAD = 20_000_000;
+    private static final long HOT_LOAD = 40_000_000;
 
     /** Nodes within this factor of the mean are left alone. */
-    private static final double TOLERANCE = 1.15;
+    private static final double TOLERANCE = 1.12;
 
     /** A move must narrow the gap between two nodes by a margin, or noise would send the shard back. */
     private static final double MARGIN = 1.3;
 
     /** A node this far above the mean, with no shard small enough to move, splits one. */
-    private static final double LOPSIDED = 1.2;
+    private static final double LOPSIDED = 1.15;
 
     /** About a tenth of what a node of four cores carries. */
-    private static final long BUSY_NODE = 8_000_000;
+    static final long BUSY_NODE = 12_000_000;
+
+    /** A node counts as at most this many times faster or slower than the median node, in case its measure is wrong. */
+    private static final double MOST_UNEQUAL = 3;
 
     public record Move(String shard, String from, NodeStatus to) {}
 
@@ -46,12 +50,21 @@ public final class Placement {
     public record Split(String shard, String owner, boolean forLoad) {}
 
     private final List<NodeStatus> able;
+    private final long medianCapacity;
+    private final boolean busy;
 
     /** @param live every live node, in order of address */
     public Placement(List<NodeStatus> live) {
         this.able = live.stream()
                 .filter(node -> node.storeReachable() && !node.draining())
                 .toList();
+        this.busy = able.stream().anyMatch(node -> loadOf(node) >= BUSY_NODE);
+        List<Long> capacities = able.stream()
+                .map(NodeStatus::capacity)
+                .filter(Objects::nonNull)
+                .sorted()
+                .toList();
+        this.medianCapacity = capacities.isEmpty() ? 0 : capacities.get(capacities.size() / 2);
     }
 
     /** The nodes that can take shards, in order of address. */
@@ -61,7 +74,7 @@ public final class Placement {
 
     /** Whether there is enough load that a needless move or split would be felt. */
     public boolean isBusy() {
-        return able.stream().anyMatch(node -> weightOf(node) >= BUSY_NODE);
+        return busy;
     }
 
     /**
@@ -122,9 +135,8 @@ public final class Placement {
 
     /** At most one move for each node: the heaviest gives to the lightest, the next to the next, and so on. */
     public List<Move> moves() {
-        List<NodeStatus> byWeight = able.stream()
-                .sorted(Comparator.comparingLong(Placement::weightOf))
-                .toList();
+        List<NodeStatus> byWeight =
+                able.stream().sorted(Comparator.comparingLong(this::weightOf)).toList();
         long mean = meanWeight();
         Deque<NodeStatus> takers =
                 new ArrayDeque<>(byWeight.stream().filter(NodeStatus::steady).toList());
@@ -136,15 +148,16 @@ public final class Placement {
             }
             long gap = weightOf(giver) - weightOf(taker);
             giver.shards().stream()
-                    .filter(shard -> weightOf(shard) * MARGIN < gap)
-                    .min(Comparator.comparingLong(shard -> Math.abs(gap - 2 * weightOf(shard))))
+                    .filter(shard -> weightOn(taker, shard) * MARGIN < gap)
+                    .min(Comparator.comparingLong(
+                            shard -> Math.abs(gap - weightOn(giver, shard) - weightOn(taker, shard))))
                     .ifPresent(shard -> moves.add(new Move(shard.id(), giver.address(), takers.removeFirst())));
         }
         return moves;
     }
 
     /** Where a draining node's shards go: the heaviest first, each to the node that is then lightest. */
-    public static List<Move> evacuate(NodeStatus leaver, List<NodeStatus> takers) {
+    public List<Move> evacuate(NodeStatus leaver, List<NodeStatus> takers) {
         var weights = new LinkedHashMap<NodeStatus, Long>();
         takers.forEach(node -> weights.put(node, weightOf(node)));
         var moves = new ArrayList<Move>();
@@ -154,7 +167,7 @@ public final class Placement {
                 .toList()) {
             NodeStatus lightest = Collections.min(weights.entrySet(), Map.Entry.comparingByValue())
                     .getKey();
-            weights.merge(lightest, weightOf(shard), Long::sum);
+            weights.merge(lightest, weightOn(lightest, shard), Long::sum);
             moves.add(new Move(shard.id(), leaver.address(), lightest));
         }
         return moves;
@@ -207,10 +220,27 @@ public final class Placement {
     }
 
     private long meanWeight() {
-        return able.stream().mapToLong(Placement::weightOf).sum() / Math.max(1, able.size());
+        return able.stream().mapToLong(this::weightOf).sum() / Math.max(1, able.size());
     }
 
-    private static long weightOf(NodeStatus node) {
+    /** Its load as a median node would feel it, so that equal weights mean equal room to spare. */
+    private long weightOf(NodeStatus node) {
+        return (long) (loadOf(node) * slownessOf(node));
+    }
+
+    private long weightOn(NodeStatus node, ShardStatus shard) {
+        return (long) (weightOf(shard) * slownessOf(node));
+    }
+
+    /** An idle cluster balances by count, whatever its nodes measured when they were last busy. */
+    private double slownessOf(NodeStatus node) {
+        Long capacity = node.capacity();
+        return capacity == null || capacity <= 0 || medianCapacity <= 0 || !busy
+                ? 1
+                : Math.clamp((double) medianCapacity / capacity, 1 / MOST_UNEQUAL, MOST_UNEQUAL);
+    }
+
+    private static long loadOf(NodeStatus node) {
         return node.shards().stream().mapToLong(Placement::weightOf).sum();
     }
 

@@ -11,7 +11,7 @@ import io.tidewater.core.record.LogRecord;
 public record Traffic(double load, double rowsPerSecond, long atMillis) {
     static final Traffic NONE = new Traffic(0, 0, 0);
 
-    private static final int APPEND_COST_BYTES = 2000;
+    private static final int APPEND_COST_BYTES = 6000;
     private static final double MEMORY_SECONDS = 10;
 
     public Traffic at(long millis) {

@@ -9,6 +9,7 @@ import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Counters;
 import io.tidewater.core.claim.Takeover;
 import io.tidewater.core.cluster.BucketWatch;
+import io.tidewater.core.cluster.Capacity;
 import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.cluster.Placement;
@@ -56,6 +57,7 @@ final class Steward implements Claims.Listener {
     private final BucketWatch buckets;
     private final Directory directory;
     private final Claims claims;
+    private final Capacity capacity;
     private final long startedAtMillis;
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final Map<Placement.Split, Integer> splitVotes = new HashMap<>();
@@ -83,6 +85,7 @@ final class Steward implements Claims.Listener {
         this.buckets = new BucketWatch(node.env(), timing, membership);
         this.directory = new Directory(map, loop, timing);
         this.claims = new Claims(mine, node, map, membership, peers, this);
+        this.capacity = new Capacity(node.env().busyNanos(), loop.nanoTime());
         this.startedAtMillis = loop.wallMillis();
         this.steadyAtNanos = loop.nanoTime() + timeout.toNanos();
         this.nextMoveNanos = loop.nanoTime();
@@ -119,6 +122,7 @@ final class Steward implements Claims.Listener {
                 loop.nanoTime() - steadyAtNanos >= 0,
                 draining || membership.isIsolated(),
                 storeReachable,
+                capacity.estimate(),
                 claims.statuses(),
                 node.pool().status(failing));
     }
@@ -221,6 +225,12 @@ final class Steward implements Claims.Listener {
         loop.schedule(timing.tick(), this::tick);
         membership.tick();
         buckets.tick();
+        capacity.observe(
+                loop.nanoTime(),
+                claims.statuses().stream()
+                        .mapToLong(NodeStatus.ShardStatus::load)
+                        .sum(),
+                claims.isQuiet() && !node.pool().hasTriggered());
         review();
         claims.standBy(placement, directory);
     }
@@ -368,7 +378,7 @@ final class Steward implements Claims.Listener {
                 || (claims.isQuiet() && claims.served().isEmpty())) {
             drained.complete(null);
         } else {
-            Placement.evacuate(self, takers).forEach(this::handOver);
+            placement.evacuate(self, takers).forEach(this::handOver);
         }
     }
 

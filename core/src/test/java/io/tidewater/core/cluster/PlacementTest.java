@@ -21,6 +21,7 @@ import org.junit.jupiter.api.Test;
 
 class PlacementTest {
     private final Map<String, List<ShardStatus>> owners = new TreeMap<>();
+    private final Map<String, Long> capacities = new TreeMap<>();
 
     @Test
     void anIdleClusterBalancesByCount() {
@@ -70,6 +71,30 @@ class PlacementTest {
                     .as("seed " + seed)
                     .isLessThan(100);
         }
+    }
+
+    @Test
+    void aSlowNodeCarriesLessAndNoiseInItsMeasureMovesNothingBack() {
+        start(3, 20, _ -> 10_000_000);
+        capacities.putAll(Map.of("node-0", 200_000_000L, "node-1", 100_000_000L, "node-2", 200_000_000L));
+
+        rebalance();
+
+        assertThat(owners.values()).extracting(List::size).containsExactly(8, 4, 8);
+        for (long measured : new long[] {90_000_000, 110_000_000}) {
+            capacities.put("node-1", measured);
+            assertThat(placement(load -> load).moves()).isEmpty();
+        }
+    }
+
+    @Test
+    void anIdleClusterForgetsWhichNodeWasSlow() {
+        start(2, 12, _ -> 0);
+        capacities.putAll(Map.of("node-0", 200_000_000L, "node-1", 100_000_000L));
+
+        rebalance();
+
+        assertThat(owners.values()).extracting(List::size).containsExactly(6, 6);
     }
 
     @Test
@@ -189,6 +214,7 @@ class PlacementTest {
                         true,
                         false,
                         true,
+                        capacities.get(node.getKey()),
                         node.getValue().stream()
                                 .map(held -> shard(held.id(), measured.applyAsLong(held.load())))
                                 .toList(),

@@ -38,6 +38,7 @@ final class Visibility {
                         node.steady(),
                         node.draining(),
                         node.storeReachable(),
+                        node.capacity(),
                         node.shards().stream().map(Visibility::hideProblem).toList(),
                         node.pool()))
                 .toList();

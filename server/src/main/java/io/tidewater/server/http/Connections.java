@@ -1,27 +1,37 @@
 package io.tidewater.server.http;
 
 import com.sun.management.UnixOperatingSystemMXBean;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.lang.management.ManagementFactory;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.SequencedSet;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
 
 /**
  * Keeps connections below a limit, because a node out of descriptors also loses its store, its cache and its peers. At
- * the limit a new connection displaces the one that has been idle longest, or is closed if none is.
+ * the limit a new connection displaces the one that has been idle longest, or is closed if none is. While the event
+ * loops are too far behind to do that, new connections wait in the kernel's queue.
  */
 public final class Connections {
-    /** For the store's sockets, cached packs, links to peers, and connections accepted but not yet counted. */
-    private static final int RESERVED_DESCRIPTORS = 2500;
+    /** For the store's sockets, cached packs, links to peers, and connections that have yet to displace one. */
+    private static final int RESERVED_DESCRIPTORS = 4000;
+
+    private static final int MOST_OVER_LIMIT = 64;
 
     private static final CharSequence PEER = HttpHeaders.createOptimized("tidewater-node");
 
     private final int limit;
     private final AtomicInteger open = new AtomicInteger();
+    private final AtomicInteger inUse = new AtomicInteger();
     private final LongAdder shed = new LongAdder();
 
     public Connections(int limit) {
@@ -49,6 +59,33 @@ public final class Connections {
         return shed.sum();
     }
 
+    /** How many have a client's request under way. */
+    int inUse() {
+        return inUse.get();
+    }
+
+    /** The handler for the listening socket. It counts connections as they are accepted, before any loop sees them. */
+    ChannelHandler newDoor() {
+        return new ChannelInboundHandlerAdapter() {
+            @Override
+            public void channelRead(ChannelHandlerContext context, Object accepted) {
+                Channel port = context.channel();
+                open.incrementAndGet();
+                acceptIfRoom(port);
+                ((Channel) accepted).closeFuture().addListener(_ -> {
+                    if (open.decrementAndGet() - limit == MOST_OVER_LIMIT - 1) {
+                        port.eventLoop().execute(() -> acceptIfRoom(port));
+                    }
+                });
+                context.fireChannelRead(accepted);
+            }
+        };
+    }
+
+    private void acceptIfRoom(Channel port) {
+        port.config().setAutoRead(open.get() - limit < MOST_OVER_LIMIT);
+    }
+
     OfLoop newLoop() {
         return new OfLoop();
     }
@@ -56,13 +93,12 @@ public final class Connections {
     /** One event loop's connections, confined to that loop. */
     final class OfLoop {
         private final SequencedSet<HttpConnection> idle = new LinkedHashSet<>();
-        private final SequencedSet<HttpConnection> all = new LinkedHashSet<>();
+        private final Set<HttpConnection> busy = new HashSet<>();
 
         void opened(HttpConnection connection) {
-            all.add(connection);
             idle.add(connection);
             connection.closeHandler(_ -> forget(connection));
-            if (open.incrementAndGet() > limit) {
+            if (open.get() > limit) {
                 HttpConnection longestIdle = idle.getFirst();
                 forget(longestIdle);
                 shed.increment();
@@ -75,8 +111,11 @@ public final class Connections {
             HttpConnection connection = request.connection();
             idle.remove(connection);
             if (!request.headers().contains(PEER)) {
+                if (busy.add(connection)) {
+                    inUse.incrementAndGet();
+                }
                 request.response().endHandler(_ -> {
-                    if (all.contains(connection)) {
+                    if (release(connection)) {
                         idle.add(connection);
                     }
                 });
@@ -85,9 +124,15 @@ public final class Connections {
 
         private void forget(HttpConnection connection) {
             idle.remove(connection);
-            if (all.remove(connection)) {
-                open.decrementAndGet();
+            release(connection);
+        }
+
+        private boolean release(HttpConnection connection) {
+            boolean wasBusy = busy.remove(connection);
+            if (wasBusy) {
+                inUse.decrementAndGet();
             }
+            return wasBusy;
         }
     }
 }

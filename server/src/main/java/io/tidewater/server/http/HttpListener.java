@@ -3,6 +3,7 @@ package io.tidewater.server.http;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.server.threads.NodeThreads;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
@@ -25,7 +26,7 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The node's one port and the event loops behind it: epoll where there is one, and otherwise NIO. */
+/** The node's one port and the event loops behind it. */
 public final class HttpListener implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
 
@@ -43,20 +44,25 @@ public final class HttpListener implements AutoCloseable {
 
     /** Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses requests. */
     public HttpListener(
-            InetSocketAddress address, @Nullable KeyCertOptions tls, int eventLoops, Connections connections) {
-        vertx = Vertx.vertx(new VertxOptions()
-                .setPreferNativeTransport(true)
-                .setEventLoopPoolSize(eventLoops)
-                .setFileSystemOptions(new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
+            InetSocketAddress address, @Nullable KeyCertOptions tls, NodeThreads threads, Connections connections) {
+        int eventLoops = threads.eventLoops();
+        vertx = Vertx.builder()
+                .withTransport(new PortTransport(connections))
+                .with(new VertxOptions()
+                        .setEventLoopPoolSize(eventLoops)
+                        .setFileSystemOptions(new FileSystemOptions()
+                                .setClassPathResolvingEnabled(false)
+                                .setFileCachingEnabled(false)))
+                .build();
         HttpServerOptions options = options().setSsl(tls != null).setKeyCertOptions(tls);
         String host = address.getAddress().getHostAddress();
         var shared = address.getPort() == 0
                 ? SocketAddress.sharedRandomPort(1, host)
                 : SocketAddress.inetSocketAddress(address);
-        Supplier<Deployable> oneLoop =
-                () -> _ -> newServer(options, connections.newLoop()).listen(shared);
+        Supplier<Deployable> oneLoop = () -> _ -> {
+            threads.appends().addThisThread();
+            return newServer(options, connections.newLoop()).listen(shared);
+        };
         try {
             vertx.deployVerticle(oneLoop, new DeploymentOptions().setInstances(eventLoops))
                     .toCompletionStage()

@@ -79,7 +79,7 @@ public final class Options {
             "connections",
             Kind.COUNT,
             "",
-            "Open connections, past which the longest idle is closed. Unset, the descriptor limit less 2,500.");
+            "Open connections, past which the longest idle is closed. Unset, the descriptor limit less 4,000.");
     public static final Setting<Integer> SCANS = add(
             "scans",
             Kind.COUNT,

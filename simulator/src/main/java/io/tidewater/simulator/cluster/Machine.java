@@ -68,6 +68,7 @@ public final class Machine {
                 threads,
                 threads,
                 threads,
+                () -> 0,
                 store,
                 cluster.network().seenFrom(process),
                 new ToyLake(store, threads, cluster::isUnencodable),

@@ -1,0 +1,86 @@
+package io.tidewater.server.http;
+
+import io.netty.bootstrap.ServerBootstrap;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFactory;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.ServerChannel;
+import io.netty.channel.socket.DatagramChannel;
+import io.netty.channel.socket.InternetProtocolFamily;
+import io.vertx.core.net.TcpConfig;
+import io.vertx.core.spi.transport.Transport;
+import java.util.concurrent.ThreadFactory;
+import org.jspecify.annotations.Nullable;
+
+/** Epoll where there is one, and otherwise NIO, with two hooks that Vert.x's options lack: on accepting, and on polling. */
+final class PortTransport implements Transport, io.vertx.core.transport.Transport {
+    private final Transport base;
+    private final Connections connections;
+
+    PortTransport(Connections connections) {
+        var preferred = io.vertx.core.transport.Transport.nativeTransport();
+        this.base = (preferred != null && preferred.available() ? preferred : NIO).implementation();
+        this.connections = connections;
+    }
+
+    @Override
+    public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
+        base.configure(config, domainSocket, bootstrap);
+        bootstrap.handler(connections.newDoor());
+    }
+
+    @Override
+    public EventLoopGroup eventLoopGroup(int type, int threads, ThreadFactory factory, int ioRatio) {
+        IoHandlerFactory plain = ioHandlerFactory();
+        IoHandlerFactory paced = executor -> new PacedPolling(plain.newHandler(executor), connections::inUse);
+        return new MultiThreadIoEventLoopGroup(threads, factory, type == IO_EVENT_LOOP_GROUP ? paced : plain);
+    }
+
+    @Override
+    public IoHandlerFactory ioHandlerFactory() {
+        return base.ioHandlerFactory();
+    }
+
+    @Override
+    @SuppressWarnings("deprecation")
+    public DatagramChannel datagramChannel(InternetProtocolFamily family) {
+        return base.datagramChannel(family);
+    }
+
+    @Override
+    public ChannelFactory<? extends DatagramChannel> datagramChannelFactory() {
+        return base.datagramChannelFactory();
+    }
+
+    @Override
+    public ChannelFactory<? extends Channel> channelFactory(boolean domainSocket) {
+        return base.channelFactory(domainSocket);
+    }
+
+    @Override
+    public ChannelFactory<? extends ServerChannel> serverChannelFactory(boolean domainSocket) {
+        return base.serverChannelFactory(domainSocket);
+    }
+
+    @Override
+    public String name() {
+        return "port";
+    }
+
+    @Override
+    public boolean available() {
+        return true;
+    }
+
+    @Override
+    public @Nullable Throwable unavailabilityCause() {
+        return null;
+    }
+
+    @Override
+    public Transport implementation() {
+        return this;
+    }
+}
