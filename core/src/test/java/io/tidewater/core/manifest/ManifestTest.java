@@ -17,7 +17,10 @@ import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -77,6 +80,25 @@ class ManifestTest {
         log(new LogRecord.Append(CLICKS, "s", 1, 2, 0, 0, "later", 1, new byte[1]));
         log(overtaken);
         assertThat(manifest.find(CLICKS).streams().states()).containsExactly(new StreamState("s", 1, 3, "later", 0));
+    }
+
+    @Test
+    void aBusyShardGivesBackEveryBatchAsItWasLogged() {
+        var random = new Random(1);
+        var records = new ArrayList<LogRecord>();
+        var batches = new ArrayList<ByteBuffer>();
+        // Enough to fill a slab, in batches both smaller and larger than a slab takes.
+        for (int offset = 0; offset < 40; offset++) {
+            byte[] batch = new byte[offset % 10 == 9 ? 1_100_000 : 300_000 + offset];
+            random.nextBytes(batch);
+            records.add(new LogRecord.Append(CLICKS, "s", 1, offset, 0, 0, null, 1, batch));
+            batches.add(ByteBuffer.wrap(batch));
+        }
+        manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, manifest.epoch(), 0, records));
+        assertThat(logged()).isEqualTo(batches);
+
+        log(new LogRecord.Seal(CLICKS));
+        assertThat(logged()).as("after a snapshot").isEqualTo(batches);
     }
 
     @Test
@@ -183,6 +205,13 @@ class ManifestTest {
 
     private Generations rows() {
         return manifest.find(CLICKS).generations();
+    }
+
+    private List<ByteBuffer> logged() {
+        return rows().unmerged().stream()
+                .flatMap(generation -> generation.logged().stream())
+                .map(Generation.LoggedRows::batch)
+                .toList();
     }
 
     private LogRecord.Packed packSoFar() {
