@@ -51,10 +51,7 @@ public interface ObjectStore {
     /** The URL under which outside readers find the key. */
     String locationOf(String key);
 
-    /**
-     * For each bucket, in order: how long its requests have been failing or waiting without
-     * one success, or zero when none is.
-     */
+    /** For each bucket, in order: how long its requests have failed or waited without one success, or zero. */
     List<Duration> silences();
 
     /** How long every bucket has been silent. */

@@ -37,7 +37,7 @@ public final class PackMirror {
         this.mustWait = mustWait;
     }
 
-    /** Copies these, the first first. Earlier copies are evicted, unless they have become the node's {@code own}. */
+    /** Copies these in order. Earlier copies are evicted, unless they have become the node's {@code own}. */
     public void keep(List<Holdings.Pack> packs, Set<String> own) {
         wanted = packs;
         Set<String> keys = packs.stream().map(Holdings.Pack::key).collect(Collectors.toSet());

@@ -2,6 +2,7 @@ package io.tidewater.lake.object;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.core.Futures;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,8 +32,7 @@ public final class LakeStore {
             int ahead = reads.size() - PARALLEL_READS;
             reads.add(ahead < 0 ? fetch(key) : reads.get(ahead).thenCompose(_ -> fetch(key)));
         }
-        return CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> reads.stream().map(CompletableFuture::join).toList());
+        return Futures.all(reads);
     }
 
     public CompletableFuture<byte[]> fetchRange(String key, long offset, int length) {

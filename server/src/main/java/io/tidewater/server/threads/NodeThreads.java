@@ -42,7 +42,7 @@ public final class NodeThreads implements AutoCloseable {
     }
 
     /**
-     * Every request passes through the loops several times, and in a burst waited for a core each time. Call it once they
+     * Every request passes through the loops several times, and must not wait for a core each time. Call it once they
      * are all running.
      */
     public void hurryLoops() {

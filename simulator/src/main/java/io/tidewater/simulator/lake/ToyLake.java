@@ -7,6 +7,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.Futures;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.store.ObjectStore;
@@ -54,10 +55,9 @@ public final class ToyLake implements Lake {
 
     /** The ids of the rows in these data files. */
     public static CompletableFuture<long[]> read(ObjectStore store, List<String> keys) {
-        List<CompletableFuture<byte[]>> files = keys.stream().map(store::get).toList();
-        return CompletableFuture.allOf(files.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> files.stream()
-                        .flatMapToLong(file -> Arrays.stream(idsIn(file.join())))
+        return Futures.all(keys.stream().map(store::get).toList())
+                .thenApply(files -> files.stream()
+                        .flatMapToLong(file -> Arrays.stream(idsIn(file)))
                         .toArray());
     }
 
