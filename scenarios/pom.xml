@@ -24,7 +24,18 @@
     </dependency>
     <dependency>
       <groupId>org.apache.iceberg</groupId>
+      <artifactId>iceberg-aws</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.iceberg</groupId>
       <artifactId>iceberg-data</artifactId>
+      <scope>test</scope>
+    </dependency>
+    <dependency>
+      <!-- Iceberg's S3FileIO does not load without it. -->
+      <groupId>software.amazon.awssdk</groupId>
+      <artifactId>kms</artifactId>
       <scope>test</scope>
     </dependency>
   </dependencies>
