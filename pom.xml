@@ -30,6 +30,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <iceberg.version>1.12.0</iceberg.version>
     <parquet.version>1.18.2</parquet.version>
+    <test.reports>surefire-reports</test.reports>
   </properties>
 
   <dependencyManagement>
@@ -208,6 +209,7 @@
         <version>3.6.1</version>
         <configuration>
           <argLine>--add-opens=java.base/java.nio=ALL-UNNAMED --enable-native-access=ALL-UNNAMED --sun-misc-unsafe-memory-access=allow</argLine>
+          <reportsDirectory>${project.build.directory}/${test.reports}</reportsDirectory>
           <failIfNoSpecifiedTests>false</failIfNoSpecifiedTests>
           <environmentVariables>
             <AWS_EC2_METADATA_DISABLED>true</AWS_EC2_METADATA_DISABLED>

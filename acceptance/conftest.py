@@ -1,11 +1,14 @@
-import os
-import shutil
 import subprocess
+from pathlib import Path
 
 import pytest
 
 from frail import FrailCluster
-from harness import LAUNCHER, DevCluster, MinioCluster
+from harness import LAUNCHER, MINIO, DevCluster, MinioCluster
+
+
+def pytest_addoption(parser: pytest.Parser) -> None:
+    parser.addoption("--minio", action="store_true", help="use MinIO in the tests that take one store for a run")
 
 
 @pytest.fixture(scope="session", autouse=True)
@@ -29,11 +32,10 @@ def dev(tmp_path):
     yield from running(DevCluster(tmp_path / "dev"))
 
 
-def on_minio(directory):
-    binary = os.environ.get("MINIO_BINARY") or shutil.which("minio")
-    if not binary:
+def on_minio(directory: Path) -> MinioCluster:
+    if not MINIO:
         pytest.skip("MinIO is not installed")
-    return MinioCluster(directory, binary)
+    return MinioCluster(directory)
 
 
 @pytest.fixture(scope="module", params=[DevCluster, on_minio], ids=["blob", "minio"])
@@ -48,6 +50,6 @@ def minio(tmp_path):
 
 
 @pytest.fixture
-def frail(tmp_path):
+def frail(tmp_path, pytestconfig):
     """Only its store is running: the test starts the nodes."""
-    yield from running(FrailCluster(tmp_path))
+    yield from running(FrailCluster(tmp_path, pytestconfig.getoption("minio")))

@@ -16,7 +16,18 @@ from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
 from typing import Any
 
-from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, Cluster, answers, free_port, wait_until
+from harness import (
+    CLEAN_ENV,
+    LAUNCHER,
+    PATIENCE_S,
+    Cluster,
+    admit_unsigned_requests,
+    answers,
+    free_port,
+    start_minio,
+    store_variables,
+    wait_until,
+)
 
 HEAP_MIB = 384
 BUCKET = "/lake"
@@ -92,8 +103,9 @@ class _Relay(BaseHTTPRequestHandler):
 class FrailCluster(Cluster):
     """Nothing restarts a node here, so one that runs out of memory stays dead."""
 
-    def __init__(self, directory: Path):
+    def __init__(self, directory: Path, on_minio: bool):
         self.directory = directory
+        self.on_minio = on_minio
         self.heap_mib = HEAP_MIB
         self.nodes: list[subprocess.Popen] = []
         self.urls = [f"http://127.0.0.1:{free_port()}" for _ in range(2)]
@@ -101,17 +113,17 @@ class FrailCluster(Cluster):
         self.env = {
             "TIDEWATER_URL": ",".join(self.urls),
             "TIDEWATER_STORE": f"s3:/{BUCKET}/frail",
-            "AWS_ENDPOINT_URL": f"http://127.0.0.1:{self.proxy.server_port}",
-            "AWS_ACCESS_KEY_ID": "acceptance",
-            "AWS_SECRET_ACCESS_KEY": "not-a-secret",
-            "AWS_REGION": "us-east-1",
-            "AWS_EC2_METADATA_DISABLED": "true",
+            **store_variables(f"127.0.0.1:{self.proxy.server_port}"),
         }
 
     def start(self) -> None:
         address = f"127.0.0.1:{self.proxy.store_port}"
-        self.store = self._launch("blob", "--dir", self.directory / "blob", "--listen", address)
-        wait_until(lambda: answers(f"http://{address}/_admin/stats"), "the store")
+        if self.on_minio:
+            self.store = start_minio(self.directory / "minio", address)
+            admit_unsigned_requests(address)
+        else:
+            self.store = self._launch("blob", "--dir", self.directory / "blob", "--listen", address)
+            wait_until(lambda: answers(f"http://{address}/_admin/stats"), "the store")
 
     def launch_nodes(self, *flags: str) -> None:
         self.nodes = [

@@ -4,6 +4,7 @@ import json
 import os
 import re
 import shlex
+import shutil
 import signal
 import socket
 import ssl
@@ -21,6 +22,9 @@ from pyiceberg.table import StaticTable
 ROOT = Path(__file__).resolve().parent.parent
 LAUNCHER = str(ROOT / "tidewater")
 PATIENCE_S = 180
+
+MINIO = os.environ.get("MINIO_BINARY") or shutil.which("minio")
+KEY_ID, SECRET = "acceptance", "not-a-secret"
 
 # Nothing that this shell knows of a real cluster or account reaches a test.
 CLEAN_ENV = {key: value for key, value in os.environ.items() if not key.startswith(("TIDEWATER_", "AWS_"))}
@@ -60,11 +64,32 @@ def answers(url: str, trust: ssl.SSLContext | None = None) -> bool:
 def store_variables(address: str) -> dict[str, str]:
     return {
         "AWS_ENDPOINT_URL": f"http://{address}",
-        "AWS_ACCESS_KEY_ID": "acceptance",
-        "AWS_SECRET_ACCESS_KEY": "not-a-secret",
+        "AWS_ACCESS_KEY_ID": KEY_ID,
+        "AWS_SECRET_ACCESS_KEY": SECRET,
         "AWS_REGION": "us-east-1",
         "AWS_EC2_METADATA_DISABLED": "true",
     }
+
+
+def start_minio(directory: Path, address: str) -> subprocess.Popen:
+    """It has one bucket, `lake`."""
+    assert MINIO, "MinIO is not installed"
+    (directory / "lake").mkdir(parents=True, exist_ok=True)
+    settings = {"MINIO_ROOT_USER": KEY_ID, "MINIO_ROOT_PASSWORD": SECRET, "MINIO_BROWSER": "off", "MINIO_UPDATE": "off"}
+    command = [MINIO, "server", "--quiet", "--address", address, str(directory)]
+    minio = subprocess.Popen(command, env={**CLEAN_ENV, **settings})
+    wait_until(lambda: answers(f"http://{address}/minio/health/cluster"), "MinIO")
+    return minio
+
+
+def admit_unsigned_requests(address: str) -> None:
+    """So that a test can reach into MinIO's bucket as it does into the blob service. Signatures are still checked."""
+    objects = ["arn:aws:s3:::lake", "arn:aws:s3:::lake/*"]
+    grant = {"Effect": "Allow", "Principal": "*", "Action": "s3:*", "Resource": objects}
+    policy = json.dumps({"Version": "2012-10-17", "Statement": [grant]})
+    signed = ["--aws-sigv4", "aws:amz:us-east-1:s3", "--user", f"{KEY_ID}:{SECRET}"]
+    put = ["-X", "PUT", "-H", "x-amz-content-sha256: UNSIGNED-PAYLOAD", "--data", policy]
+    subprocess.run(["curl", "-fsS", "--retry", "8", *signed, *put, f"http://{address}/lake?policy="], check=True)
 
 
 def is_running(pid: int) -> bool:
@@ -172,9 +197,8 @@ class DevCluster(Cluster):
 class MinioCluster(Cluster):
     """Two `tidewater node` processes, started by hand on a MinIO bucket."""
 
-    def __init__(self, directory: Path, minio: str):
+    def __init__(self, directory: Path):
         self.directory = directory
-        self.minio = minio
         self.store_address = f"127.0.0.1:{free_port()}"
         self.node_addresses = [f"127.0.0.1:{free_port()}" for _ in range(2)]
         self.nodes: list[subprocess.Popen] = []
@@ -186,16 +210,7 @@ class MinioCluster(Cluster):
         }
 
     def start(self) -> None:
-        (self.directory / "minio" / "lake").mkdir(parents=True, exist_ok=True)
-        settings = {
-            "MINIO_ROOT_USER": self.env["AWS_ACCESS_KEY_ID"],
-            "MINIO_ROOT_PASSWORD": self.env["AWS_SECRET_ACCESS_KEY"],
-            "MINIO_BROWSER": "off",
-            "MINIO_UPDATE": "off",
-        }
-        command = [self.minio, "server", "--quiet", "--address", self.store_address, f"{self.directory}/minio"]
-        self.store = subprocess.Popen(command, env={**CLEAN_ENV, **settings})
-        wait_until(lambda: answers(f"http://{self.store_address}/minio/health/cluster"), "MinIO")
+        self.store = start_minio(self.directory / "minio", self.store_address)
         self.nodes = [
             self.spawn("node", "--listen", address, "--dir", self.directory / f"node-{index}")
             for index, address in enumerate(self.node_addresses)

@@ -130,7 +130,9 @@ def test_a_cluster_of_a_newer_format(frail: FrailCluster) -> None:
 
 def test_a_store_that_ignores_put_if_absent(frail: FrailCluster) -> None:
     def overwrite(request: StoreRequest) -> None:
-        request.headers.pop("if-none-match", None)
+        # The condition is signed, so the signature goes with it.
+        for header in ("if-none-match", "authorization"):
+            request.headers.pop(header, None)
 
     frail.proxy.mischief = overwrite
     frail.launch_nodes()

@@ -20,7 +20,7 @@ from tidewater import Client, Receipt
 
 from conftest import running
 from edge_rows import NESTED, PRIMITIVES, Row, comparable, rows_of, schema_of
-from harness import SPARK_ENV, DevCluster, iceberg_jars
+from harness import SPARK_ENV, Cluster, DevCluster, MinioCluster, iceberg_jars
 
 Reader = Callable[[Receipt], pa.Table]
 
@@ -34,13 +34,19 @@ TRANSFORMS = [
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[DevCluster]:
+def cluster(tmp_path_factory: pytest.TempPathFactory, pytestconfig: pytest.Config) -> Iterator[Cluster]:
     """One store only, because Spark's JVM outlives its session and keeps the keys that it started with."""
-    yield from running(DevCluster(tmp_path_factory.mktemp("dev"), "workers=3"))
+    directory = tmp_path_factory.mktemp("cluster")
+    if pytestconfig.getoption("minio"):
+        minio = MinioCluster(directory)
+        minio.env["TIDEWATER_WORKERS"] = "3"
+        yield from running(minio)
+    else:
+        yield from running(DevCluster(directory, "workers=3"))
 
 
 @pytest.fixture(scope="module")
-def tw(cluster: DevCluster) -> Iterator[Client]:
+def tw(cluster: Cluster) -> Iterator[Client]:
     with pytest.MonkeyPatch.context() as patch, tidewater.connect() as client:
         for name in [name for name in os.environ if name.startswith(("TIDEWATER_", "AWS_"))]:
             patch.delenv(name)
@@ -99,7 +105,7 @@ def test_every_type(tw: Client, engine: str, read: Reader, count: int) -> None:
 
 
 @pytest.fixture(scope="module")
-def copied(cluster: DevCluster, tw: Client) -> tuple[Receipt, list[Row]]:
+def copied(cluster: Cluster, tw: Client) -> tuple[Receipt, list[Row]]:
     """A table whose one file was copied together from blocks, as it is in a burst, across a change of schema."""
     rows = rows_of(PRIMITIVES | NESTED, 300)
     tables = [create(tw, schema_of(PRIMITIVES)) for _ in range(40)]

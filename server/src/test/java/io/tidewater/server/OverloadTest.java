@@ -127,7 +127,7 @@ class OverloadTest {
                         quoted(
                                 "{'table': 'big.damaged', 'columns': 'id long, url string', 'partition_by': ['bucket(100, id)']}"))
                 .ok();
-        try (var store = S3Store.open(TestCluster.STORE, cluster.endpoint());
+        try (var store = S3Store.open(cluster.store, cluster.endpoint());
                 var client = Tidewater.connect(http.address())) {
             http.append("big.damaged", "s", 0, 100_000);
             client.checkpoint("big.damaged");

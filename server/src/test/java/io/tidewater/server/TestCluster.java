@@ -12,17 +12,20 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.Callable;
 
-/** Real nodes in this process, on real sockets, over a real blob service. */
+/** Real nodes in this process, on real sockets, over a real blob service or the MinIO that scripts/test names. */
 final class TestCluster implements AutoCloseable {
-    static final String STORE = "s3://tidewater/test";
+    private static final String MINIO_URL = System.getenv("TEST_MINIO_URL");
     private static final Duration PATIENCE = Duration.ofSeconds(90);
 
     static {
-        System.setProperty("aws.accessKeyId", "test");
-        System.setProperty("aws.secretAccessKey", "a-secret-of-the-store");
+        System.setProperty("aws.accessKeyId", "acceptance");
+        System.setProperty("aws.secretAccessKey", "not-a-secret");
     }
+
+    final String store = "s3://lake/" + UUID.randomUUID();
 
     private final Path dir;
     private final Map<String, String> settings;
@@ -32,8 +35,13 @@ final class TestCluster implements AutoCloseable {
     TestCluster(Path dir, Map<String, String> settings) throws IOException {
         this.dir = dir;
         this.settings = settings;
-        this.blob = BlobServer.start(
-                dir.resolve("blob"), new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), Profile.NONE, null);
+        this.blob = MINIO_URL != null
+                ? null
+                : BlobServer.start(
+                        dir.resolve("blob"),
+                        new InetSocketAddress(InetAddress.getLoopbackAddress(), 0),
+                        Profile.NONE,
+                        null);
     }
 
     NodeServer startNode() {
@@ -42,7 +50,7 @@ final class TestCluster implements AutoCloseable {
 
     NodeServer startNode(Map<String, String> own) {
         var flags = new HashMap<>(Map.of(
-                "store", STORE,
+                "store", store,
                 "endpoint", endpoint(),
                 "listen", "127.0.0.1:0",
                 "dir", dir.resolve("node-" + nodes.size()).toString(),
@@ -58,7 +66,7 @@ final class TestCluster implements AutoCloseable {
     }
 
     String endpoint() {
-        return blob.endpoint().toString();
+        return blob == null ? MINIO_URL : blob.endpoint().toString();
     }
 
     /** Waits until the node that {@code http} talks to sees this many nodes, which all have shards and keep them. */
@@ -90,6 +98,8 @@ final class TestCluster implements AutoCloseable {
     @Override
     public void close() throws IOException {
         nodes.forEach(NodeServer::close);
-        blob.close();
+        if (blob != null) {
+            blob.close();
+        }
     }
 }

@@ -22,9 +22,15 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Objects;
+import java.util.UUID;
 
-/** A local cluster of processes, with a client, a view of its store, and on request a gate in front of that. */
+/**
+ * A local cluster of processes, with a client, a view of its store, and on request a gate in front of that. The store is
+ * the blob service, or the MinIO that scripts/test names.
+ */
 public final class Rig implements AutoCloseable {
+    private static final String MINIO_URL = System.getenv("TEST_MINIO_URL");
+
     private final LocalCluster cluster;
     private final Tidewater client;
     private final S3Store s3;
@@ -35,7 +41,14 @@ public final class Rig implements AutoCloseable {
     public Rig(ClusterOptions options) {
         cluster = new LocalCluster(options);
         client = Tidewater.connect(urls());
-        s3 = openStore(options.nodeSettings().getOrDefault("store", LocalCluster.STORE));
+        String store = MINIO_URL == null
+                ? options.nodeSettings().getOrDefault("store", LocalCluster.STORE)
+                : "s3://lake/" + UUID.randomUUID();
+        s3 = openStore(store);
+        if (MINIO_URL != null) {
+            // Nodes sign with their names, which MinIO does not know and the gate leaves out.
+            gated().cluster.nodes().forEach(node -> node.set("store", store));
+        }
     }
 
     /** For nodes that will be gone before compiling their code well could repay its cost. */
@@ -44,8 +57,10 @@ public final class Rig implements AutoCloseable {
     }
 
     public Rig gated() {
-        gate = new StoreGate(cluster.blob().url());
-        cluster.nodes().forEach(node -> node.set("endpoint", gate.url()));
+        if (gate == null) {
+            gate = new StoreGate(endpoint());
+            cluster.nodes().forEach(node -> node.set("endpoint", gate.url()));
+        }
         return this;
     }
 
@@ -71,7 +86,11 @@ public final class Rig implements AutoCloseable {
     }
 
     public S3Store openStore(String url) {
-        return S3Store.open(url, cluster.blob().url(), "test", "unused");
+        return S3Store.open(url, endpoint(), "acceptance", "not-a-secret");
+    }
+
+    private String endpoint() {
+        return MINIO_URL == null ? cluster.blob().url() : MINIO_URL;
     }
 
     /** The cluster's store, past the gate. */

@@ -19,10 +19,10 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
-/** Stands between nodes and the blob service, and holds back chosen requests, so that a test can stop at a step. */
+/** Stands between nodes and the store, and holds back chosen requests, so that a test can stop at a step. */
 public final class StoreGate implements AutoCloseable {
     private static final Set<String> HOP_HEADERS =
-            Set.of("host", "connection", "content-length", "expect", "transfer-encoding", "date");
+            Set.of("host", "connection", "content-length", "expect", "transfer-encoding", "date", "authorization");
     private static final int BACKLOG = 4096;
 
     static {
