@@ -2,6 +2,7 @@
 
 import json
 import os
+import random
 import re
 import shlex
 import shutil
@@ -13,6 +14,7 @@ import sys
 import time
 import urllib.request
 from collections.abc import Callable
+from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
@@ -22,6 +24,9 @@ from pyiceberg.table import StaticTable
 ROOT = Path(__file__).resolve().parent.parent
 LAUNCHER = str(ROOT / "tidewater")
 PATIENCE_S = 180
+
+# Below those that systems give to outgoing connections, one of which would take the port before its node binds it.
+_UNTRIED_PORTS = iter(random.sample(range(10_000, 20_000), 10_000))
 
 MINIO = os.environ.get("MINIO_BINARY") or shutil.which("minio")
 KEY_ID, SECRET = "acceptance", "not-a-secret"
@@ -49,8 +54,10 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
 
 
 def free_port() -> int:
-    with socket.create_server(("127.0.0.1", 0)) as server:
-        return server.getsockname()[1]
+    for port in _UNTRIED_PORTS:
+        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
+            return port
+    raise AssertionError("no port is free")
 
 
 def answers(url: str, trust: ssl.SSLContext | None = None) -> bool:
