@@ -27,13 +27,24 @@ class LimitsTest {
 
     @Test
     void columns() {
-        assertLimit(Limits.MAX_COLUMNS, count -> create("wide" + count, IntStream.range(0, count).mapToObj(i -> "c" + i + " long").collect(joining(", "))));
+        assertLimit(
+                Limits.MAX_COLUMNS,
+                count -> create(
+                        "wide" + count,
+                        IntStream.range(0, count)
+                                .mapToObj(i -> "c" + i + " long")
+                                .collect(joining(", "))));
     }
 
     @Test
     void nesting() {
-        assertLimit(Limits.MAX_NESTING, depth -> create("deep" + depth, "c " + "list<".repeat(depth - 1) + "long" + ">".repeat(depth - 1)));
-        assertThat(create("bottomless", "c " + "list<".repeat(100_000)).path("code").asText()).isEqualTo("limit_exceeded");
+        assertLimit(
+                Limits.MAX_NESTING,
+                depth -> create("deep" + depth, "c " + "list<".repeat(depth) + "long" + ">".repeat(depth)));
+        assertThat(create("bottomless", "c " + "list<".repeat(100_000))
+                        .path("code")
+                        .asText())
+                .isEqualTo("limit_exceeded");
     }
 
     @Test
@@ -41,7 +52,9 @@ class LimitsTest {
         assertLimit(TableName.MAX_PART_LENGTH, "bad_request", length -> create("t".repeat(length), "c long"));
         assertLimit(Limits.MAX_COLUMN_NAME_LENGTH, length -> create("named" + length, "c".repeat(length) + " long"));
         String id = http.createTable("limits.streams");
-        assertLimit(Limits.MAX_STREAM_NAME_LENGTH, length -> http.calls(opening(id, "s".repeat(length))).getFirst());
+        assertLimit(
+                Limits.MAX_STREAM_NAME_LENGTH,
+                length -> http.calls(opening(id, "s".repeat(length))).getFirst());
     }
 
     @Test
@@ -54,7 +67,9 @@ class LimitsTest {
                         .mapToObj(i -> opening(id, "s" + (i + 1)))
                         .toArray(String[]::new));
             }
-            assertLimit(Limits.MAX_STREAMS_PER_TABLET, number -> own.calls(opening(id, "s" + number)).getFirst());
+            assertLimit(
+                    Limits.MAX_STREAMS_PER_TABLET,
+                    number -> own.calls(opening(id, "s" + number)).getFirst());
         }
     }
 
@@ -70,10 +85,12 @@ class LimitsTest {
     }
 
     private JsonNode create(String name, String columns) {
-        return http.post("/v1/tables", quoted("{'table': 'limits.%s', 'columns': '%s'}".formatted(name, columns))).json();
+        return http.post("/v1/tables", quoted("{'table': 'limits.%s', 'columns': '%s'}".formatted(name, columns)))
+                .json();
     }
 
     private static String opening(String tableId, String stream) {
-        return "{'op': 'open_stream', 'table': 'limits.streams', 'table_id': '%s', 'tablet': 0, 'stream': '%s', 'writer': 'w', 'epoch': 0}".formatted(tableId, stream);
+        return "{'op': 'open_stream', 'table': 'limits.streams', 'table_id': '%s', 'tablet': 0, 'stream': '%s', 'writer': 'w', 'epoch': 0}"
+                .formatted(tableId, stream);
     }
 }
