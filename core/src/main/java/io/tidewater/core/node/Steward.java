@@ -41,6 +41,12 @@ final class Steward implements Claims.Listener {
     /** A busy cluster must be uneven for this many failure timeouts before a shard moves, because a stall looks the same. */
     private static final int UNEVEN_TIMEOUTS = 5;
 
+    /**
+     * For this many failure timeouts after its start, a node gives a shard only to one that has at least two fewer. After
+     * a cold start, loads show only whose writers caught up first, and a move between cold nodes takes seconds.
+     */
+    private static final int COLD_TIMEOUTS = 40;
+
     private static final int NODES_REVIEWED_AT_ONCE = 32;
     private static final int REHEARSALS = 4;
 
@@ -59,6 +65,7 @@ final class Steward implements Claims.Listener {
     private final Claims claims;
     private final Capacity capacity;
     private final long startedAtMillis;
+    private final long warmAtNanos;
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private final Map<Placement.Split, Integer> splitVotes = new HashMap<>();
     private List<NodeStatus> live = List.of();
@@ -87,6 +94,7 @@ final class Steward implements Claims.Listener {
         this.claims = new Claims(mine, node, map, membership, peers, this);
         this.capacity = new Capacity(node.env().busyNanos(), loop.nanoTime());
         this.startedAtMillis = loop.wallMillis();
+        this.warmAtNanos = loop.nanoTime() + timeout.multipliedBy(COLD_TIMEOUTS).toNanos();
         this.steadyAtNanos = loop.nanoTime() + timeout.toNanos();
         this.nextMoveNanos = loop.nanoTime();
         this.unhurriedNanos = loop.nanoTime();
@@ -335,6 +343,8 @@ final class Steward implements Claims.Listener {
         }
         for (Placement.Move move : unevenLongEnough ? moves : List.<Placement.Move>of()) {
             if (move.from().equals(mine.address())
+                    && (now - warmAtNanos >= 0
+                            || claims.served().size() > move.to().shards().size() + 1)
                     && move.to().shards().stream().allMatch(NodeStatus.ShardStatus::serving)
                     && membership.reaches(move.to().address())) {
                 if (claims.served(move.shard()).filter(Shard::logIsShort).isPresent()) {

@@ -38,6 +38,10 @@ public final class HttpListener implements AutoCloseable {
 
     private static final Duration LAST_ANSWERS = Duration.ofSeconds(2);
 
+    /** Made before the port opens, or waiting clients would have every event loop set up the JSON writer at once. */
+    private static final Answer STARTING =
+            Endpoint.plainRefusal(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the node is starting"));
+
     private final Vertx vertx;
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
     private volatile @Nullable Dispatch dispatch;
@@ -117,9 +121,8 @@ public final class HttpListener implements AutoCloseable {
             ready.accept(request);
             return;
         }
-        Answer refusal = Endpoint.plainRefusal(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the node is starting"));
-        ResponseHeaders.describe(request.response(), refusal.contentType());
-        request.response().setStatusCode(refusal.status()).end(Buffer.buffer(refusal.body()));
+        ResponseHeaders.describe(request.response(), STARTING.contentType());
+        request.response().setStatusCode(STARTING.status()).end(Buffer.buffer(STARTING.body()));
     }
 
     private static HttpServerOptions options() {
