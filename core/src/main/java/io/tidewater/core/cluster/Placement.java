@@ -10,11 +10,13 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Predicate;
+import java.util.function.ToLongFunction;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
@@ -41,16 +43,23 @@ public final class Placement {
     /** About a tenth of what a node of four cores carries. */
     static final long BUSY_NODE = 12_000_000;
 
+    /**
+     * Differences in capacity count to this power. Part of a node's CPU does not grow with its load, so one that is given
+     * more measures as faster still.
+     */
+    private static final double TRUST = 2.0 / 3;
+
     /** A node counts as at most this many times faster or slower than the median node, in case its measure is wrong. */
     private static final double MOST_UNEQUAL = 3;
 
-    public record Move(String shard, String from, NodeStatus to) {}
+    /** A move that is {@code forLoad} rests on a measure, which may be noise. */
+    public record Move(String shard, String from, NodeStatus to, boolean forLoad) {}
 
     /** A split that is {@code forLoad} is worthwhile only if the load would divide. */
     public record Split(String shard, String owner, boolean forLoad) {}
 
     private final List<NodeStatus> able;
-    private final long medianCapacity;
+    private final Map<String, Double> slowness;
     private final boolean busy;
 
     /** @param live every live node, in order of address */
@@ -59,12 +68,7 @@ public final class Placement {
                 .filter(node -> node.storeReachable() && !node.draining())
                 .toList();
         this.busy = able.stream().anyMatch(node -> loadOf(node) >= BUSY_NODE);
-        List<Long> capacities = able.stream()
-                .map(NodeStatus::capacity)
-                .filter(Objects::nonNull)
-                .sorted()
-                .toList();
-        this.medianCapacity = capacities.isEmpty() ? 0 : capacities.get(capacities.size() / 2);
+        this.slowness = slownessOf(able);
     }
 
     /** The nodes that can take shards, in order of address. */
@@ -133,8 +137,16 @@ public final class Placement {
                 HashSpace.mix(shard.name().hashCode()) + node.address().hashCode());
     }
 
-    /** At most one move for each node: the heaviest gives to the lightest, the next to the next, and so on. */
     public List<Move> moves() {
+        return moves(_ -> false);
+    }
+
+    /**
+     * At most one move for each node: the heaviest gives to the lightest, the next to the next, and so on.
+     *
+     * @param ready the shards that could move at once, which are preferred to slightly better ones
+     */
+    public List<Move> moves(Predicate<String> ready) {
         List<NodeStatus> byWeight =
                 able.stream().sorted(Comparator.comparingLong(this::weightOf)).toList();
         long mean = meanWeight();
@@ -147,11 +159,15 @@ public final class Placement {
                 break;
             }
             long gap = weightOf(giver) - weightOf(taker);
+            boolean byCount = !busy && giver.shards().size() > taker.shards().size() + 1;
+            ToLongFunction<ShardStatus> gapLeft =
+                    shard -> Math.abs(gap - weightOn(giver, shard) - weightOn(taker, shard))
+                            - (ready.test(shard.id()) ? gap / 8 : 0);
             giver.shards().stream()
                     .filter(shard -> weightOn(taker, shard) * MARGIN < gap)
-                    .min(Comparator.comparingLong(
-                            shard -> Math.abs(gap - weightOn(giver, shard) - weightOn(taker, shard))))
-                    .ifPresent(shard -> moves.add(new Move(shard.id(), giver.address(), takers.removeFirst())));
+                    .min(Comparator.comparingLong(gapLeft))
+                    .ifPresent(
+                            shard -> moves.add(new Move(shard.id(), giver.address(), takers.removeFirst(), !byCount)));
         }
         return moves;
     }
@@ -168,7 +184,7 @@ public final class Placement {
             NodeStatus lightest = Collections.min(weights.entrySet(), Map.Entry.comparingByValue())
                     .getKey();
             weights.merge(lightest, weightOn(lightest, shard), Long::sum);
-            moves.add(new Move(shard.id(), leaver.address(), lightest));
+            moves.add(new Move(shard.id(), leaver.address(), lightest, false));
         }
         return moves;
     }
@@ -225,19 +241,30 @@ public final class Placement {
 
     /** Its load as a median node would feel it, so that equal weights mean equal room to spare. */
     private long weightOf(NodeStatus node) {
-        return (long) (loadOf(node) * slownessOf(node));
+        return node.shards().stream().mapToLong(shard -> weightOn(node, shard)).sum();
     }
 
     private long weightOn(NodeStatus node, ShardStatus shard) {
-        return (long) (weightOf(shard) * slownessOf(node));
+        return IDLE_LOAD + (long) (shard.load() * slowness.getOrDefault(node.address(), 1.0));
     }
 
-    /** An idle cluster balances by count, whatever its nodes measured when they were last busy. */
-    private double slownessOf(NodeStatus node) {
-        Long capacity = node.capacity();
-        return capacity == null || capacity <= 0 || medianCapacity <= 0 || !busy
-                ? 1
-                : Math.clamp((double) medianCapacity / capacity, 1 / MOST_UNEQUAL, MOST_UNEQUAL);
+    private static Map<String, Double> slownessOf(List<NodeStatus> nodes) {
+        var capacities = new HashMap<String, Long>();
+        for (NodeStatus node : nodes) {
+            if (node.capacity() != null && node.capacity() > 0) {
+                capacities.put(node.address(), node.capacity());
+            }
+        }
+        long median = capacities.values().stream()
+                .sorted()
+                .skip(capacities.size() / 2)
+                .findFirst()
+                .orElse(0L);
+        var slowness = new HashMap<String, Double>();
+        capacities.forEach((address, capacity) -> slowness.put(
+                address,
+                Math.clamp(StrictMath.pow((double) median / capacity, TRUST), 1 / MOST_UNEQUAL, MOST_UNEQUAL)));
+        return slowness;
     }
 
     private static long loadOf(NodeStatus node) {

@@ -38,7 +38,7 @@ final class Steward implements Claims.Listener {
     /** A node that is never without queued checkpoints still gives up a shard after this many failure timeouts. */
     private static final int BURST_TIMEOUTS = 8;
 
-    /** A busy cluster must be uneven for this many failure timeouts before a shard moves, because a stall looks the same. */
+    /** Load must be uneven for this many failure timeouts before a shard moves for it, because a stall looks the same. */
     private static final int UNEVEN_TIMEOUTS = 5;
 
     /**
@@ -325,12 +325,12 @@ final class Steward implements Claims.Listener {
     /** One change at a time, and not during a burst of checkpoints, whose rows are cached here. */
     private void rebalance() {
         long now = loop.nanoTime();
-        List<Placement.Move> moves = placement.moves();
+        List<Placement.Move> moves = placement.moves(this::canMoveNow);
         if (moves.isEmpty()) {
             evenNanos = now;
         }
-        boolean unevenLongEnough = !placement.isBusy()
-                || now - evenNanos > timeout.multipliedBy(UNEVEN_TIMEOUTS).toNanos();
+        boolean unevenLongEnough =
+                now - evenNanos > timeout.multipliedBy(UNEVEN_TIMEOUTS).toNanos();
         if (node.pool().hasTriggered()
                 && now - unhurriedNanos < timeout.multipliedBy(BURST_TIMEOUTS).toNanos()) {
             return;
@@ -341,13 +341,14 @@ final class Steward implements Claims.Listener {
         if (now - nextMoveNanos < 0) {
             return;
         }
-        for (Placement.Move move : unevenLongEnough ? moves : List.<Placement.Move>of()) {
+        for (Placement.Move move : moves) {
             if (move.from().equals(mine.address())
+                    && (unevenLongEnough || !move.forLoad())
                     && (now - warmAtNanos >= 0
                             || claims.served().size() > move.to().shards().size() + 1)
                     && move.to().shards().stream().allMatch(NodeStatus.ShardStatus::serving)
                     && membership.reaches(move.to().address())) {
-                if (claims.served(move.shard()).filter(Shard::logIsShort).isPresent()) {
+                if (canMoveNow(move.shard())) {
                     handOver(move);
                 }
                 return;
@@ -356,6 +357,10 @@ final class Steward implements Claims.Listener {
         if (directory.allServed()) {
             splitOne();
         }
+    }
+
+    private boolean canMoveNow(String shard) {
+        return claims.served(shard).filter(Shard::logIsShort).isPresent();
     }
 
     /** A split is for ever, and just after a pack the log is too short to show the load, so one look is not enough. */

@@ -76,15 +76,26 @@ class PlacementTest {
     @Test
     void aSlowNodeCarriesLessAndNoiseInItsMeasureMovesNothingBack() {
         start(3, 20, _ -> 10_000_000);
-        capacities.putAll(Map.of("node-0", 200_000_000L, "node-1", 100_000_000L, "node-2", 200_000_000L));
+        capacities.putAll(Map.of("node-0", 200_000_000L, "node-1", 70_000_000L, "node-2", 200_000_000L));
 
         rebalance();
 
         assertThat(owners.values()).extracting(List::size).containsExactly(8, 4, 8);
-        for (long measured : new long[] {90_000_000, 110_000_000}) {
+        for (long measured : new long[] {60_000_000, 80_000_000}) {
             capacities.put("node-1", measured);
             assertThat(placement(load -> load).moves()).isEmpty();
         }
+    }
+
+    @Test
+    void theFirstRowsToArriveAreNoReasonToMoveAtOnceButANodeWithoutShardsIs() {
+        start(2, 8, _ -> 0);
+        assertThat(placement(load -> load).moves()).singleElement().matches(move -> !move.forLoad());
+        rebalance();
+
+        owners.get("node-0").replaceAll(held -> shard(held.id(), 500_000));
+
+        assertThat(placement(load -> load).moves()).singleElement().matches(Placement.Move::forLoad);
     }
 
     @Test
