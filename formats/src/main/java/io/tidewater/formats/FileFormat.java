@@ -1,5 +1,7 @@
 package io.tidewater.formats;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.arrow.ArrowWriter;
@@ -8,10 +10,12 @@ import io.tidewater.formats.batch.BatchWriter;
 import io.tidewater.formats.csv.CsvBatchReader;
 import io.tidewater.formats.csv.CsvBatchWriter;
 import io.tidewater.formats.csv.CsvInference;
+import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.json.JsonInference;
 import io.tidewater.formats.json.JsonLinesReader;
 import io.tidewater.formats.json.JsonLinesWriter;
 import java.io.BufferedInputStream;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -21,10 +25,11 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
+import java.util.zip.ZipException;
 
 /** The formats that rows are streamed from and to. Input may be gzipped, and the caller closes every stream. */
 public enum FileFormat {
-    CSV("csv", "tsv"),
+    CSV("csv", "tsv", "psv", "txt"),
     JSONL("jsonl", "ndjson", "json"),
     ARROW("arrow", "arrows", "feather", "ipc");
 
@@ -48,8 +53,12 @@ public enum FileFormat {
 
     /** Reads the input as batches of a table's schema, matching columns by name. */
     public BatchReader reader(InputStream in, Schema target) throws IOException {
+        return reader(in, target, CsvOptions.DEFAULTS);
+    }
+
+    public BatchReader reader(InputStream in, Schema target, CsvOptions csv) throws IOException {
         return switch (this) {
-            case CSV -> new CsvBatchReader(unzipped(in), target);
+            case CSV -> new CsvBatchReader(unzipped(in), target, csv);
             case JSONL -> new JsonLinesReader(unzipped(in), target);
             case ARROW -> BatchReader.converting(new ArrowReader(unzipped(in)), target);
         };
@@ -59,9 +68,9 @@ public enum FileFormat {
      * A schema that holds every value of the input unchanged. Text is read to its end, in bounded memory. {@code notes}
      * hears why a column of what look like numbers or dates is text.
      */
-    public Schema inferSchema(InputStream in, Consumer<String> notes) throws IOException {
+    public Schema inferSchema(InputStream in, CsvOptions csv, Consumer<String> notes) throws IOException {
         return switch (this) {
-            case CSV -> CsvInference.infer(unzipped(in), notes);
+            case CSV -> CsvInference.infer(unzipped(in), csv, notes);
             case JSONL -> JsonInference.infer(unzipped(in));
             case ARROW -> Schema.of(new ArrowReader(unzipped(in)).schema().fields());
         };
@@ -81,6 +90,21 @@ public enum FileFormat {
         buffered.mark(2);
         boolean gzipped = (buffered.read() | buffered.read() << 8) == GZIPInputStream.GZIP_MAGIC;
         buffered.reset();
-        return gzipped ? new GZIPInputStream(buffered, BUFFER_BYTES) : buffered;
+        return gzipped ? new Gunzip(buffered) : buffered;
+    }
+
+    private static final class Gunzip extends GZIPInputStream {
+        Gunzip(InputStream in) throws IOException {
+            super(in, BUFFER_BYTES);
+        }
+
+        @Override
+        public int read(byte[] bytes, int offset, int length) throws IOException {
+            try {
+                return super.read(bytes, offset, length);
+            } catch (EOFException | ZipException e) {
+                throw new TidewaterException(ErrorCode.BAD_ROWS, "the gzipped input is cut short or damaged", e);
+            }
+        }
     }
 }

@@ -9,6 +9,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -79,8 +80,8 @@ class ArrowTest {
 
     @Test
     void inferenceKeepsUuidsMapsAndLists() throws IOException {
-        Schema schema =
-                FileFormat.ARROW.inferSchema(new ByteArrayInputStream(Inputs.arrowFixture("special.arrows")), _ -> {});
+        Schema schema = FileFormat.ARROW.inferSchema(
+                new ByteArrayInputStream(Inputs.arrowFixture("special.arrows")), CsvOptions.DEFAULTS, _ -> {});
 
         assertThat(schema).hasToString("key uuid, counts map<string, int>, pair list<float>");
         assertThat(decode("special.arrows", schema).row(0))

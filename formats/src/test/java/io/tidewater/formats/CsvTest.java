@@ -7,8 +7,13 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.formats.csv.CsvOptions;
+import io.tidewater.formats.csv.Notation;
+import io.tidewater.formats.csv.Notation.DateOrder;
+import io.tidewater.formats.csv.Notation.DecimalMark;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import org.junit.jupiter.api.Test;
@@ -45,7 +50,9 @@ class CsvTest {
             id,colour/1,red              | line 1, column "colour": the table has no such column; it has id, name, day
             name/a                       | line 1, column "id": the table requires this column
             id,ID/1,2                    | the name appears twice
-            Sales report//id,name/1,a    | remove any title
+            Sales report//id,name/1,a    | --skip-lines
+            ,id/0,1                      | index=False
+            id,day/1,31.01.2024          | --date-order
             id,name/1,Smith, Ann         | line 2: value 3, " Ann", has no column name above it
             id,name/1                    | line 2: the row has 1 values, and the header 2 columns
             id,name/1,"Ann/2,Bo/         | line 2: not valid CSV
@@ -60,7 +67,61 @@ class CsvTest {
     @Test
     void anotherEncodingIsRefusedRatherThanMisread() {
         assertThatThrownBy(() -> Inputs.read(CSV, "id,name\n1,Zoë\n".getBytes(ISO_8859_1), SCHEMA))
-                .hasMessageContaining("save the file as UTF-8");
+                .hasMessageContaining("--encoding");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            DMY | COMMA | 1.234,5 | 1.2.2024 15:04      | 1.000
+            DMY | COMMA | 1 234,5 | 01-02-2024 15:04:00 | 1000
+            MDY | POINT | 1,234.5 | 2/1/2024 3:04 PM    | 1,000
+            MDY | POINT | 1234.50 | 2024-02-01 15:04    | 1000
+            """)
+    void aDeclaredNotationIsInferredAndRead(DateOrder order, DecimalMark mark, String amount, String at, String count)
+            throws IOException {
+        byte[] file = "Sales\n\nwho;amount;at;count\nZoë 1,5;%s;%s;%s\n"
+                .formatted(amount, at, count)
+                .getBytes(ISO_8859_1);
+        var options = new CsvOptions(ISO_8859_1, 2, new Notation(order, mark));
+
+        Schema schema = CSV.inferSchema(new ByteArrayInputStream(file), options, _ -> {});
+
+        assertThat(schema).hasToString("who string, amount double, at timestamp, count long");
+        assertThat(read(file, schema, options))
+                .hasToString("[{who=Zoë 1,5, amount=1234.5, at=2024-02-01T15:04, count=1000}]");
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            double    | 1.5
+            double    | 0.500
+            double    | 1,234.5
+            long      | 12.34
+            date      | 01/31/2024
+            timestamp | 31/01/2024 13:00 PM
+            """)
+    void aValueInAnotherNotationStaysTextOrIsRefusedByItsLine(String type, String value) throws IOException {
+        byte[] file = ("Title\nv;w\n" + value + ";\n").getBytes(ISO_8859_1);
+        var options = new CsvOptions(ISO_8859_1, 1, new Notation(DateOrder.DMY, DecimalMark.COMMA));
+
+        assertThat(CSV.inferSchema(new ByteArrayInputStream(file), options, _ -> {}))
+                .hasToString("v string, w string");
+        assertThatThrownBy(() -> read(file, Schema.parse("v " + type + ", w string"), options))
+                .hasMessageStartingWith("line 3, column \"v\"");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-8"})
+    void aByteOrderMarkNamesTheEncoding(String encoding) throws IOException {
+        var options = new CsvOptions(ISO_8859_1, 0, CsvOptions.DEFAULTS.notation());
+
+        assertThat(read("\uFEFFid\tname\r\n1\tZoë\r\n".getBytes(Charset.forName(encoding)), SCHEMA, options))
+                .hasToString("[{id=1, name=Zoë, day=null}]");
+    }
+
+    private static Object read(byte[] file, Schema schema, CsvOptions options) throws IOException {
+        return RowBatch.concat(Inputs.drain(CSV.reader(new ByteArrayInputStream(file), schema, options)))
+                .rows();
     }
 
     @Test
@@ -80,8 +141,12 @@ class CsvTest {
             9007199254740993/0.5                  | decimal(38,1)
             89014103211118510720                  | decimal(38,0)
             0.12345678901234567891                | decimal(38,20)
+            999999999999999/0.1                   | double
+            -0.5/00.5                             | string
+            1./2                                  | string
             TRUE/false                            | boolean
             2024-01-31                            | date
+            31 Jan 2024/01-Feb-2024               | date
             2024-02-30                            | string
             2024-01-31/2024-01-31 10:00           | timestamp
             2024-01-31T10:00:00+02:00             | timestamptz
@@ -111,13 +176,14 @@ class CsvTest {
         String text = "id;amount;day;name\n1;12;31/01/2024;Ann\n2;1,5;01/02/2024;Bo 2\nTotal;13,5;;\n";
         var notes = new ArrayList<String>();
 
-        CSV.inferSchema(new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), notes::add);
+        CSV.inferSchema(
+                new ByteArrayInputStream(text.getBytes(StandardCharsets.UTF_8)), CsvOptions.DEFAULTS, notes::add);
 
         assertThat(notes)
                 .containsExactly(
                         "column \"id\" is text, to keep \"Total\" on line 4 as it is",
-                        "column \"amount\" is text, to keep \"1,5\" on line 3 as it is",
-                        "column \"day\" is text, to keep \"31/01/2024\" on line 2 as it is");
+                        "column \"amount\" is text, to keep \"1,5\" on line 3 as it is (or give --decimal-mark comma or point)",
+                        "column \"day\" is text, to keep \"31/01/2024\" on line 2 as it is (or give --date-order dmy or mdy)");
     }
 
     @Test

@@ -12,6 +12,7 @@ import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -66,7 +67,9 @@ class FuzzTest {
     @ParameterizedTest
     @EnumSource
     void inference(FileFormat format) throws IOException {
-        fuzz(Inputs.write(format, ROWS), input -> format.inferSchema(new ByteArrayInputStream(input), _ -> {}));
+        fuzz(
+                Inputs.write(format, ROWS),
+                input -> format.inferSchema(new ByteArrayInputStream(input), CsvOptions.DEFAULTS, _ -> {}));
     }
 
     @ParameterizedTest

@@ -6,6 +6,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.BatchWriter;
+import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -45,7 +46,7 @@ final class Inputs {
     }
 
     static Schema infer(FileFormat format, String text) throws IOException {
-        return format.inferSchema(new ByteArrayInputStream(text.getBytes(UTF_8)), _ -> {});
+        return format.inferSchema(new ByteArrayInputStream(text.getBytes(UTF_8)), CsvOptions.DEFAULTS, _ -> {});
     }
 
     static byte[] arrowFixture(String name) throws IOException {

@@ -77,7 +77,7 @@ public final class AppendCommand extends ClientAction {
      */
     private Result appendFile(Input input, TableDefinition definition, String name, Session session, Terminal terminal)
             throws IOException {
-        String fingerprint = input.fingerprint();
+        String fingerprint = (input.fingerprint() + " " + String.join(" ", inputFlags.csvWords())).strip();
         long total = check(input, definition.schema(), terminal);
         StreamWriter writer = session.await(session.streams().open(definition, name, StreamOptions.defaults()));
         long stored = rowsStored(writer, fingerprint);
@@ -127,7 +127,7 @@ public final class AppendCommand extends ClientAction {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,
                     "stream \"" + writer.name() + "\" holds " + Units.count(writer.nextOffset(), "row")
-                            + " of a different file, so nothing was appended. Give this file a --stream name of its own.");
+                            + " of a different file, or of this one under other flags, so nothing was appended. Give this file a --stream name of its own.");
         }
         return writer.nextOffset();
     }

@@ -7,6 +7,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.batch.BatchReader;
+import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.lake.parquet.LocalParquetFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -28,23 +29,25 @@ public final class Input {
 
     private final String name;
     private final Optional<FileFormat> streamed;
+    private final CsvOptions csv;
     private final Terminal terminal;
     private @Nullable Path file;
 
-    public Input(String name, InputFlags flags, Terminal terminal) {
+    public Input(String name, InputFlags flags, Terminal terminal) throws IOException {
         if (Files.isDirectory(Path.of(name))) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, name + " is a directory: name one file");
         }
         this.name = name;
-        this.streamed = flags.streamedFormatOf(name);
         this.terminal = terminal;
         this.file = !name.equals(STDIN) && Files.isRegularFile(Path.of(name)) ? Path.of(name) : null;
+        this.streamed = flags.streamedFormatOf(name, file);
+        this.csv = flags.csvOptions();
     }
 
     public Schema inferSchema() throws IOException {
         if (streamed.isPresent()) {
             try (InputStream in = open()) {
-                return streamed.get().inferSchema(in, note -> terminal.note("note: " + note));
+                return streamed.get().inferSchema(in, csv, note -> terminal.note("note: " + note));
             }
         }
         try (LocalParquetFile parquet = openParquet()) {
@@ -71,7 +74,7 @@ public final class Input {
     void read(Schema table, long skip, Consumer<RowBatch> sink) throws IOException {
         if (streamed.isPresent()) {
             try (InputStream in = open()) {
-                drain(streamed.get().reader(in, table).skipping(skip), sink);
+                drain(streamed.get().reader(in, table, csv).skipping(skip), sink);
             }
         } else {
             try (LocalParquetFile parquet = openParquet()) {

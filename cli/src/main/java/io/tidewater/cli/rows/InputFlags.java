@@ -1,9 +1,22 @@
 package io.tidewater.cli.rows;
 
+import static java.util.Objects.requireNonNullElse;
+
 import io.tidewater.formats.FileFormat;
+import io.tidewater.formats.csv.CsvOptions;
+import io.tidewater.formats.csv.Notation;
+import io.tidewater.formats.csv.Notation.DateOrder;
+import io.tidewater.formats.csv.Notation.DecimalMark;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
@@ -33,23 +46,83 @@ public final class InputFlags {
             description = "csv, jsonl, parquet or arrow. Default: what the file's name says.")
     private @Nullable Format format;
 
+    @Option(names = "--skip-lines", paramLabel = "N", description = "CSV: pass over this many lines above the header.")
+    private @Nullable Integer skipLines;
+
+    @Option(names = "--encoding", paramLabel = "NAME", description = "CSV: such as windows-1252. Default: UTF-8.")
+    private @Nullable Charset encoding;
+
+    @Option(
+            names = "--date-order",
+            paramLabel = "ORDER",
+            description = "CSV: dmy or mdy, for dates such as 01/02/2024.")
+    private @Nullable DateOrder dateOrder;
+
+    @Option(
+            names = "--decimal-mark",
+            paramLabel = "MARK",
+            description = "CSV: comma for numbers such as 1.234,5, or point for 1,234.5.")
+    private @Nullable DecimalMark decimalMark;
+
     /** Nothing for Parquet, which is read from its end and so cannot be streamed. */
-    Optional<FileFormat> streamedFormatOf(String fileName) {
-        if (format != null) {
-            return format == Format.PARQUET ? Optional.empty() : Optional.of(FileFormat.valueOf(format.name()));
+    Optional<FileFormat> streamedFormatOf(String fileName, @Nullable Path file) throws IOException {
+        Optional<FileFormat> chosen = choose(fileName, file);
+        if (!csvWords().isEmpty() && !chosen.equals(Optional.of(FileFormat.CSV))) {
+            throw badUsage(csvWords().getFirst() + " is only for CSV");
         }
-        if (fileName.matches("(?is).*\\.(parquet|parq|pq)(\\.gz)?")) {
-            return Optional.empty();
+        return chosen;
+    }
+
+    CsvOptions csvOptions() {
+        if (skipLines != null && skipLines < 0) {
+            throw badUsage("--skip-lines cannot be negative");
         }
-        return Optional.of(FileFormat.ofFileName(fileName)
-                .orElseThrow(() -> new ParameterException(
-                        command.commandLine(),
-                        "the name \"" + fileName
-                                + "\" does not say its format: add --format csv, jsonl, parquet or arrow")));
+        return new CsvOptions(
+                requireNonNullElse(encoding, CsvOptions.DEFAULTS.encoding()),
+                requireNonNullElse(skipLines, 0),
+                new Notation(dateOrder, decimalMark));
     }
 
     /** The flags that were given, as they would be typed again. */
     List<String> asWords() {
-        return format == null ? List.of() : List.of("--format", format.toString());
+        return Stream.concat(wordsOf("--format", format), csvWords().stream()).toList();
+    }
+
+    /** Those of them that change which rows a file stands for. */
+    List<String> csvWords() {
+        return Stream.of(
+                        wordsOf("--skip-lines", skipLines),
+                        wordsOf("--encoding", encoding),
+                        wordsOf("--date-order", dateOrder),
+                        wordsOf("--decimal-mark", decimalMark))
+                .flatMap(words -> words)
+                .toList();
+    }
+
+    private Optional<FileFormat> choose(String fileName, @Nullable Path file) throws IOException {
+        if (format != null) {
+            return format == Format.PARQUET ? Optional.empty() : Optional.of(FileFormat.valueOf(format.name()));
+        }
+        if (fileName.matches("(?is).*\\.(parquet|parq|pq)(\\.gz)?") || (file != null && isParquet(file))) {
+            return Optional.empty();
+        }
+        return Optional.of(FileFormat.ofFileName(fileName)
+                .orElseThrow(() -> badUsage("the name \"" + fileName
+                        + "\" does not say its format: add --format csv, jsonl, parquet or arrow")));
+    }
+
+    /** Hive and Athena give their Parquet files no extension. The byte after the magic opens a page's header. */
+    private static boolean isParquet(Path file) throws IOException {
+        try (InputStream in = Files.newInputStream(file)) {
+            return new String(in.readNBytes(5), StandardCharsets.ISO_8859_1).equals("PAR1\u0015");
+        }
+    }
+
+    private ParameterException badUsage(String message) {
+        return new ParameterException(command.commandLine(), message);
+    }
+
+    private static Stream<String> wordsOf(String flag, @Nullable Object value) {
+        return value == null ? Stream.of() : Stream.of(flag, value.toString().toLowerCase(Locale.ROOT));
     }
 }

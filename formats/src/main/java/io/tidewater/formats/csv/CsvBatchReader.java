@@ -3,7 +3,6 @@ package io.tidewater.formats.csv;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.rows.ValueText;
-import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.Budget;
@@ -12,23 +11,21 @@ import io.tidewater.formats.json.JsonColumns;
 import io.tidewater.formats.text.TextBatchReader;
 import java.io.IOException;
 import java.io.InputStream;
-import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /** Reads CSV with a header line as rows of a table. A list, map or struct is JSON in its cell. */
 public final class CsvBatchReader extends TextBatchReader {
-    /** One in English, and a thousand in German. */
-    private static final Pattern AMBIGUOUS_INTEGER = Pattern.compile("-?[1-9]\\d{0,2}\\.000");
-
     private final CsvInput input;
+    private final Notation notation;
     private final JsonColumns json = new JsonColumns(budget);
 
     /** For each of the table's columns, which of the input's it is, or -1. */
     private final int[] sources;
 
-    public CsvBatchReader(InputStream in, Schema target) throws IOException {
+    public CsvBatchReader(InputStream in, Schema target, CsvOptions options) throws IOException {
         super(target, new Budget());
-        input = new CsvInput(in);
+        input = new CsvInput(in, options);
+        notation = options.notation();
         try {
             sources = new ColumnNames(target.fields()).positionsIn(input.names());
         } catch (BadRowException e) {
@@ -69,19 +66,18 @@ public final class CsvBatchReader extends TextBatchReader {
         } else if (type.isNested()) {
             json.append(text, out);
         } else {
-            checkUnambiguous(text, type);
             budget.spendSlots(1);
             budget.spendBytes(verbatim ? text.length() : 0);
-            out.append(ValueText.parse(type, text));
+            out.append(parse(text, type));
         }
     }
 
-    private static void checkUnambiguous(String text, Type type) {
-        if ((type.kind() == Type.Kind.INT || type.kind() == Type.Kind.LONG)
-                && text.endsWith(".000")
-                && AMBIGUOUS_INTEGER.matcher(text).matches()) {
-            throw new BadRowException("the point in " + Lexer.show(text)
-                    + " may mark decimals or thousands: write whole numbers without it");
+    private Object parse(String text, Type type) {
+        try {
+            return ValueText.parse(type, notation.toPlain(text, type));
+        } catch (BadRowException e) {
+            String hint = notation.hintFor(text);
+            throw hint == null ? e : e.withHint(hint);
         }
     }
 }

@@ -16,14 +16,28 @@ final class CsvColumnGuess {
             Pattern.compile("[^\\p{L}\\p{Nd}]*+\\p{Nd}\\P{L}*+(?:\\p{L}\\P{L}*+){0,3}");
 
     private final TypeGuess guess = new TypeGuess();
+    private final Notation notation;
     private int sampled;
     private int amountsOrDates;
     private @Nullable String cause;
 
+    CsvColumnGuess(Notation notation) {
+        this.notation = notation;
+    }
+
     void see(String value, long line) {
-        guess.see(value);
-        if (cause == null && guess.isText()) {
-            cause = Lexer.show(value) + " on line " + line;
+        if (cause == null) {
+            String plain = notation.toPlain(value);
+            if (plain == null) {
+                guess.seeQuoted(value);
+            } else {
+                guess.see(plain);
+            }
+            if (guess.isText()) {
+                String hint = notation.hintFor(value);
+                cause = Lexer.show(value) + " on line " + line + " as it is"
+                        + (hint == null ? "" : " (or " + hint + ")");
+            }
         }
         if (sampled < SAMPLE) {
             sampled++;
@@ -37,7 +51,7 @@ final class CsvColumnGuess {
 
     Optional<String> surprise(String column) {
         return cause != null && 2 * amountsOrDates > sampled
-                ? Optional.of("column " + Lexer.show(column) + " is text, to keep " + cause + " as it is")
+                ? Optional.of("column " + Lexer.show(column) + " is text, to keep " + cause)
                 : Optional.empty();
     }
 }

@@ -20,13 +20,14 @@ public final class CsvInference {
     /** Rows of a one-column input that hold a separator. If all do, the header was really a title. */
     private long rowsWithSeparators;
 
-    private CsvInference(CsvInput input) {
+    private CsvInference(CsvInput input, Notation notation) {
         this.input = input;
-        this.guesses = input.names().stream().map(_ -> new CsvColumnGuess()).toList();
+        this.guesses =
+                input.names().stream().map(_ -> new CsvColumnGuess(notation)).toList();
     }
 
-    public static Schema infer(InputStream in, Consumer<String> notes) throws IOException {
-        return new CsvInference(new CsvInput(in)).infer(notes);
+    public static Schema infer(InputStream in, CsvOptions options, Consumer<String> notes) throws IOException {
+        return new CsvInference(new CsvInput(in, options), options.notation()).infer(notes);
     }
 
     private Schema infer(Consumer<String> notes) throws IOException {

@@ -7,14 +7,17 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Lexer;
+import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Set;
@@ -23,11 +26,16 @@ import org.jspecify.annotations.Nullable;
 
 /** The header and rows of a CSV input. Rows without a value, and columns without a name or a value, are passed over. */
 final class CsvInput {
-    private static final String HEADER_HINT = "the first line must name the columns, so remove any title above them";
+    private static final String HEADER_HINT =
+            "the first line must name the columns, so pass over any title with --skip-lines";
+
+    private static final String INDEX_HINT = "name that column, or in pandas save with index=False";
 
     /** What spreadsheets, R, pandas and databases write for a missing value. In a text column they are text. */
     private static final Set<String> MISSING = Set.of("", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "\\N");
 
+    private final Charset encoding;
+    private final int skippedLines;
     private final Dialect dialect;
     private final Cells cells = new Cells();
     private final Iterator<Cells> records;
@@ -39,12 +47,18 @@ final class CsvInput {
     /** Which places in the header have a name. */
     private final boolean[] named;
 
-    CsvInput(InputStream in) throws IOException {
-        var text = new BufferedReader(new InputStreamReader(in, StandardCharsets.UTF_8.newDecoder()));
+    CsvInput(InputStream in, CsvOptions options) throws IOException {
+        var bytes = new BufferedInputStream(in);
+        encoding = encodingOf(bytes, options.encoding());
+        skippedLines = options.skipLines();
+        var text = new BufferedReader(new InputStreamReader(bytes, encoding.newDecoder()));
         try {
+            for (int left = skippedLines; left > 0; left--) {
+                text.readLine();
+            }
             dialect = Dialect.of(text);
         } catch (CharacterCodingException e) {
-            throw notUtf8();
+            throw wronglyEncoded();
         }
         records = CsvReader.builder()
                 .fieldSeparator(dialect.separator())
@@ -82,7 +96,7 @@ final class CsvInput {
     }
 
     long line() {
-        return cells.line();
+        return skippedLines + cells.line();
     }
 
     /** Moves to the next row, and says whether there is one. */
@@ -97,7 +111,8 @@ final class CsvInput {
         for (int i = 0; i < count; i++) {
             if ((i >= named.length || !named[i]) && !isBlank(cells.values.get(i))) {
                 throw new BadRowException("value " + (i + 1) + ", " + Lexer.show(String.valueOf(cells.values.get(i)))
-                        + ", has no column name above it: quote values that hold the separator; " + HEADER_HINT);
+                        + ", has no column name above it: "
+                        + (i == 0 ? INDEX_HINT : "quote values that hold the separator") + "; " + HEADER_HINT);
             }
         }
         return true;
@@ -120,7 +135,7 @@ final class CsvInput {
             return false;
         } catch (UncheckedIOException e) {
             if (e.getCause() instanceof CharacterCodingException) {
-                throw notUtf8();
+                throw wronglyEncoded();
             }
             throw e.getCause();
         } catch (CsvParseException e) {
@@ -133,8 +148,20 @@ final class CsvInput {
         return cell == null || cell.isBlank();
     }
 
-    private static BadRowException notUtf8() {
-        return new BadRowException("the text here, or soon after, is not UTF-8: save the file as UTF-8");
+    /** Excel's "Unicode text" and PowerShell's redirections are UTF-16, and begin with its mark. */
+    private static Charset encodingOf(BufferedInputStream bytes, Charset otherwise) throws IOException {
+        bytes.mark(3);
+        String start = HexFormat.of().formatHex(bytes.readNBytes(3));
+        bytes.reset();
+        if (start.startsWith("fffe") || start.startsWith("feff")) {
+            return StandardCharsets.UTF_16;
+        }
+        return start.equals("efbbbf") ? StandardCharsets.UTF_8 : otherwise;
+    }
+
+    private BadRowException wronglyEncoded() {
+        return new BadRowException("the text here, or soon after, is not " + encoding
+                + ": name the file's encoding, as in --encoding windows-1252");
     }
 
     /** The current record. */

@@ -19,6 +19,11 @@ public final class TypeGuess {
     private static final Pattern NOT_FINITE = Pattern.compile("NaN|nan|-?(?:Infinity|[iI]nf)");
     private static final Pattern TIME =
             Pattern.compile("\\d{4}(?:-\\d\\d-|/\\d\\d/)\\d\\d(?<time>[T ][\\d:.]+(?<zone>.+)?)?");
+    private static final Pattern MONTH_BY_NAME =
+            Pattern.compile("(?:\\d\\d?[ -]\\p{Alpha}+[ -]|\\p{Alpha}+ \\d\\d?, )[1-9]\\d{3}");
+
+    /** A double keeps any number of this many digits. */
+    private static final int DOUBLE_DIGITS = 15;
 
     /** In order of preference. */
     private final Set<Kind> possible =
@@ -64,6 +69,14 @@ public final class TypeGuess {
     }
 
     private Set<Kind> kindsOf(String text) {
+        int point = pointOfShortNumber(text);
+        if (point > 0) {
+            int first = text.charAt(0) == '-' ? 1 : 0;
+            boolean integer = point == text.length();
+            wholeDigits = Math.max(wholeDigits, text.charAt(first) == '0' ? 0 : point - first);
+            scale = Math.max(scale, text.length() - point - 1);
+            return integer ? EnumSet.of(Kind.LONG, Kind.DOUBLE, Kind.DECIMAL) : EnumSet.of(Kind.DOUBLE, Kind.DECIMAL);
+        }
         Matcher number = NUMBER.matcher(text);
         if (number.matches()) {
             return kindsOfNumber(new BigDecimal(text), number.group("fraction") == null);
@@ -75,13 +88,32 @@ public final class TypeGuess {
             return EnumSet.of(Kind.DOUBLE);
         }
         Matcher time = TIME.matcher(text);
-        if (!time.matches() || text.startsWith("0000") || !isTime(text)) {
+        boolean inDigits = time.matches();
+        if (!(inDigits || MONTH_BY_NAME.matcher(text).matches()) || text.startsWith("0000") || !isTime(text)) {
             return Set.of();
         }
-        if (time.group("time") == null) {
+        if (!inDigits || time.group("time") == null) {
             return EnumSet.of(Kind.DATE, Kind.TIMESTAMP);
         }
         return EnumSet.of(time.group("zone") == null ? Kind.TIMESTAMP : Kind.TIMESTAMPTZ);
+    }
+
+    /** Where the whole digits end in a plain number that a double keeps, or else -1. Most cells are such numbers. */
+    private static int pointOfShortNumber(String text) {
+        int first = text.startsWith("-") ? 1 : 0;
+        int point = text.length();
+        if (point - first > DOUBLE_DIGITS) {
+            return -1;
+        }
+        for (int i = first; i < text.length(); i++) {
+            char c = text.charAt(i);
+            if (c == '.' && point == text.length() && i < text.length() - 1) {
+                point = i;
+            } else if (c < '0' || c > '9') {
+                return -1;
+            }
+        }
+        return point == first || (point > first + 1 && text.charAt(first) == '0') ? -1 : point;
     }
 
     private Set<Kind> kindsOfNumber(BigDecimal number, boolean integer) {
