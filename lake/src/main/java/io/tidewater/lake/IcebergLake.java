@@ -23,6 +23,7 @@ import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.maintenance.Policy;
 import io.tidewater.lake.maintenance.Rewriter;
 import io.tidewater.lake.merge.DataFileEncoder;
+import io.tidewater.lake.merge.PartitionCosts;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.PageBlocks;
 import io.tidewater.lake.scan.TableScan;
@@ -77,6 +78,11 @@ public final class IcebergLake implements Lake {
     }
 
     @Override
+    public long memoryToPartition(TableDefinition table, long rows, long bytes) {
+        return PartitionCosts.of(table.schema()).atWorst(rows, bytes);
+    }
+
+    @Override
     public BlockCodec blocks() {
         return new PageBlocks();
     }
@@ -108,13 +114,16 @@ public final class IcebergLake implements Lake {
             TableDefinition table, BaseTable parent, List<Merge> merges, String keyPrefix, long nowMillis) {
         return commits.after(parent, table, keyPrefix, nowMillis, commit -> {
             PartitionSpec spec = specs.of(table);
-            var files = manifests.describe(
-                    spec,
-                    merges.stream().flatMap(merge -> merge.files().stream()).toList());
-            Summary summary = commit.parentSummary().afterAppend(merges, Summary.Amount.of(files));
+            var files = merges.stream().flatMap(merge -> merge.files().stream()).toList();
+            Summary summary = commit.parentSummary().afterAppend(merges, Summary.Amount.ofEncoded(files));
             var added = new ArrayList<Manifest>();
             if (!files.isEmpty()) {
-                var written = manifests.write(commit.parent(), spec, files, Manifest.Kind.FRESH, keyPrefix);
+                var written = manifests.write(
+                        commit.parent(),
+                        spec,
+                        manifests.describe(spec, files).iterator(),
+                        Manifest.Kind.FRESH,
+                        keyPrefix);
                 commit.include(written.upload());
                 added.add(written.manifest());
             }
@@ -153,14 +162,15 @@ public final class IcebergLake implements Lake {
                 .skip(1)
                 .forEach(snapshot -> keys.addAll(Summary.of(snapshot).replacedKeys()));
         contents.manifests().forEach(manifest -> keys.add(store.keyOf(manifest.path())));
-        // A few manifests at a time, since a large table's parsed entries would not all fit in memory.
+        // A few manifests at a time, since a large table's would not all fit in memory.
         PartitionSpec spec = metadata.parseSpec();
         CompletableFuture<?> listed = CompletableFuture.completedFuture(null);
         for (List<Manifest> some : contents.manifests().stream()
                 .gather(Gatherers.windowFixed(MANIFESTS_AT_ONCE))
                 .toList()) {
-            listed = listed.thenCompose(_ -> manifests.fetchFiles(some, spec, maintenance))
-                    .thenAccept(files -> files.forEach(file -> keys.add(store.keyOf(file.location()))));
+            listed = listed.thenCompose(_ -> manifests.fetchFiles(some, spec))
+                    .thenAcceptAsync(
+                            files -> files.forEach(file -> keys.add(store.keyOf(file.location()))), maintenance);
         }
         return listed.thenApply(_ -> keys);
     }

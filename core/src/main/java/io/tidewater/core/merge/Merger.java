@@ -1,5 +1,6 @@
 package io.tidewater.core.merge;
 
+import io.tidewater.api.table.Generation;
 import io.tidewater.api.wire.Reply.Progress;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Futures;
@@ -167,6 +168,17 @@ public final class Merger {
             return Math.min(
                     tenure.settings().passBytes(),
                     rows.unmergedBytes() - (triggeredThrough == rows.open() ? 0 : rows.openBytes()));
+        }
+
+        @Override
+        public long memory() {
+            if (tablet.definition().partitionBy().isEmpty()) {
+                return bytes();
+            }
+            long rows = tablet.generations().unmerged().stream()
+                    .mapToLong(Generation::rows)
+                    .sum();
+            return bytes() + tenure.env().lake().memoryToPartition(tablet.definition(), rows, bytes());
         }
 
         @Override

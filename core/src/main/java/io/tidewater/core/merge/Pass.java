@@ -44,6 +44,7 @@ final class Pass {
         return tenure.uploads()
                 .withLot(lot -> tenure.resume(encoder.encode(tablet.definition(), generations, lot.keyPrefix(), worker))
                         .thenCompose(files -> {
+                            worker.holds(files.heldBytes());
                             encoded.run();
                             return commit(files, lot.number());
                         }));

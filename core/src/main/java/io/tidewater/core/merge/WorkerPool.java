@@ -56,8 +56,13 @@ public final class WorkerPool {
     }
 
     interface Job {
-        /** The memory that it will hold until it ends. */
+        /** The size of its work. */
         long bytes();
+
+        /** The memory that it will hold, until it ends or tells its worker better. */
+        default long memory() {
+            return bytes();
+        }
 
         CompletableFuture<?> run(Worker worker);
     }
@@ -67,6 +72,7 @@ public final class WorkerPool {
         private final boolean movable;
         private @Nullable String helper;
         private boolean released;
+        private long memory;
 
         private Worker(boolean movable) {
             this.movable = movable;
@@ -100,6 +106,13 @@ public final class WorkerPool {
             var back = new CompletableFuture<Void>();
             returning.add(back);
             return back;
+        }
+
+        /** Corrects what the job is taken to hold. */
+        void holds(long bytes) {
+            heldBytes += bytes - memory;
+            memory = bytes;
+            dispatchSoon();
         }
 
         /** Only uploads and commits remain. */
@@ -247,11 +260,12 @@ public final class WorkerPool {
                 return;
             }
             Job job = next.arrivals.firstEntry().getKey();
-            long bytes = job.bytes();
-            if (heldBytes > 0 && heldBytes + bytes > settings.memoryBytes() / 2) {
+            // A guess at the worst case is mostly far too high, so even two of them leave room for small passes.
+            long memory = Math.max(job.bytes(), Math.min(job.memory(), settings.memoryBytes() / 5));
+            if (heldBytes > 0 && heldBytes + memory > settings.memoryBytes() / 2) {
                 return;
             }
-            start(job, next, bytes);
+            start(job, next, memory);
         }
     }
 
@@ -267,19 +281,19 @@ public final class WorkerPool {
                 .orElse(null);
     }
 
-    private void start(Job job, Line line, long bytes) {
+    private void start(Job job, Line line, long memory) {
+        long bytes = job.bytes();
         line.arrivals.remove(job);
         timeNow = line.timeSpent;
         line.timeSpent += (bytes + FIXED_COST_BYTES) / line.lane.weight;
         line.started++;
-        heldBytes += bytes;
         var worker = new Worker(line.lane.isTriggered() && bytes <= MOST_HELPED_BYTES);
+        worker.holds(memory);
         Futures.done().thenCompose(_ -> job.run(worker)).whenComplete((_, _) -> {
             worker.release();
             committing--;
             line.started--;
-            heldBytes -= bytes;
-            dispatchSoon();
+            worker.holds(0);
         });
     }
 

@@ -20,6 +20,11 @@ public interface Lake {
     /** Encodes batches of the table's current schema into data files, on the calling thread. */
     Encoded encode(TableDefinition table, Iterator<RowBatch> batches, String keyPrefix);
 
+    /** About the most memory that partitioning adds to a pass over this many rows and bytes. */
+    default long memoryToPartition(TableDefinition table, long rows, long bytes) {
+        return 0;
+    }
+
     BlockCodec blocks();
 
     /** Whether {@link #join} can make the table's data files from this many bytes of rows. */
@@ -52,7 +57,14 @@ public interface Lake {
 
     record Upload(String key, byte[] bytes) {}
 
-    record Encoded(List<DataFile> files, List<Upload> uploads) {}
+    record Encoded(List<DataFile> files, List<Upload> uploads) {
+        /** Until the commit. A file's details are copied into a manifest and a log record, through buffers that double. */
+        public long heldBytes() {
+            return files.stream()
+                    .mapToLong(file -> file.sizeBytes() + 6L * file.details().length + (2 << 10))
+                    .sum();
+        }
+    }
 
     /**
      * A version that is ready to be uploaded and published.

@@ -60,6 +60,21 @@ class WorkerPoolTest {
     }
 
     @Test
+    void passesThatMayMakeManyFilesStartTwoAtATimeUntilTheyKnowBetter() {
+        WorkerPool pool = pool(Settings.builder().workers(8).memoryBytes(1000));
+        IntStream.range(0, 4).forEach(_ -> pool.enqueue(new Job(10, 5000), Lane.TRIGGERED_SMALL));
+        settle();
+        assertThat(started).hasSize(2);
+        started.get(0).worker.holds(600);
+        started.get(1).worker.holds(5);
+        settle();
+        assertThat(started).hasSize(2);
+        started.get(0).done.complete(null);
+        settle();
+        assertThat(started).hasSize(4);
+    }
+
+    @Test
     void withoutOverlapAWorkerIsHeldUntilItsCommit() {
         WorkerPool pool = pool(Settings.builder().workers(1).overlapCommits(false));
         IntStream.range(0, 2).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED_SMALL));
@@ -136,11 +151,22 @@ class WorkerPoolTest {
 
     private final class Job implements WorkerPool.Job {
         final long bytes;
+        final long memory;
         final CompletableFuture<Void> done = new CompletableFuture<>();
         WorkerPool.Worker worker;
 
         Job(long bytes) {
+            this(bytes, bytes);
+        }
+
+        Job(long bytes, long memory) {
             this.bytes = bytes;
+            this.memory = memory;
+        }
+
+        @Override
+        public long memory() {
+            return memory;
         }
 
         @Override

@@ -116,7 +116,7 @@ public final class Auditor {
 
     private void checkManifest(Manifest manifest, byte[] content, PartitionSpec spec) {
         checkSize(manifest.path(), manifest.length(), content);
-        List<DataFile> listed = Manifests.parse(manifest, content, spec);
+        List<DataFile> listed = Manifests.parse(manifest, content, spec).withoutStatistics();
         if (listed.size() != manifest.files() || Amount.of(listed).rows() != manifest.rows()) {
             problems.add(manifest.path() + " does not hold the files and rows that its manifest list says");
         }

@@ -4,8 +4,9 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.List;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
 import org.apache.avro.Schema;
@@ -57,7 +58,7 @@ final class AvroFormat {
         return new Row(values);
     }
 
-    byte[] write(Map<String, String> properties, List<Row> rows) {
+    byte[] write(Map<String, String> properties, Iterator<Row> rows) {
         var header = new TreeMap<>(properties);
         header.put("format-version", "2");
         header.put(DataFileConstants.SCHEMA, schemaJson);
@@ -75,9 +76,8 @@ final class AvroFormat {
             }
             out.writeMapEnd();
             out.writeFixed(SYNC_MARKER);
-            if (!rows.isEmpty()) {
-                out.writeLong(rows.size());
-                out.writeBytes(encode(rows));
+            if (rows.hasNext()) {
+                writeBlock(rows, file, out);
                 out.writeFixed(SYNC_MARKER);
             }
         } catch (IOException e) {
@@ -86,13 +86,17 @@ final class AvroFormat {
         return file.toByteArray();
     }
 
-    private byte[] encode(List<Row> rows) throws IOException {
+    /** {@code direct} writes to {@code file} without a buffer. */
+    private void writeBlock(Iterator<Row> rows, OutputStream file, Encoder direct) throws IOException {
         var block = new ByteArrayOutputStream(1024);
         Encoder out = EncoderFactory.get().binaryEncoder(block, null);
-        for (Row row : rows) {
-            rowWriter.write(row, out);
+        long count = 0;
+        for (; rows.hasNext(); count++) {
+            rowWriter.write(rows.next(), out);
         }
         out.flush();
-        return block.toByteArray();
+        direct.writeLong(count);
+        direct.writeLong(block.size());
+        block.writeTo(file);
     }
 }

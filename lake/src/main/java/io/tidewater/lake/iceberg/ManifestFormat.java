@@ -3,7 +3,8 @@ package io.tidewater.lake.iceberg;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 
-import java.util.List;
+import io.tidewater.lake.object.Iterators;
+import java.util.Iterator;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import org.apache.iceberg.DataFile;
@@ -66,10 +67,8 @@ final class ManifestFormat {
      *
      * @param addedBy that snapshot's id, if it is known already
      */
-    byte[] write(List<DataFile> files, @Nullable Long addedBy, LongUnaryOperator snapshotIdAt) {
-        return avro.write(
-                header,
-                files.stream().map(file -> entry(file, addedBy, snapshotIdAt)).toList());
+    byte[] write(Iterator<DataFile> files, @Nullable Long addedBy, LongUnaryOperator snapshotIdAt) {
+        return avro.write(header, Iterators.map(files, file -> entry(file, addedBy, snapshotIdAt)));
     }
 
     private static AvroFormat.Row entry(DataFile file, @Nullable Long addedBy, LongUnaryOperator snapshotIdAt) {

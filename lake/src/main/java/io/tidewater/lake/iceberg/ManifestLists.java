@@ -58,7 +58,7 @@ public final class ManifestLists {
                 "snapshot-id", Long.toString(snapshotId),
                 "parent-snapshot-id", String.valueOf(parentId),
                 "sequence-number", Long.toString(sequenceNumber));
-        return AVRO.write(header, manifests.stream().map(ManifestLists::toRow).toList());
+        return AVRO.write(header, manifests.stream().map(ManifestLists::toRow).iterator());
     }
 
     public static List<Manifest> read(byte[] file) {

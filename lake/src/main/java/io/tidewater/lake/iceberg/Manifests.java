@@ -4,14 +4,14 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.object.CheckedKeys;
+import io.tidewater.lake.object.Iterators;
 import io.tidewater.lake.object.LakeStore;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionSpec;
@@ -31,14 +31,20 @@ public final class Manifests {
         this.store = store;
     }
 
+    /** Reads {@code files} once, and keeps only their bytes. */
     public Written write(
-            Metadata metadata, PartitionSpec spec, List<DataFile> files, Manifest.Kind kind, String keyPrefix) {
+            Metadata metadata, PartitionSpec spec, Iterator<DataFile> files, Manifest.Kind kind, String keyPrefix) {
         // Only an append's manifest is sure to be in the next snapshot: appends may overtake a round of maintenance.
         Long addedBy = kind == Manifest.Kind.FRESH ? metadata.snapshotIdAt(metadata.lastSequenceNumber() + 1) : null;
+        var all = new ArrayList<DataFile>();
+        Iterator<DataFile> noted = Iterators.map(files, file -> {
+            all.add(file.copyWithoutStats());
+            return file;
+        });
         Upload upload = CheckedKeys.name(
-                keyPrefix + "m", kind.extension, formats.get(spec).write(files, addedBy, metadata::snapshotIdAt));
+                keyPrefix + "m", kind.extension, formats.get(spec).write(noted, addedBy, metadata::snapshotIdAt));
         List<DataFile> existing =
-                files.stream().filter(file -> file.dataSequenceNumber() != null).toList();
+                all.stream().filter(file -> file.dataSequenceNumber() != null).toList();
         long existingRows = existing.stream().mapToLong(DataFile::recordCount).sum();
         var manifest = new Manifest(
                 store.locationOf(upload.key()),
@@ -46,45 +52,33 @@ public final class Manifests {
                 Manifest.UNASSIGNED,
                 existing.stream().mapToLong(DataFile::dataSequenceNumber).min().orElse(Manifest.UNASSIGNED),
                 Manifest.UNASSIGNED,
-                files.size() - existing.size(),
+                all.size() - existing.size(),
                 existing.size(),
-                files.stream().mapToLong(DataFile::recordCount).sum() - existingRows,
+                all.stream().mapToLong(DataFile::recordCount).sum() - existingRows,
                 existingRows,
-                PartitionRange.of(spec, files));
+                PartitionRange.of(spec, all));
         return new Written(manifest, upload);
     }
 
     /** Data files that no manifest lists yet, as a manifest would. */
-    public List<DataFile> describe(PartitionSpec spec, List<io.tidewater.api.table.DataFile> files) {
-        return files.stream()
-                .map(file -> FileDetails.decode(spec, file, store.locationOf(file.key())))
-                .toList();
+    public Entries describe(PartitionSpec spec, List<io.tidewater.api.table.DataFile> files) {
+        return () ->
+                Iterators.map(files.iterator(), file -> FileDetails.decode(spec, file, store.locationOf(file.key())));
     }
 
-    /** The files of all these manifests, in order. They are parsed on {@code executor}. */
-    public CompletableFuture<List<DataFile>> fetchFiles(
-            List<Manifest> manifests, PartitionSpec spec, Executor executor) {
+    /** The files of all these manifests, in order. */
+    public CompletableFuture<Entries> fetchFiles(List<Manifest> manifests, PartitionSpec spec) {
         var keys =
                 manifests.stream().map(manifest -> store.keyOf(manifest.path())).toList();
         return store.fetchAll(keys)
-                .thenApplyAsync(
-                        contents -> {
-                            var files = new ArrayList<DataFile>();
-                            for (int i = 0; i < manifests.size(); i++) {
-                                files.addAll(parse(manifests.get(i), contents.get(i), spec));
-                            }
-                            return files;
-                        },
-                        executor);
+                .thenApply(contents -> () -> Iterators.flatMap(
+                        IntStream.range(0, manifests.size()).iterator(),
+                        i -> parse(manifests.get(i), contents.get(i), spec).iterator()));
     }
 
-    public static List<DataFile> parse(Manifest manifest, byte[] bytes, PartitionSpec spec) {
-        var files = new ArrayList<DataFile>(manifest.files());
-        try (var reader = ManifestFiles.read(manifest, new MemoryFile(bytes), Map.of(spec.specId(), spec))) {
-            reader.forEach(files::add);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return files;
+    /** The reader is over memory, so it needs no closing. */
+    public static Entries parse(Manifest manifest, byte[] bytes, PartitionSpec spec) {
+        return () -> ManifestFiles.read(manifest, new MemoryFile(bytes), Map.of(spec.specId(), spec))
+                .iterator();
     }
 }

@@ -27,6 +27,13 @@ public record Summary(Map<String, String> entries) {
     public record Amount(long files, long rows, long bytes) {
         static final Amount NONE = new Amount(0, 0, 0);
 
+        public static Amount ofEncoded(List<io.tidewater.api.table.DataFile> files) {
+            return new Amount(
+                    files.size(),
+                    files.stream().mapToLong(file -> file.rows()).sum(),
+                    files.stream().mapToLong(file -> file.sizeBytes()).sum());
+        }
+
         public static Amount of(List<DataFile> files) {
             return new Amount(
                     files.size(),

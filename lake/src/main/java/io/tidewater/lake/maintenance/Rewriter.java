@@ -9,6 +9,7 @@ import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache.Contents;
+import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
 import io.tidewater.lake.iceberg.Manifests;
@@ -24,8 +25,10 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
@@ -51,7 +54,7 @@ public final class Rewriter {
                     ErrorCode.SCHEMA_CONFLICT, "rewriting " + table.name() + " in an old schema would lose columns");
         }
         var round = new Round(table.schema(), spec, metadata, Policy.manifestsToFold(base.manifests()), keyPrefix);
-        return manifests.fetchFiles(round.folded, spec, executor).thenCompose(round::run);
+        return manifests.fetchFiles(round.folded, spec).thenComposeAsync(round::run, executor);
     }
 
     private final class Round {
@@ -69,10 +72,12 @@ public final class Rewriter {
             this.keyPrefix = keyPrefix;
         }
 
-        CompletableFuture<Rewrite> run(List<DataFile> files) {
+        CompletableFuture<Rewrite> run(Entries entries) {
+            List<DataFile> files = entries.withoutStatistics();
             Plan plan = Policy.plan(files);
             return store.fetchAll(keysOf(plan.inputs()))
-                    .thenApplyAsync(contents -> fold(files, plan, compact(plan, contents.iterator())), executor);
+                    .thenApplyAsync(
+                            contents -> fold(entries, files, plan, compact(plan, contents.iterator())), executor);
         }
 
         private Encoded compact(Plan plan, Iterator<byte[]> contents) {
@@ -94,9 +99,10 @@ public final class Rewriter {
                     stored, batch -> List.of(batch.project(schema)).iterator());
         }
 
-        private Rewrite fold(List<DataFile> files, Plan plan, Encoded compacted) {
+        private Rewrite fold(Entries entries, List<DataFile> files, Plan plan, Encoded compacted) {
             List<DataFile> removed = plan.inputs();
-            List<DataFile> added = manifests.describe(spec, compacted.files());
+            Entries compactedEntries = manifests.describe(spec, compacted.files());
+            List<DataFile> added = compactedEntries.withoutStatistics();
             if (Amount.of(added).rows() != Amount.of(removed).rows()) {
                 throw new IllegalStateException("compacting " + Amount.of(removed) + " gave " + Amount.of(added));
             }
@@ -107,12 +113,13 @@ public final class Rewriter {
             List<DataFile> settled = plan.more() ? List.of() : Policy.filesToSettle(working, folded);
             working.removeAll(new HashSet<>(settled));
 
+            Entries all = entries.followedBy(compactedEntries);
             var written = new ArrayList<Manifests.Written>();
             if (!settled.isEmpty()) {
-                written.add(manifests.write(metadata, spec, settled, Kind.SETTLED, keyPrefix));
+                written.add(write(all, settled, Kind.SETTLED));
             }
             if (!working.isEmpty()) {
-                written.add(manifests.write(metadata, spec, working, Kind.WORKING, keyPrefix));
+                written.add(write(all, working, Kind.WORKING));
             }
             var uploads = new ArrayList<>(compacted.uploads());
             written.forEach(manifest -> uploads.add(manifest.upload()));
@@ -127,6 +134,12 @@ public final class Rewriter {
                     Amount.of(added),
                     replaced,
                     plan.more());
+        }
+
+        private Manifests.Written write(Entries all, List<DataFile> chosen, Kind kind) {
+            Set<String> locations = chosen.stream().map(DataFile::location).collect(Collectors.toSet());
+            Entries entries = all.filter(file -> locations.contains(file.location()));
+            return manifests.write(metadata, spec, entries.iterator(), kind, keyPrefix);
         }
     }
 

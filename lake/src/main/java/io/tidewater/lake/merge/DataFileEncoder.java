@@ -1,5 +1,7 @@
 package io.tidewater.lake.merge;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
@@ -26,8 +28,8 @@ public final class DataFileEncoder {
     /** A file is one PUT from one array, so it ends with the row group that takes it past this. */
     private static final int FILE_BYTES = 96 << 20;
 
-    /** Rows held while they are sorted into partitions. Past this, each partition gets another file. */
-    private static final long PARTITIONING_BYTES = 128 << 20;
+    /** A pass that ran out of memory would stop its node, and then each node that took over its shard. */
+    private static final long MOST_BYTES_FOR_FILES = Runtime.getRuntime().maxMemory() / 3;
 
     private final Schema schema;
     private final PartitionSpec spec;
@@ -47,10 +49,10 @@ public final class DataFileEncoder {
             addPartition(List.of(), batches);
             return;
         }
-        var partitioner = new Partitioner(schema, spec);
+        var partitioner = new Partitioner(schema, spec, count -> requireRoomFor(files.size() + count));
         while (batches.hasNext()) {
             partitioner.add(batches.next());
-            if (partitioner.heldBytes() >= PARTITIONING_BYTES) {
+            if (partitioner.heldBytes() >= PartitionCosts.SORTING_BYTES) {
                 partitioner.drain(this::addPartition);
             }
         }
@@ -87,6 +89,15 @@ public final class DataFileEncoder {
 
     public Encoded finish() {
         return new Encoded(List.copyOf(files), List.copyOf(uploads));
+    }
+
+    private void requireRoomFor(int fileCount) {
+        if (PartitionCosts.of(schema).ofFiles(fileCount) > MOST_BYTES_FOR_FILES) {
+            throw new TidewaterException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the rows fall into over " + (fileCount - 1) + " partitions, and a file for each would not fit in"
+                            + " memory: give the nodes a larger heap, or copy the rows to a table with fewer partitions");
+        }
     }
 
     private void addFile(List<@Nullable Object> partition, Iterator<RowBatch> batches) throws IOException {

@@ -1,5 +1,7 @@
 package io.tidewater.lake.merge;
 
+import static java.util.Objects.requireNonNull;
+
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.lake.iceberg.IcebergValues;
@@ -11,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Function;
+import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -22,6 +25,8 @@ import org.jspecify.annotations.Nullable;
  * memory does not depend on how many there are, as it would with a writer open for each.
  */
 final class Partitioner {
+    private static final long SELECTION_BYTES = 64;
+
     private record Source(int column, Function<Object, Object> transform) {}
 
     private record Selection(RowBatch batch, int[] rows) {
@@ -32,9 +37,12 @@ final class Partitioner {
 
     private final List<Source> sources = new ArrayList<>();
     private final Map<List<@Nullable Object>, List<Selection>> partitions = new LinkedHashMap<>();
+    private final IntConsumer onNewPartition;
     private long heldBytes;
 
-    Partitioner(Schema schema, PartitionSpec spec) {
+    /** {@code onNewPartition} hears how many partitions are held, and may throw. */
+    Partitioner(Schema schema, PartitionSpec spec, IntConsumer onNewPartition) {
+        this.onNewPartition = onNewPartition;
         for (PartitionField field : spec.fields()) {
             @SuppressWarnings("unchecked") // The spec has checked that the transform takes the column's type.
             var transform = (Transform<Object, Object>) field.transform();
@@ -47,13 +55,13 @@ final class Partitioner {
         var rowsByPartition = new LinkedHashMap<List<@Nullable Object>, IntStream.Builder>();
         for (int row = 0; row < batch.rowCount(); row++) {
             rowsByPartition
-                    .computeIfAbsent(partitionOf(batch, row), _ -> IntStream.builder())
+                    .computeIfAbsent(partitionOf(batch, row), this::begin)
                     .add(row);
         }
-        rowsByPartition.forEach((partition, rows) -> partitions
-                .computeIfAbsent(partition, _ -> new ArrayList<>())
+        rowsByPartition.forEach((partition, rows) -> requireNonNull(partitions.get(partition))
                 .add(new Selection(batch, rows.build().toArray())));
-        heldBytes += batch.sizeBytes();
+        heldBytes +=
+                batch.sizeBytes() + (long) batch.rowCount() * Integer.BYTES + rowsByPartition.size() * SELECTION_BYTES;
     }
 
     long heldBytes() {
@@ -66,6 +74,13 @@ final class Partitioner {
                 partition, selections.stream().map(Selection::toBatch).iterator()));
         partitions.clear();
         heldBytes = 0;
+    }
+
+    private IntStream.Builder begin(List<@Nullable Object> partition) {
+        if (partitions.putIfAbsent(partition, new ArrayList<>()) == null) {
+            onNewPartition.accept(partitions.size());
+        }
+        return IntStream.builder();
     }
 
     private List<@Nullable Object> partitionOf(RowBatch batch, int row) {

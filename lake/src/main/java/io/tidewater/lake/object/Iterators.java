@@ -3,6 +3,7 @@ package io.tidewater.lake.object;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
@@ -14,6 +15,10 @@ public final class Iterators {
     private static final long AHEAD_BYTES = 32 << 20;
 
     private Iterators() {}
+
+    public static <A, B> Iterator<B> map(Iterator<A> source, Function<A, B> convert) {
+        return flatMap(source, item -> List.of(convert.apply(item)).iterator());
+    }
 
     public static <A, B> Iterator<B> flatMap(Iterator<A> source, Function<A, Iterator<B>> expand) {
         return new Iterator<>() {

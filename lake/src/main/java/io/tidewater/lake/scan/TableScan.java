@@ -3,6 +3,7 @@ package io.tidewater.lake.scan;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.object.Iterators;
@@ -51,7 +52,7 @@ public final class TableScan {
     }
 
     /** The rows of the manifests' files, and then of the extra files. No batch is empty. */
-    public Iterator<RowBatch> read(List<Manifest> manifests, List<DataFile> extra) {
+    public Iterator<RowBatch> read(List<Manifest> manifests, Entries extra) {
         var files = Iterators.flatMap(
                 List.of(listedFiles(manifests), matching(extra)).iterator(), some -> some);
         var opened = Iterators.readAhead(files, OpenFile::bytesToOpen, file -> OpenFile.open(store, file));
@@ -69,8 +70,8 @@ public final class TableScan {
         return Iterators.flatMap(fetched, each -> matching(Manifests.parse(each.manifest, each.bytes, spec)));
     }
 
-    private Iterator<DataFile> matching(List<DataFile> files) {
-        return files.stream().filter(pruner::mayMatch).iterator();
+    private Iterator<DataFile> matching(Entries files) {
+        return files.filter(pruner::mayMatch).iterator();
     }
 
     private Iterator<Group> matchingGroups(OpenFile file) {

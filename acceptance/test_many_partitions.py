@@ -1,0 +1,44 @@
+"""Late rows that fall into many partitions cost a file each, and a node keeps its memory however many there are."""
+
+import pyarrow as pa
+import tidewater
+
+from flood import other_tables_carry_on
+from frail import FrailCluster
+from harness import PATIENCE_S
+
+
+def test_late_rows_of_many_wide_tables_at_once(frail: FrailCluster) -> None:
+    days = 600
+    frail.start_nodes()
+    numbers = {f"n{column}": pa.array(range(2 * days)) for column in range(120)}
+    rows = pa.table({"day": pa.array(list(range(days)) * 2, pa.date32()), **numbers})
+    tables = [f"late.table{n}" for n in range(16)]
+    with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
+        for table in tables:
+            client.create_table(table, rows.schema, partition_by=["day"])
+            with client.stream(table, "backfill") as stream:
+                stream.append(rows)
+
+        receipts = client.checkpoint(tables, timeout=2 * PATIENCE_S)
+
+        assert [receipt.scan().count() for receipt in receipts] == [len(rows)] * len(tables)
+        assert receipts[0].to_arrow().sort_by("n0").equals(rows)
+    assert frail.nodes_are_alive()
+
+
+def test_a_partition_for_every_row_fails_the_pass_and_not_the_node(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    rows = pa.table({"id": pa.array(range(500_000))})
+    with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
+        client.create_table("late.unique", rows.schema, partition_by=["id"])
+        with client.stream("late.unique", "backfill") as stream:
+            stream.append(rows)
+        client.seal("late.unique")
+        client.compact("late.unique")
+
+        frail.await_status("a table with fewer partitions", "late.unique")
+
+        other_tables_carry_on(frail)
+        assert client.scan("late.unique").to_arrow().sort_by("id").equals(rows)
+    assert frail.nodes_are_alive()
