@@ -114,7 +114,18 @@ def test_frames_as_people_have_them() -> None:
         assert fit(rows, SCHEMA, None).select(list(expected)).to_pylist() == [expected]
 
 
-def test_a_batch_past_the_limit_is_refused() -> None:
-    with pytest.raises(TidewaterError, match="fewer rows") as raised:
-        encode([{"id": 1, "url": "x" * MAX_BATCH_BYTES}], SCHEMA, None)
+def test_a_batch_past_the_limit_is_divided_unless_it_must_be_atomic() -> None:
+    rows = [{"id": n, "url": "x" * (MAX_BATCH_BYTES // 100 * (n % 3))} for n in range(150)]
+
+    parts = [(pa.ipc.open_stream(part).read_all(), count) for part, count in encode(rows, SCHEMA, None, divisible=True)]
+
+    assert len(parts) > 1 and all(part.num_rows == count for part, count in parts)
+    assert pa.concat_tables(part for part, _ in parts).select(["id", "url"]).to_pylist() == rows
+    with pytest.raises(TidewaterError, match="fewer rows"):
+        encode(rows, SCHEMA, None, divisible=False)
+
+
+def test_a_row_past_the_limit_is_refused_before_any_is_sent() -> None:
+    with pytest.raises(TidewaterError, match="a row may have") as raised:
+        encode([{"id": 1}, {"id": 2, "url": "x" * MAX_BATCH_BYTES}], SCHEMA, None, divisible=True)
     assert raised.value.code == ErrorCode.LIMIT_EXCEEDED

@@ -15,6 +15,7 @@ from ._columns import MisfitError, conform, from_python, match_names, within
 from ._errors import ErrorCode, TidewaterError
 
 MAX_BATCH_BYTES = 32 << 20
+_PART_BYTES = 4 << 20
 
 
 class ArrowStream(Protocol):
@@ -37,16 +38,41 @@ class _Input:
     typed: bool
 
 
-def encode(rows: Rows, schema: pa.Schema, on_rejected: OnRejected | None) -> tuple[bytes, int]:
-    """An Arrow IPC stream in the table's own schema, and how many rows it holds."""
-    batch = fit(rows, schema, on_rejected)
+def encode(
+    rows: Rows, schema: pa.Schema, on_rejected: OnRejected | None, *, divisible: bool
+) -> Iterator[tuple[bytes, int]]:
+    """Arrow IPC streams in the table's own schema, each with its count of rows. All rows are checked before the first.
+
+    There is one stream, unless the rows are divisible and too many for a batch.
+    """
+    whole = fit(rows, schema, on_rejected)
+    if whole.get_total_buffer_size() <= _PART_BYTES:
+        return iter([(_stream_of(whole), whole.num_rows)])
+    framing = len(_stream_of(whole[:0]))
+
+    def size(batch: pa.RecordBatch) -> int:
+        return framing + int(pa.ipc.get_record_batch_size(batch))
+
+    def divide(batch: pa.RecordBatch, most: int) -> list[pa.RecordBatch]:
+        if divisible and batch.num_rows > 1 and size(batch) > most:
+            half = batch.num_rows // 2
+            return divide(batch[:half], _PART_BYTES) + divide(batch[half:], _PART_BYTES)
+        if size(batch) > MAX_BATCH_BYTES:
+            what = "a row" if batch.num_rows == 1 else "a batch that is stored with a cursor"
+            advice = "" if batch.num_rows == 1 else ": append fewer rows at a time"
+            message = f"{what} may have 32 MiB, and this one has {size(batch)} bytes{advice}"
+            raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, message)
+        return [batch]
+
+    return ((_stream_of(part), part.num_rows) for part in divide(whole, MAX_BATCH_BYTES))
+
+
+def _stream_of(batch: pa.RecordBatch) -> bytes:
     sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, schema) as writer:
+    with pa.ipc.new_stream(sink, batch.schema) as writer:
         writer.write_batch(batch)
-    if sink.tell() > MAX_BATCH_BYTES:
-        message = f"the batch is {sink.tell()} bytes, and the limit is 32 MiB: append fewer rows at a time"
-        raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, message)
-    return sink.getvalue().to_pybytes(), batch.num_rows
+    encoded: bytes = sink.getvalue().to_pybytes()
+    return encoded
 
 
 def fit(rows: Rows, schema: pa.Schema, on_rejected: OnRejected | None) -> pa.RecordBatch:

@@ -59,13 +59,19 @@ class Stream:
         """Queues a batch, waiting only while the buffer is full. Without rows it moves only the cursor.
 
         The future gives the offset after the batch once it is durable. It can be ignored, because `close` raises if
-        any batch failed. If this method raises, the batch was not queued.
+        any batch failed. If this method refuses the rows, none of them was queued.
+
+        Rows past the 32 MiB of one batch go in as several, each visible once it is stored. They cannot have a cursor,
+        since no one cursor would be true of a part of them.
         """
         if not isinstance(cursor, str | None):
             raise TypeError(f"a cursor is text, not {type(cursor).__name__}")
         if cursor is not None and len(cursor.encode()) > _MAX_CURSOR_BYTES:
             raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
-        encoded, count = encode(rows, self.schema, self._on_rejected)
+        batches = encode(rows, self.schema, self._on_rejected, divisible=cursor is None)
+        return [self._queue(encoded, count, cursor) for encoded, count in batches][-1]
+
+    def _queue(self, encoded: bytes, count: int, cursor: str | None) -> Future[int]:
         acknowledged: Future[int] = Future()
         acknowledged.set_running_or_notify_cancel()
         with self._changed:
