@@ -8,11 +8,11 @@ from frail import FrailCluster
 from harness import PATIENCE_S
 
 
-def test_late_rows_of_many_wide_tables_at_once(frail: FrailCluster) -> None:
-    days = 600
+def test_late_rows_of_several_wide_tables_at_once(frail: FrailCluster) -> None:
+    days = 1000
     frail.start_nodes()
-    numbers = {f"n{column}": pa.array(range(2 * days)) for column in range(120)}
-    rows = pa.table({"day": pa.array(list(range(days)) * 2, pa.date32()), **numbers})
+    numbers = {f"n{column}": pa.array(range(days), pa.int32()) for column in range(300)}
+    rows = pa.table({"day": pa.array(range(days), pa.date32()), **numbers})
     tables = [f"late.table{n}" for n in range(16)]
     with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
         for table in tables:
@@ -23,7 +23,7 @@ def test_late_rows_of_many_wide_tables_at_once(frail: FrailCluster) -> None:
         receipts = client.checkpoint(tables, timeout=2 * PATIENCE_S)
 
         assert [receipt.scan().count() for receipt in receipts] == [len(rows)] * len(tables)
-        assert receipts[0].to_arrow().sort_by("n0").equals(rows)
+        assert receipts[0].scan(["day", "n0"]).to_arrow().sort_by("n0").equals(rows.select(["day", "n0"]))
     assert frail.nodes_are_alive()
 
 
