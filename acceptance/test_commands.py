@@ -76,6 +76,31 @@ def test_another_file_is_not_mistaken_for_a_resume(cluster, tmp_path):
     assert cluster.count("load.days") == 3
 
 
+def test_a_spreadsheets_export_loads_with_flags_that_a_resume_must_repeat(cluster, tmp_path):
+    file = tmp_path / "export.csv"
+    file.write_bytes("Umsatz\r\nOrt;Tag;Betrag\r\nKöln;01.02.2024;1.234,5\r\n".encode("cp1252"))
+    flags = ["--skip-lines", 1, "--encoding", "windows-1252", "--decimal-mark", "comma", "--date-order"]
+    cluster.run("table", "create", "load.export", "--like", file, *flags, "dmy")
+    cluster.run("append", "load.export", file, "--stream", "once", *flags, "dmy")
+
+    cluster.run("append", "load.export", file, "--stream", "once", *flags, "mdy", expect=1)
+    assert cluster.json("scan", "load.export") == {"Ort": "Köln", "Tag": "2024-02-01", "Betrag": 1234.5}
+
+
+@pytest.mark.parametrize("codec", ["snappy", "gzip", "zstd", "lz4"])
+def test_commands_carry_the_decoders_of_every_parquet_encoding(cluster, tmp_path, codec):
+    rows = pa.table({"a": [1, 2], "b": ["x", "xy"], "c": ["y", "z"], "d": [0.5, 1.5], "e": [True, False]})
+    encodings = ["DELTA_BINARY_PACKED", "DELTA_BYTE_ARRAY", "DELTA_LENGTH_BYTE_ARRAY", "BYTE_STREAM_SPLIT", "RLE"]
+    file = tmp_path / "part-0000"
+    by_column = dict(zip(rows.column_names, encodings, strict=True))
+    pq.write_table(rows, file, compression=codec, use_dictionary=False, column_encoding=by_column)
+
+    cluster.run("table", "create", f"load.{codec}", "--like", file)
+    cluster.run("append", f"load.{codec}", file)
+
+    assert cluster.scan(f"load.{codec}").equals(rows)
+
+
 def test_a_file_with_one_bad_row_appends_nothing(cluster, tmp_path):
     file = tmp_path / "late.csv"
     file.write_text("id\n" + "1\n" * 2_000_000 + "oops\n")

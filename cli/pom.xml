@@ -61,6 +61,79 @@
           </archive>
         </configuration>
       </plugin>
+      <!--
+        client.jar holds all that a command needs to talk to nodes and to read and write files. Libraries probe for
+        optional classes, and a class that is missing makes the JVM open every jar on its path.
+      -->
+      <plugin>
+        <artifactId>maven-shade-plugin</artifactId>
+        <version>3.6.1</version>
+        <executions>
+          <execution>
+            <goals>
+              <goal>shade</goal>
+            </goals>
+            <configuration>
+              <outputFile>${project.build.directory}/lib/client.jar</outputFile>
+              <createDependencyReducedPom>false</createDependencyReducedPom>
+              <artifactSet>
+                <includes>
+                  <include>com.fasterxml.jackson.*:*</include>
+                  <include>com.github.ben-manes.caffeine:*</include>
+                  <include>com.github.luben:zstd-jni</include>
+                  <include>com.google.flatbuffers:*</include>
+                  <include>de.siegmar:fastcsv</include>
+                  <include>info.picocli:*</include>
+                  <include>io.airlift:aircompressor</include>
+                  <include>io.netty:netty-buffer</include>
+                  <include>io.netty:netty-codec-base</include>
+                  <include>io.netty:netty-codec-http</include>
+                  <include>io.netty:netty-common</include>
+                  <include>io.netty:netty-handler</include>
+                  <include>io.netty:netty-resolver</include>
+                  <include>io.netty:netty-transport</include>
+                  <include>io.netty:netty-transport-native-unix-common</include>
+                  <include>io.tidewater:*</include>
+                  <include>io.vertx:vertx-core</include>
+                  <include>org.apache.arrow:arrow-format</include>
+                  <include>org.apache.commons:commons-text</include>
+                  <include>org.apache.iceberg:iceberg-api</include>
+                  <include>org.apache.iceberg:iceberg-bundled-guava</include>
+                  <include>org.apache.parquet:parquet-column</include>
+                  <include>org.apache.parquet:parquet-common</include>
+                  <include>org.apache.parquet:parquet-encoding</include>
+                  <include>org.apache.parquet:parquet-format-structures</include>
+                  <include>org.jspecify:*</include>
+                  <include>org.slf4j:*</include>
+                </includes>
+              </artifactSet>
+              <filters>
+                <filter>
+                  <artifact>*:*</artifact>
+                  <excludes>
+                    <exclude>META-INF/**</exclude>
+                    <exclude>module-info.class</exclude>
+                  </excludes>
+                </filter>
+                <!-- Help lists a node's settings, and one of them is an address. -->
+                <filter>
+                  <artifact>io.vertx:vertx-core</artifact>
+                  <includes>
+                    <include>io/vertx/core/net/**</include>
+                  </includes>
+                </filter>
+              </filters>
+              <transformers>
+                <transformer implementation="org.apache.maven.plugins.shade.resource.ManifestResourceTransformer">
+                  <manifestEntries>
+                    <Class-Path/>
+                  </manifestEntries>
+                </transformer>
+              </transformers>
+            </configuration>
+          </execution>
+        </executions>
+      </plugin>
       <plugin>
         <artifactId>maven-dependency-plugin</artifactId>
         <version>3.9.0</version>

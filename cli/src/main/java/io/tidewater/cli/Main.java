@@ -9,13 +9,9 @@ public final class Main {
     private Main() {}
 
     public static void main(String[] arguments) {
-        int status = run(arguments);
+        HeadStart.begin();
+        int status = Cli.run(Terminal.ofThisProcess(), arguments).status();
         HttpTransport.prepareToExit();
         System.exit(status);
-    }
-
-    static int run(String... arguments) {
-        HeadStart.begin();
-        return Cli.run(Terminal.ofThisProcess(), arguments).status();
     }
 }

@@ -14,6 +14,7 @@ import io.tidewater.cli.terminal.Units;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
@@ -40,7 +41,7 @@ public final class AppendCommand extends ClientAction {
     private TableName table;
 
     @Parameters(index = "1", paramLabel = "FILE", description = "The file, or - for standard input.")
-    private String file;
+    private Path file;
 
     @Option(
             names = "--stream",
@@ -54,7 +55,7 @@ public final class AppendCommand extends ClientAction {
 
     @Override
     protected Exit run(Session session, Terminal terminal) throws IOException {
-        var input = new Input(file, inputFlags, terminal);
+        var input = new Input(file.toString(), inputFlags, terminal);
         TableDefinition definition =
                 session.await(table, session.tables().describe(table)).definition();
         String name = stream != null ? stream : "append-" + UUID.randomUUID();

@@ -9,6 +9,7 @@ import io.tidewater.cli.rows.Input;
 import io.tidewater.cli.rows.InputFlags;
 import io.tidewater.cli.terminal.Terminal;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -37,7 +38,7 @@ final class CreateCommand extends ClientAction {
     private @Nullable String columns;
 
     @Option(names = "--like", paramLabel = "FILE", description = "Take the columns from a file. No rows are appended.")
-    private @Nullable String like;
+    private @Nullable Path like;
 
     @Option(
             names = "--tablets",
@@ -69,7 +70,7 @@ final class CreateCommand extends ClientAction {
             return Schema.parse(columns);
         }
         if (like != null && columns == null) {
-            return new Input(like, inputFlags, terminal).inferSchema();
+            return new Input(like.toString(), inputFlags, terminal).inferSchema();
         }
         throw badUsage("give either --columns or --like");
     }

@@ -1,4 +1,4 @@
-package io.tidewater.cli;
+package io.tidewater.cli.rehearsal;
 
 import io.tidewater.bench.Bench;
 import io.tidewater.bench.BenchOptions;
