@@ -25,6 +25,7 @@ def main() -> int:
     parser.add_argument("--seconds", type=float, default=60, help="length of the load (60); SIGTERM ends it early")
     parser.add_argument("--settle", type=float, default=120, help="seconds that work may take after the load (120)")
     parser.add_argument("--splits", type=int, default=4, help="shards to split, which cannot be undone (4)")
+    parser.add_argument("--ballast", action="store_true", help="also write a few megabytes a second")
     parser.add_argument("--clock-error", type=float, default=0.1, help="most seconds between any two clocks (0.1)")
     parser.add_argument("--store", help="s3://BUCKET/PREFIX of a cluster with no other tables: it must end up empty")
     parser.add_argument("--retention", type=float, default=3600, help="with --store, the nodes' in seconds (3600)")
@@ -53,4 +54,5 @@ def _record(options: argparse.Namespace) -> None:
         if not any((reply := each)["result"] == "routes" for each in replies):
             raise ValueError(f"no node serves this client: {reply.get('message')}")
         signal.signal(signal.SIGTERM, lambda *_: client.stopping.set())
-        Workload(client, options.splits, store).run(options.seconds, options.settle, options.clock_error)
+        workload = Workload(client, options.splits, store, options.ballast)
+        workload.run(options.seconds, options.settle, options.clock_error)

@@ -65,6 +65,11 @@ class Story(dict[str, Event]):
         self._scan("scan", FIRST, SECOND)
         self._scan("filtered scan", SECOND, first_batch=2, last_batch=2)
         self._add("count", "count", TABLE, {"result": "count", "count": 5})
+        sample = {"result": "rows", "columns": ["batch", "place"], "rows": [[1, 0], [2, 2]]}
+        self._add("sample", "sample", TABLE | {"columns": ["batch", "place"], "limit": 2}, sample)
+        streams = {"result": "streams", "streams": [{"name": "s", "next_offset": 5}]}
+        self._add("streams", "listed_stream", TABLE | {"stream": "s", "offset": 5}, streams)
+        self._add("outdated open", "outdated_open", TABLE, error("stream_fenced"))
         self._add("seal", "seal", TABLE | {"tablet": 0}, {"result": "sealed", "generation": 3} | TABLE)
         self._add("second seal", "seal", TABLE | {"tablet": 0}, {"result": "sealed", "generation": 3} | TABLE)
         self._add("fresh look-up", "lookup", {"table": "web.clicks", "fresh": True}, version("v2", 2))

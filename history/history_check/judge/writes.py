@@ -47,6 +47,23 @@ def counts_are_exact(facts: Facts) -> Cases:
                 yield None if least <= count <= most else f"{event} gave {count}, not {least} to {most}"
 
 
+def limits_are_exact(facts: Facts) -> Cases:
+    for event in facts.of("sample", "rows"):
+        table, limit, rows = facts.table_of(event), event.request["limit"], event.reply["rows"]
+        least = min(limit, table.acknowledged_rows.before(event.sent))
+        if not least <= len(rows) <= limit:
+            yield f"{event} gave {len(rows)} rows, not {least} to {limit}"
+        elif rows and event.reply["columns"] != event.request["columns"]:
+            yield f"{event} gave the columns {event.reply['columns']}"
+        else:
+            real = {(number, place) for number, place in rows if _may_be_stored(table.batches.get(number), place)}
+            yield None if len(real) == len(rows) else f"{event} holds a row twice, or one that was never stored"
+
+
+def _may_be_stored(batch: Batch | None, place: int) -> bool:
+    return batch is not None and not batch.refused and place < batch.request["count"]
+
+
 def rows_keep_their_values(facts: Facts) -> Cases:
     for table in facts.tables.values():
         for read in table.reads + table.filtered_scans:
@@ -123,6 +140,17 @@ def offsets_are_exact(facts: Facts) -> Cases:
         stored = Frontier(settled, operator.or_)
         for read in table.scans:
             yield table.lacks(read.event, read.held, stored.before(read.event.sent))
+
+
+def streams_are_listed_exactly(facts: Facts) -> Cases:
+    for event in facts.of("listed_stream", "streams"):
+        listed = [each["next_offset"] for each in event.reply["streams"] if each["name"] == event.request["stream"]]
+        yield None if listed == [event.request["offset"]] else f"{event} gave the offsets {listed} for {event.request}"
+
+
+def lower_epochs_are_fenced(facts: Facts) -> Cases:
+    for event in facts.of("outdated_open"):
+        yield f"{event} got {event.reply}" if event.outcome == "opened" else None
 
 
 def jobs_resume_where_they_stopped(facts: Facts) -> Cases:

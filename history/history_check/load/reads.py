@@ -21,6 +21,11 @@ def scan_between(client: Client, table: str, first_batch: int, last_batch: int) 
     return client.fetch("scan", request, f"/v1/tables/{table}/scan", body, _scanned)
 
 
+def sample(client: Client, table: Table, limit: int) -> Json:
+    body = {"columns": ["batch", "place"], "limit": limit}
+    return client.fetch("sample", table.request("sample", **body), f"/v1/tables/{table.name}/scan", body, _sampled)
+
+
 def count(client: Client, table: Table) -> Json:
     """Cheap enough to run all the time, and so to meet the rare instants at which rows move."""
     return client.fetch("count", table.request("count"), f"/v1/tables/{table.name}/scan", {"count": True}, _counted)
@@ -43,7 +48,7 @@ def look_up_pinned(client: Client, receipt: Json) -> Json:
 
 
 def count_passes(client: Client) -> Json:
-    """Shows whether the load made passes copy pages. No check depends on it."""
+    """Shows whether the load made passes copy pages, and heirs mirror packs. No check depends on it."""
     return client.fetch("passes", {}, "/metrics", None, _passes)
 
 
@@ -58,7 +63,9 @@ def _counted(content: bytes) -> Json:
 
 def _passes(content: bytes) -> Json:
     metrics = dict(line.rpartition(" ")[::2] for line in content.decode().splitlines())
-    counts = {name: int(float(metrics[f"tidewater_{name}_total"])) for name in ("passes", "passes_copied")}
+    counts = {
+        name: int(float(metrics[f"tidewater_{name}_total"])) for name in ("passes", "passes_copied", "packs_mirrored")
+    }
     return {"result": "passes", **counts}
 
 
@@ -70,6 +77,12 @@ def _listed(content: bytes) -> Json:
 def _scanned(content: bytes) -> Json:
     rows = json.loads(b"[" + b",".join(content.splitlines()) + b"]", parse_float=Decimal)
     return {"result": "rows", "batches": summarize(rows)}
+
+
+def _sampled(content: bytes) -> Json:
+    rows = [json.loads(line) for line in content.splitlines()]
+    columns = sorted({name for row in rows for name in row})
+    return {"result": "rows", "columns": columns, "rows": [[row["batch"], row["place"]] for row in rows]}
 
 
 def _catalog_path(table: str, fresh: bool) -> str:

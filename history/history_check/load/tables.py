@@ -18,6 +18,7 @@ class Table:
     name: str
     tablets: int
     partition_by: list[str] = field(default_factory=list)
+    most_noise_bytes: int = 0  # if set, each row's text is up to this much that cannot be compressed
     id: str = field(default_factory=lambda: str(uuid.uuid4()))
     schemas: list[Json] = field(default_factory=lambda: [{"type": "struct", "fields": FIRST_FIELDS}])
 

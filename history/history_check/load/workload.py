@@ -22,6 +22,8 @@ from history_check.record import Json, outcome
 # docs/architecture.md: what a former owner uploads late is found when its epoch is looked at again.
 RETENTIONS_TO_CLEAN_UP = 24
 CROWD = 12
+BALLAST_TABLETS = 8
+BALLAST_ROW_BYTES = 40_000
 
 
 @dataclass
@@ -33,7 +35,8 @@ class OwnStore:
 
 
 class Workload:
-    def __init__(self, client: Client, splits: int, store: OwnStore | None) -> None:
+    def __init__(self, client: Client, splits: int, store: OwnStore | None, ballast: bool) -> None:
+        self._ballast = ballast
         self._store = store
         self._client = client
         self._splits = splits
@@ -151,6 +154,9 @@ class Workload:
         self._repeat("reading receipts", 2, 0.3, self._read_receipt)
         self._repeat("checkpoints in one request", 1, 1, self._checkpoint_in_one_request)
         self._repeat("listings", 1, 0.5, partial(self._client.impatiently, reads.list_tables, self._namespace))
+        self._repeat("scans with a limit", 1, 1, self._sample)
+        if self._ballast:
+            self._repeat("ballast", 1, 0, self._carry_ballast)
         if library.is_installed():
             feed = library.Feed(self._client, self._busy[-1])
             self._start("a job that writes with the Python client", partial(feed.copy, 0.2))
@@ -202,6 +208,24 @@ class Workload:
             self._client.impatiently(reads.scan_between, table.name, first, first + random.randrange(newest))
         else:
             self._client.impatiently(reads.scan, self._draw_any().name, random.random() < 0.3)
+
+    def _sample(self) -> None:
+        table = random.choice([*self._busy, self._unhurried, random.choice(self._crowd)])
+        self._client.impatiently(reads.sample, table, random.choice([1, 20, 500]))
+
+    def _carry_ballast(self) -> None:
+        """Makes shards hold megabytes of rows. The table is dropped while it can still be read whole."""
+        client = self._client
+        table = tables.create(client, Table(f"{self._namespace}.ballast", BALLAST_TABLETS, [], BALLAST_ROW_BYTES))
+        for index in range(2 * table.tablets):
+            self._start(f"writing to {table.name}", Writer(client, table, f"stream-{index}", 0.3).run)
+        end = time.monotonic() + 25
+        while time.monotonic() < end and client.pause(3):
+            newest = next_batch_id()
+            client.impatiently(reads.scan_between, table.name, newest - 500, newest)
+        client.insist(partial(reads.scan, client, table.name, False))
+        self._checkpoint_and_read(table)
+        client.call(table.request("drop_table"))
 
     def _count(self) -> None:
         self._client.impatiently(reads.count, random.choice([*self._busy, self._unhurried]))

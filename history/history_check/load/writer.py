@@ -34,7 +34,8 @@ class Writer:
         self._table = table
         self._stream = stream
         self._pause_seconds = pause_seconds
-        self._epochs = itertools.count(1) if random.random() < 0.5 else itertools.repeat(0)
+        self._counts_epochs = random.random() < 0.5
+        self._epochs = itertools.count(1) if self._counts_epochs else itertools.repeat(0)
         self._life = 0
         self._sent: list[Append] = []
 
@@ -59,6 +60,10 @@ class Writer:
             self._client.call(*self._spoiled(session))
         elif draw < 0.2 and self._sent:
             self._client.spawn(partial(self._client.attempt, *random.choice(self._sent[-20:])))
+        elif 0.2 <= draw < 0.22:
+            self._list(session)
+        elif 0.22 <= draw < 0.24 and self._counts_epochs:
+            self._open_as_an_earlier_attempt()
         elif not self._write(session):
             return self._open(self._life)
         return session
@@ -98,6 +103,18 @@ class Writer:
         for node in self._client.wire.nodes:
             self._client.spawn(partial(self._client.attempt, *append, at=node))
 
+    def _list(self, session: Session) -> None:
+        """Every batch of the session is acknowledged, so the stream's offset is known."""
+        sent = self._client.recorder.now()
+        reply = self._client.call(self._table.request("list_streams", tablet=self._table.tablet_of(self._stream)))
+        self._client.recorder.add("listed_stream", sent, self._request("list_streams", offset=session.offset), reply)
+
+    def _open_as_an_earlier_attempt(self) -> None:
+        """Only the first answer is judged: a late copy may find the stream deleted."""
+        sent = self._client.recorder.now()
+        request = self._request("open_stream", writer=uuid.uuid4().hex[:12], epoch=0)
+        self._client.recorder.add("outdated_open", sent, request, self._client.call(request, {"life": -1}))
+
     def _delete(self, old: Session) -> Session | None:
         session = self._open(self._life)
         while session and outcome(self._client.call(self._request("delete_stream", token=session.token))) != "done":
@@ -135,6 +152,11 @@ class Writer:
         schemas = self._table.schemas
         schema_id = random.choice([len(schemas) - 1, random.randrange(len(schemas))])
         rows = make_rows(batch, count, schemas[schema_id])
+        if self._table.most_noise_bytes:
+            for row in rows:
+                row["text"] = base64.b64encode(
+                    random.randbytes(random.randrange(self._table.most_noise_bytes))
+                ).decode()
         if spoil:
             rows[-1]["part"] = None
         request = self._request(
