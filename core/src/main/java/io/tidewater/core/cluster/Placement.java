@@ -47,7 +47,7 @@ public final class Placement {
      * Differences in capacity count to this power. Part of a node's CPU does not grow with its load, so one that is given
      * more measures as faster still.
      */
-    private static final double TRUST = 2.0 / 3;
+    private static final double TRUST = 0.8;
 
     /** A node counts as at most this many times faster or slower than the median node, in case its measure is wrong. */
     private static final double MOST_UNEQUAL = 3;

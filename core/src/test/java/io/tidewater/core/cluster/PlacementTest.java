@@ -76,12 +76,12 @@ class PlacementTest {
     @Test
     void aSlowNodeCarriesLessAndNoiseInItsMeasureMovesNothingBack() {
         start(3, 20, _ -> 10_000_000);
-        capacities.putAll(Map.of("node-0", 200_000_000L, "node-1", 70_000_000L, "node-2", 200_000_000L));
+        capacities.putAll(Map.of("node-0", 200_000_000L, "node-1", 85_000_000L, "node-2", 200_000_000L));
 
         rebalance();
 
         assertThat(owners.values()).extracting(List::size).containsExactly(8, 4, 8);
-        for (long measured : new long[] {60_000_000, 80_000_000}) {
+        for (long measured : new long[] {75_000_000, 95_000_000}) {
             capacities.put("node-1", measured);
             assertThat(placement(load -> load).moves()).isEmpty();
         }

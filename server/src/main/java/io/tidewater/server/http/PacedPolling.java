@@ -12,7 +12,7 @@ import java.util.function.IntSupplier;
  * about as much as serving an append, which then waits for its log object anyway.
  */
 final class PacedPolling implements IoHandler {
-    private static final long INTERVAL_NANOS = Long.getLong("pace", 2_000_000);
+    private static final long INTERVAL_NANOS = 2_000_000;
 
     /** About 1,500 appends a second. A few clients that send one request after another are never held up. */
     private static final int CROWD = 200;
