@@ -1,7 +1,6 @@
 package io.tidewater.core.merge;
 
 import io.tidewater.api.cluster.NodeStatus;
-import io.tidewater.core.Futures;
 import io.tidewater.core.Settings;
 import java.util.ArrayDeque;
 import java.util.Comparator;
@@ -289,7 +288,7 @@ public final class WorkerPool {
         line.started++;
         var worker = new Worker(line.lane.isTriggered() && bytes <= MOST_HELPED_BYTES);
         worker.holds(memory);
-        Futures.done().thenCompose(_ -> job.run(worker)).whenComplete((_, _) -> {
+        job.run(worker).whenComplete((_, _) -> {
             worker.release();
             committing--;
             line.started--;
