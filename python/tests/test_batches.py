@@ -12,7 +12,7 @@ import pytest
 from every_type import ROWS, SCHEMA
 
 from tidewater import ErrorCode, TidewaterError, _schema
-from tidewater._batches import MAX_BATCH_BYTES, encode, fit
+from tidewater._batches import MAX_BATCH_BYTES, encode, fit, schema_of
 
 TABLE = pa.Table.from_pylist(ROWS, SCHEMA)
 
@@ -112,6 +112,15 @@ def test_frames_as_people_have_them() -> None:
 
     for rows in (frame.set_index("id"), pl.from_pandas(frame)):
         assert fit(rows, SCHEMA, None).select(list(expected)).to_pylist() == [expected]
+
+
+def test_a_frame_gives_a_table_that_takes_it() -> None:
+    frame = pd.DataFrame({"id": [5, 1, 9], "kind": pd.Categorical(["a", "b", "a"]), "at": pd.Timestamp(2030, 1, 1)})
+
+    for rows in (frame.sort_values("id"), frame.set_index("id"), pl.from_pandas(frame), pa.table(frame)):
+        schema = _schema.to_arrow(_schema.from_arrow(schema_of(rows)))
+        assert schema == pa.schema({"id": pa.int64(), "kind": pa.string(), "at": pa.timestamp("us")})
+        assert fit(rows, schema, None).num_rows == 3
 
 
 def test_a_batch_past_the_limit_is_divided_unless_it_must_be_atomic() -> None:

@@ -82,6 +82,17 @@ def fit(rows: Rows, schema: pa.Schema, on_rejected: OnRejected | None) -> pa.Rec
     return pa.RecordBatch.from_struct_array(pa.concat_arrays(parts) if parts else pa.nulls(0, target))
 
 
+def schema_of(like: Any) -> pa.Schema:
+    """The columns of a frame or table, or of anything that `pyarrow.schema` takes."""
+    if _is_pandas(like):
+        return pa.Schema.from_pandas(_with_named_index(like), preserve_index=False)
+    if hasattr(like, "__arrow_c_stream__"):
+        return pa.RecordBatchReader.from_stream(like).schema
+    if isinstance(like, str):
+        raise TypeError('a schema is a pyarrow.Schema, a frame, or a dict such as {"id": "int64", "url": "string"}')
+    return pa.schema(like)
+
+
 def _good_parts(
     source: _Input, target: pa.StructType, start: int, end: int, on_rejected: OnRejected | None
 ) -> Iterator[pa.Array]:
@@ -106,11 +117,12 @@ def _good_parts(
 
 
 def _input_of(rows: Any, target: pa.StructType) -> _Input:
-    pandas = sys.modules.get("pandas")
-    if pandas is not None and isinstance(rows, pandas.DataFrame):
+    if _is_pandas(rows):
         return _pandas_input(rows, target)
     if hasattr(rows, "__arrow_c_stream__"):
         return _arrow_input(pa.table(rows))
+    if hasattr(rows, "collect"):
+        raise TypeError("append takes rows, not a query: collect() it first")
     if isinstance(rows, Mapping | str | bytes):
         raise TypeError("append takes a table, a frame or a list of dicts: write [row], or pyarrow.table(columns)")
     # None would be a null row, which a table cannot hold.
@@ -134,10 +146,19 @@ def _shown(scalar: pa.Scalar) -> Any:
         return scalar
 
 
-def _pandas_input(frame: Any, target: pa.StructType) -> _Input:
+def _is_pandas(rows: Any) -> bool:
+    pandas = sys.modules.get("pandas")
+    return pandas is not None and isinstance(rows, pandas.DataFrame)
+
+
+def _with_named_index(frame: Any) -> Any:
     """A named index is a column, and an unnamed one is left out."""
     levels = [name for name in frame.index.names if name is not None]
-    frame = frame.reset_index(levels) if levels else frame
+    return frame.reset_index(levels) if levels else frame
+
+
+def _pandas_input(frame: Any, target: pa.StructType) -> _Input:
+    frame = _with_named_index(frame)
 
     def convert(start: int, end: int) -> pa.Array:
         positions = match_names(list(frame.columns), target)

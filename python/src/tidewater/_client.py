@@ -9,7 +9,7 @@ from typing import Any, Self, TypeVar, overload
 import pyarrow as pa
 
 from . import _schema
-from ._batches import OnRejected
+from ._batches import ArrowStream, OnRejected, schema_of
 from ._checkpoint import Checkpoints, Progress, Ticket
 from ._errors import ErrorCode, TidewaterError
 from ._http import parse_url
@@ -74,12 +74,10 @@ class Client:
         return session.run(start, timeout)
 
     def create_table(
-        self, table: str, schema: pa.Schema, *, tablets: int = 1, partition_by: Sequence[str] = ()
+        self, table: str, schema: pa.Schema | ArrowStream, *, tablets: int = 1, partition_by: Sequence[str] = ()
     ) -> Table:
-        """`schema` is anything that `pyarrow.schema` takes, and `partition_by` holds transforms such as "day(at)"."""
-        if isinstance(schema, str):
-            raise TypeError('a schema is a pyarrow.Schema, or a dict such as {"id": "int64", "url": "string"}')
-        columns = _schema.from_arrow(pa.schema(schema))
+        """`schema` is a frame or anything that `pyarrow.schema` takes. `partition_by` holds the like of "day(at)"."""
+        columns = _schema.from_arrow(schema_of(schema))
         transforms = [partition_by] if isinstance(partition_by, str) else list(partition_by)
         return self._run(lambda router: Tables(router).create(table, columns, tablets, transforms))
 

@@ -1,5 +1,6 @@
 package io.tidewater.cli;
 
+import java.nio.charset.Charset;
 import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST;
 import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING;
 import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_DESCRIPTION;
@@ -95,6 +96,7 @@ final class Commands implements Group {
         addMembers(parser, List.of(arguments));
         parser.registerConverter(TableName.class, Commands::parseTable)
                 .registerConverter(Duration.class, Commands::parseDuration)
+                .registerConverter(Charset.class, Commands::parseEncoding)
                 .setCaseInsensitiveEnumValuesAllowed(true)
                 .setExpandAtFiles(false)
                 .setUsageHelpWidth(100)
@@ -160,6 +162,14 @@ final class Commands implements Group {
             return TableName.parse(text);
         } catch (TidewaterException e) {
             throw new TypeConversionException(e.getMessage());
+        }
+    }
+
+    private static Charset parseEncoding(String text) {
+        try {
+            return Charset.forName(text);
+        } catch (IllegalArgumentException _) {
+            throw new TypeConversionException("write a name such as windows-1252, ISO-8859-1 or Shift_JIS");
         }
     }
 
