@@ -15,18 +15,28 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.nio.channels.Channels;
 import java.util.Arrays;
 import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.Message;
 import org.apache.arrow.flatbuf.MessageHeader;
+import org.apache.arrow.memory.ArrowBuf;
+import org.apache.arrow.memory.BufferAllocator;
 import org.apache.arrow.memory.RootAllocator;
+import org.apache.arrow.vector.VarCharVector;
 import org.apache.arrow.vector.VectorSchemaRoot;
+import org.apache.arrow.vector.VectorUnloader;
+import org.apache.arrow.vector.compression.AbstractCompressionCodec;
+import org.apache.arrow.vector.compression.CompressionUtil.CodecType;
 import org.apache.arrow.vector.ipc.ArrowStreamReader;
 import org.apache.arrow.vector.ipc.ArrowStreamWriter;
+import org.apache.arrow.vector.ipc.WriteChannel;
+import org.apache.arrow.vector.ipc.message.MessageSerializer;
 import org.apache.arrow.vector.util.ValueVectorUtility;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** The fixtures come from pyarrow, pandas and Polars, by way of {@code arrow/generate.py}. */
@@ -71,6 +81,28 @@ class ArrowTest {
 
         assertThat(rows.rowCount()).isEqualTo(30_000);
         assertThat(rows.get(29_999, "n")).isEqualTo(29_999L % 7);
+    }
+
+    /** Arrow's Java library writes an empty buffer as a length of zero with no frame after it. */
+    @ParameterizedTest
+    @EnumSource(names = {"LZ4_FRAME", "ZSTD"})
+    void anEmptyBufferNeedsNoFrame(CodecType codec) throws IOException {
+        var stream = new ByteArrayOutputStream();
+        try (RootAllocator allocator = new RootAllocator();
+                var text = new VarCharVector("text", allocator)) {
+            text.setSafe(0, new byte[0]);
+            text.setValueCount(1);
+            var channel = new WriteChannel(Channels.newChannel(stream));
+            VectorSchemaRoot root = VectorSchemaRoot.of(text);
+            MessageSerializer.serialize(channel, root.getSchema());
+            try (var batch = new VectorUnloader(root, true, new NeverSmaller(codec), true).getRecordBatch()) {
+                MessageSerializer.serialize(channel, batch);
+            }
+        }
+
+        RowBatch rows = RowFormats.decode(RowFormat.ARROW, stream.toByteArray(), Schema.parse("text string"));
+
+        assertThat(rows.get(0, "text")).isEqualTo("");
     }
 
     @Test
@@ -165,6 +197,31 @@ class ArrowTest {
 
         assertThat(RowFormats.decode(RowFormat.ARROW, rewritten.toByteArray(), rows.schema()))
                 .isEqualTo(rows);
+    }
+
+    /** Leaves the framing to Arrow's library, which then stores every buffer that is not empty as it is. */
+    private static final class NeverSmaller extends AbstractCompressionCodec {
+        private final CodecType type;
+
+        NeverSmaller(CodecType type) {
+            this.type = type;
+        }
+
+        @Override
+        protected ArrowBuf doCompress(BufferAllocator allocator, ArrowBuf plain) {
+            long length = 2 * Long.BYTES + plain.writerIndex();
+            return allocator.buffer(length).writerIndex(length);
+        }
+
+        @Override
+        protected ArrowBuf doDecompress(BufferAllocator allocator, ArrowBuf compressed) {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public CodecType getCodecType() {
+            return type;
+        }
     }
 
     private static RowBatch decode(String fixture, Schema schema) throws IOException {

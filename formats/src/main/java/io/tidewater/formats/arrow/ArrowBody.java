@@ -81,6 +81,10 @@ final class ArrowBody {
         if (length == -1) {
             return buffer.slice();
         }
+        if (length == 0) {
+            // Arrow's Java library writes no frame for an empty buffer.
+            return ByteBuffer.allocate(0);
+        }
         // Buffers may overlap, so the compressed bytes count too: they take time to read, whatever they yield.
         decompressed.spendBytes((long) DECOMPRESSOR_OVERHEAD + buffer.remaining());
         decompressed.spendBytes(length);
