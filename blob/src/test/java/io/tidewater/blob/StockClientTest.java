@@ -23,6 +23,7 @@ import software.amazon.awssdk.services.s3.model.CompletedPart;
 import software.amazon.awssdk.services.s3.model.GetObjectRequest;
 import software.amazon.awssdk.services.s3.model.NoSuchKeyException;
 import software.amazon.awssdk.services.s3.model.NoSuchUploadException;
+import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
 import software.amazon.awssdk.services.s3.model.S3Exception;
 import software.amazon.awssdk.services.s3.model.S3Object;
 
@@ -167,6 +168,33 @@ class StockClientTest {
         assertThatThrownBy(
                         () -> s3.putObject(put -> put.bucket(BUCKET).key("file").ifMatch("stale"), fromString("new")))
                 .hasMessageContaining("412");
+        assertThat(read("file", null)).asString().isEqualTo("text");
+    }
+
+    @Test
+    void aBulkDeleteWithAConditionOrAVersionDeletesNothing() {
+        write("file", "text");
+        var file = ObjectIdentifier.builder().key("file").build();
+
+        for (var object : List.of(file.copy(id -> id.eTag("stale")), file.copy(id -> id.versionId("old")))) {
+            assertThatThrownBy(() -> s3.deleteObjects(
+                            request -> request.bucket(BUCKET).delete(delete -> delete.objects(object))))
+                    .hasMessageContaining("501");
+        }
+
+        assertThat(read("file", null)).asString().isEqualTo("text");
+    }
+
+    @Test
+    void aBulkDeleteWithAWrongDigestDeletesNothing() {
+        write("file", "text");
+        var file = ObjectIdentifier.builder().key("file").build();
+
+        assertThatThrownBy(() -> s3.deleteObjects(request -> request.bucket(BUCKET)
+                        .delete(delete -> delete.objects(file))
+                        .overrideConfiguration(call -> call.putHeader("Content-MD5", "1B2M2Y8AsgTpgAmY7PhCfg=="))))
+                .hasMessageContaining("Content-MD5");
+
         assertThat(read("file", null)).asString().isEqualTo("text");
     }
 

@@ -4,6 +4,7 @@ import io.tidewater.blob.disk.Content;
 import io.tidewater.blob.disk.ObjectDisk;
 import io.tidewater.blob.disk.StoredObject;
 import io.tidewater.blob.s3.Operation.Verb;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.util.Base64;
 import java.util.HexFormat;
@@ -35,13 +36,17 @@ final class Writes {
         }
         Content content = disk.receive(request.body());
         return new Operation(Verb.PUT, 1, isConditional(request), content, () -> {
-            String md5 = Base64.getEncoder().encodeToString(HexFormat.of().parseHex(content.md5()));
-            if (!request.header("content-md5").orElse(md5).equals(md5)) {
-                throw new S3Error(400, "BadDigest", "The body does not have the declared Content-MD5.");
-            }
+            checkDigest(request, content);
             store(diskKey, content, condition);
             return S3Reply.empty(200, Map.of("ETag", Reads.etag(content.md5())));
         });
+    }
+
+    private static void checkDigest(S3Request request, Content body) {
+        String actual = Base64.getEncoder().encodeToString(HexFormat.of().parseHex(body.md5()));
+        if (!request.header("content-md5").orElse(actual).equals(actual)) {
+            throw new S3Error(400, "BadDigest", "The body does not have the declared Content-MD5.");
+        }
     }
 
     /** Only {@code If-Match} can fail where there is no object, and S3 answers that with a 404. */
@@ -85,6 +90,14 @@ final class Writes {
     /** One request on the bill, but each key counts against the write rate, as on S3. */
     Operation deleteMany(S3Request request) throws IOException {
         byte[] document = Xml.receive(request.body());
+        try (Content body = disk.receive(new ByteArrayInputStream(document))) {
+            checkDigest(request, body);
+        }
+        for (String qualifier : List.of("VersionId", "ETag", "LastModifiedTime", "Size")) {
+            if (!Xml.texts(document, qualifier).isEmpty()) {
+                throw S3Error.unsupported("deletes by " + qualifier);
+            }
+        }
         List<String> keys = Xml.texts(document, "Key");
         if (keys.isEmpty() || keys.size() > MOST_KEYS) {
             throw new S3Error(400, "MalformedXML", "A bulk delete takes from 1 to 1,000 keys.");
