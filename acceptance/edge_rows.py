@@ -25,7 +25,10 @@ PRIMITIVES: dict[str, tuple[pa.DataType, list[Any]]] = {
     "huge": (pa.decimal128(38, 10), [Decimal("-" + "9" * 28 + "." + "9" * 10), Decimal("1E-10")]),
     "born": (pa.date32(), [date(1, 1, 2), date(1582, 10, 10), date(1969, 12, 31), date(9999, 12, 30)]),
     "wall": (pa.timestamp("us"), [datetime(1, 1, 2), datetime(1969, 12, 31, 23, 59, 59, 999999), datetime(9999, 1, 1)]),
-    "seen": (pa.timestamp("us", "UTC"), [datetime(1900, 1, 1, tzinfo=UTC), datetime(2030, 6, 1, 23, 30, tzinfo=UTC)]),
+    "seen": (
+        pa.timestamp("us", "UTC"),
+        [datetime(1900, 1, 1, 0, 0, 0, 999999, UTC), datetime(2030, 6, 1, 23, 30, tzinfo=UTC)],
+    ),
     "text": (pa.string(), ["", "00501", "a/b=c %20", "søk", "z" * 40, "🌊" * 20]),
     "bytes": (pa.binary(), [b"", b"\x00", b"\x7f\x80", b"\xff" * 20]),
     "visit": (pa.uuid(), [UUID(int=1), UUID(int=2**127 + 5), UUID(int=2**128 - 1)]),

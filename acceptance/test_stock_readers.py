@@ -1,5 +1,6 @@
 """Tidewater encodes Parquet and Iceberg itself. Here the examples' engines read every type and partition transform."""
 
+import math
 import os
 from collections.abc import Callable, Iterator
 from typing import Any
@@ -14,13 +15,15 @@ import read_with_pyiceberg
 import read_with_spark
 import tidewater
 from pyiceberg.expressions import EqualTo, IsNull
+from pyiceberg.manifest import ManifestEntryStatus
+from pyiceberg.table.snapshots import Snapshot
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 from tidewater import Client, Receipt
 
 from conftest import running
 from edge_rows import NESTED, PRIMITIVES, Row, comparable, rows_of, schema_of
-from harness import SPARK_ENV, Cluster, DevCluster, MinioCluster, iceberg_jars
+from harness import SPARK_ENV, Cluster, DevCluster, MinioCluster, iceberg_jars, wait_until
 
 Reader = Callable[[Receipt], pa.Table]
 
@@ -145,6 +148,25 @@ def test_a_receipt_stays_pinned_through_later_commits_and_compaction(tw: Client,
     assert comparable(read(receipts[-1])) == [{"id": n} for n in range(25)]
 
 
+def test_pyiceberg_lists_the_files_that_compaction_added_and_deleted(tw: Client) -> None:
+    table = create(tw, pa.schema({"id": "int64"}))
+    for n in range(16):
+        store(tw, table, [{"id": n}], f"job-{n}")
+
+    def compactions() -> list[Snapshot]:
+        history = read_with_pyiceberg.pinned(tw.checkpoint(table)).snapshots()
+        return [snapshot for snapshot in history if snapshot.summary and snapshot.summary["deleted-data-files"]]
+
+    wait_until(compactions, "a compaction")
+    [snapshot] = compactions()
+    entries = read_with_pyiceberg.pinned(tw.checkpoint(table)).inspect.entries(snapshot.snapshot_id).to_pylist()
+
+    own = [entry for entry in entries if entry["snapshot_id"] == snapshot.snapshot_id]
+    added, *deleted = sorted(own, key=lambda entry: entry["status"])
+    assert added["status"] == ManifestEntryStatus.ADDED
+    assert [entry["status"] for entry in deleted] == [ManifestEntryStatus.DELETED] * added["data_file"]["record_count"]
+
+
 def test_old_files_and_old_writers_read_in_the_new_schema(tw: Client, engine: str, read: Reader) -> None:
     table = create(tw, pa.schema({"id": pa.int32(), "ratio": pa.float32(), "cents": pa.decimal128(9, 2)}))
     store(tw, table, [{"id": 1, "ratio": 0.5, "cents": -1}])
@@ -202,6 +224,13 @@ def test_pruning_by_partition_and_bounds_keeps_every_match(
             found = frame.where(F.col(column).isNull() if value is None else same).toArrow()
 
         assert comparable(found) == comparable([row for row in rows if row[column] == value]), value
+
+
+def test_engines_that_put_nan_above_every_number_find_it_there(tw: Client, spark: SparkSession) -> None:
+    receipt = store(tw, create(tw, pa.schema({"ratio": "float64"})), [{"ratio": 1.0}, {"ratio": math.nan}])
+
+    assert read_with_spark.pinned(spark, receipt).where("ratio > 5").count() == 1
+    assert read_with_polars.pinned(receipt).filter(pl.col("ratio") > 5.0).collect().height == 1
 
 
 def test_a_filter_on_a_partition_column_skips_other_files(tw: Client) -> None:

@@ -143,3 +143,15 @@ shards there took no writes for as long as that lasted. Silence is now kept for 
 as the whole store would have been worse: an outage of that bucket would take every node out of service. So the node
 asks a peer to try the bucket, and gives way only if the peer succeeds. The simulator's store now has two stripes, and
 cuts one from one node or from all.
+
+## Some times before 1970 went into the wrong partition
+
+Found by [reading Iceberg's library beside its specification](spec-review.md). For a negative timestamp the library adds a
+microsecond to the fraction without carrying it, so `1969-01-01T00:00:00.999999` falls in 1968, by year, month, day and
+hour alike. Filters then skipped the row, in Tidewater's own scans too. The transform is now given whole seconds.
+
+## Spark and Polars did not find NaN above a number
+
+Found by the same review, by comparing filters across readers. Both put NaN above every number, but prune `x > 5` by an
+upper bound that leaves NaN out. Parquet's statistics were already withheld for that reason, and the manifest's were not.
+A column with a NaN now has no upper bound there.

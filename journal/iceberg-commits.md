@@ -36,7 +36,7 @@ History is a line. When the oldest snapshot expires, what goes with it is its ma
 replaced. An append replaces nothing, and a rewrite knows what it replaces, so it writes those keys into its own
 summary, where a new owner finds them in the metadata that it reads anyway.
 
-Two other ways were rejected. Iceberg's `DELETED` manifest entries would cost a read at expiry. Expiring all older
+Two other ways were rejected. Going by the manifests' `DELETED` entries would cost a read at expiry. Expiring all older
 snapshots at each rewrite needs no record, but a rewrite follows a commit by seconds, so it would take away the
 snapshot that a checkpoint had just returned.
 

@@ -49,8 +49,9 @@ in one working manifest, which each round rewrites. When that passes 4 MiB, larg
 settled manifest that no round reads again. The price is that a partition which settles and later gets rows starts a
 second series of small files, and that the manifest list gains an entry for about every 5,000 files.
 
-New files inherit their sequence number and snapshot id from the manifest list. So the manifests are written in the slow
-part of the round, and its commit only swaps list entries: it delays an append no more than another append would.
+New files inherit their file sequence number from the manifest list, and the snapshot's id follows from the version that
+the round read ([why](spec-review.md#compactions-deleted-entries)). So the manifests are written in the slow part of the
+round, and its commit only swaps list entries: it delays an append no more than another append would.
 
 ## What the tests found
 

@@ -15,15 +15,18 @@ import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.iceberg.Manifest;
+import io.tidewater.lake.iceberg.ManifestEntry;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.iceberg.Snapshot;
+import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.maintenance.Policy;
 import io.tidewater.lake.maintenance.Rewriter;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.merge.PartitionCosts;
+import io.tidewater.lake.object.Iterators;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.PageBlocks;
 import io.tidewater.lake.scan.TableScan;
@@ -118,16 +121,14 @@ public final class IcebergLake implements Lake {
             Summary summary = commit.parentSummary().afterAppend(merges, Summary.Amount.ofEncoded(files));
             var added = new ArrayList<Manifest>();
             if (!files.isEmpty()) {
-                var written = manifests.write(
-                        commit.parent(),
-                        spec,
+                var entries = Iterators.map(
                         manifests.describe(spec, files).iterator(),
-                        Manifest.Kind.FRESH,
-                        keyPrefix);
+                        file -> ManifestEntry.appended(file, commit.parent()));
+                var written = manifests.write(spec, entries, Manifest.Kind.FRESH, keyPrefix);
                 commit.include(written.upload());
                 added.add(written.manifest());
             }
-            commit.addSnapshot(commit.manifests(), added, summary);
+            commit.addSnapshot(SnapshotIds.ofAppendTo(commit.parent()), commit.manifests(), added, summary);
             return commit.finish(parent.wantsMaintenance() || Policy.isDue(table.id(), commit.manifests()));
         });
     }

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Random;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -139,7 +140,10 @@ class DataFilesTest {
         assertThat(file.nanValueCounts()).isEqualTo(Map.of(1, 1L));
         assertThat(file.nullValueCounts()).isEqualTo(Map.of(1, 1L, 2, 0L, 3, 1L));
         assertThat(decode(table, file.lowerBounds())).containsExactly("-3.0", "a".repeat(16), "-4");
-        assertThat(decode(table, file.upperBounds())).containsExactly("-3.0", "z".repeat(15) + "{", "8");
+        assertThat(decode(table, file.upperBounds())).containsExactly("none", "z".repeat(15) + "{", "8");
+        assertThat(table.stock().rows(Expressions.greaterThan("d", 0.0)))
+                .as("the NaN")
+                .hasSize(1);
     }
 
     /** PyIceberg 0.11 mistakes an inherited id for the entry's status. */
@@ -187,8 +191,8 @@ class DataFilesTest {
 
     private static List<String> decode(TestTable table, Map<Integer, ByteBuffer> bounds) {
         return table.stock().table.schema().columns().stream()
-                .map(column -> Conversions.<Object>fromByteBuffer(column.type(), bounds.get(column.fieldId()))
-                        .toString())
+                .map(column -> Objects.toString(
+                        Conversions.<Object>fromByteBuffer(column.type(), bounds.get(column.fieldId())), "none"))
                 .toList();
     }
 

@@ -2,13 +2,16 @@ package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.core.port.Lake.Rewrite;
+import io.tidewater.lake.StockReader.Entry;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import org.apache.iceberg.ManifestFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -67,6 +70,43 @@ class MaintenanceTest {
         assertThat(table.stock().files()).hasSize(2);
         assertThat(table.stock().rows()).containsExactlyInAnyOrderElementsOf(Rows.asText(written));
         assertThat(table.stock().recordsAt(receipt)).hasSize(30 * (written.size() - 1));
+    }
+
+    @Test
+    void everyEntryNamesTheSnapshotThatAddedOrDeletedItsFile() {
+        var table = new TestTable("id long not null, part int not null");
+        table.append(rows(table, 5, 1));
+        table.append(rows(table, 5, 1));
+        Rewrite round = table.startRewrite();
+        table.append(rows(table, 1, 1));
+        long append = table.base.snapshotId();
+
+        table.finish(round);
+
+        long compaction = table.base.snapshotId();
+        assertThat(table.stock().entries())
+                .containsExactlyInAnyOrder(
+                        new Entry("deleted", compaction, 1, 5),
+                        new Entry("deleted", compaction, 2, 5),
+                        new Entry("added", append, 3, 1),
+                        new Entry("added", compaction, 4, 10));
+        table.changeOwner();
+        table.append(rows(table, 100, 1));
+        assertThat(table.stock()
+                        .table
+                        .currentSnapshot()
+                        .allManifests(table.stock().table.io()))
+                .extracting(ManifestFile::deletedFilesCount, ManifestFile::deletedRowsCount)
+                .containsExactly(tuple(2, 10L), tuple(0, 0L), tuple(0, 0L));
+        long lastAppend = table.base.snapshotId();
+
+        table.finish(table.startRewrite());
+
+        assertThat(table.stock().entries())
+                .containsExactlyInAnyOrder(
+                        new Entry("existing", append, 3, 1),
+                        new Entry("existing", compaction, 4, 10),
+                        new Entry("existing", lastAppend, 5, 100));
     }
 
     @Test

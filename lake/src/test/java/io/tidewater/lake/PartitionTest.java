@@ -73,6 +73,20 @@ class PartitionTest {
         assertThat(table.store.dataReads()).hasSize(2);
     }
 
+    @ParameterizedTest
+    @CsvSource({"year, -1", "month, -12", "day, -365", "hour, -8760"})
+    void theEndOfAPeriodsFirstSecondBefore1970IsInThatPeriod(String unit, int period) {
+        var table = new TestTable("at timestamptz", unit + "(at)");
+
+        table.append(Rows.of(table.schema(), 1, _ -> List.of(Instant.parse("1969-01-01T00:00:00.999999Z"))));
+
+        assertThat(table.rows("at >= '1969-01-01T00:00:00Z'")).hasSize(1);
+        assertThat(table.rows("at = '1969-01-01T00:00:00.999999Z'")).hasSize(1);
+        assertThat(table.rows("at < '1969-01-01T00:00:01Z'")).hasSize(1);
+        assertThat(table.stock().files().getFirst().partition().get(0, Integer.class))
+                .isEqualTo(period);
+    }
+
     @Test
     void readersPruneByBucketAlsoAfterTheColumnIsWidened() {
         var table = new TestTable("id int not null, kind int not null", "bucket(8, id)", "kind");

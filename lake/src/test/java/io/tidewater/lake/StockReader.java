@@ -11,8 +11,11 @@ import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.MetadataTableType;
+import org.apache.iceberg.MetadataTableUtils;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.StructLike;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.expressions.Expression;
@@ -25,6 +28,8 @@ final class StockReader {
     final BaseTable table;
     private final InMemoryFileIO io = new InMemoryFileIO();
     private final String metadataKey;
+
+    record Entry(String status, long snapshotId, long fileSequenceNumber, long rows) {}
 
     StockReader(FakeStore store, String metadataKey) {
         this.metadataKey = metadataKey;
@@ -58,6 +63,24 @@ final class StockReader {
 
     List<DataFile> files() {
         return files(Expressions.alwaysTrue());
+    }
+
+    /** The current snapshot's manifest entries, from Iceberg's metadata table. */
+    List<Entry> entries() {
+        var scan = MetadataTableUtils.createMetadataTableInstance(table, MetadataTableType.ENTRIES)
+                .newScan()
+                .select("status", "snapshot_id", "file_sequence_number", "data_file.record_count");
+        var entries = new ArrayList<Entry>();
+        forEach(
+                scan.planFiles(),
+                task -> forEach(
+                        task.asDataTask().rows(),
+                        row -> entries.add(new Entry(
+                                List.of("existing", "added", "deleted").get(row.get(0, Integer.class)),
+                                row.get(1, Long.class),
+                                row.get(2, Long.class),
+                                row.get(3, StructLike.class).get(0, Long.class)))));
+        return entries;
     }
 
     /** Every key that any retained snapshot leads to, found the slow way. */

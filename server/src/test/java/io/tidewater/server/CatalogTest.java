@@ -91,6 +91,11 @@ class CatalogTest {
 
         assertThat(http.get(load + "all").ok().at("/metadata/snapshots")).hasSize(2);
         assertThat(http.get(load + "refs").ok().at("/metadata/snapshots")).hasSize(1);
+        // Java's client fetches the other snapshots when it needs them, but not the log, by which it travels in time.
+        assertThat(LoadTableResponseParser.fromJson(http.get(load + "refs").ok())
+                        .tableMetadata()
+                        .snapshotLog())
+                .hasSize(2);
         assertThat(rowsIn(load + "refs")).isEqualTo(2);
         assertThat(http.get(load + "some").status()).isEqualTo(400);
     }

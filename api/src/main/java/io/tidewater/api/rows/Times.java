@@ -7,14 +7,13 @@ import java.time.ZonedDateTime;
 
 /** Dates as days and timestamps as microseconds, in the years 1 to 9999: all that Python and SQL readers can show. */
 public final class Times {
+    public static final long MICROS_PER_SECOND = 1_000_000;
     public static final long MICROS_PER_DAY = 86_400_000_000L;
 
     static final long FIRST_DAY = LocalDate.of(1, 1, 1).toEpochDay();
     static final long LAST_DAY = LocalDate.of(9999, 12, 31).toEpochDay();
     static final long FIRST_MICRO = FIRST_DAY * MICROS_PER_DAY;
     static final long LAST_MICRO = (LAST_DAY + 1) * MICROS_PER_DAY - 1;
-
-    private static final long MICROS_PER_SECOND = 1_000_000;
 
     private Times() {}
 

@@ -106,9 +106,8 @@ public final class Commit {
     }
 
     /** Adds a snapshot of some of the parent's manifests and some new ones. */
-    public void addSnapshot(List<Manifest> kept, List<Manifest> added, Summary summary) {
+    public void addSnapshot(long id, List<Manifest> kept, List<Manifest> added, Summary summary) {
         long sequence = parent.lastSequenceNumber() + 1;
-        long id = parent.snapshotIdAt(sequence);
         Long parentId = snapshots.isEmpty() ? null : snapshots.getLast().snapshotId();
         manifests = new ArrayList<>(kept);
         for (Manifest manifest : added) {

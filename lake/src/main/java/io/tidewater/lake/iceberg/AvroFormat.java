@@ -1,7 +1,5 @@
 package io.tidewater.lake.iceberg;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -9,6 +7,7 @@ import java.io.UncheckedIOException;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.UUID;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.io.DatumWriter;
@@ -18,6 +17,7 @@ import org.apache.iceberg.StructLike;
 import org.apache.iceberg.avro.AvroSchemaUtil;
 import org.apache.iceberg.avro.InternalWriter;
 import org.apache.iceberg.types.Types.StructType;
+import org.apache.iceberg.util.UUIDUtil;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -25,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * schema afresh for every file, and the schema is most of a small one. Thread-safe.
  */
 final class AvroFormat {
-    /** Only readers that split a file look for the marker, and a single block gives them nothing to split. */
-    private static final byte[] SYNC_MARKER = "tidewater marker".getBytes(UTF_8);
-
     private final String schemaJson;
     private final DatumWriter<StructLike> rowWriter;
 
@@ -67,6 +64,10 @@ final class AvroFormat {
         var file = new ByteArrayOutputStream(4096);
         Encoder out = EncoderFactory.get().directBinaryEncoder(file, null);
         try {
+            var block = new ByteArrayOutputStream(1024);
+            long count = encode(rows, block);
+            // Avro asks for a random marker, so that the rows cannot contain it. A hash does that, and repeats.
+            byte[] syncMarker = UUIDUtil.convert(UUID.nameUUIDFromBytes(block.toByteArray()));
             out.writeFixed(DataFileConstants.MAGIC);
             out.writeMapStart();
             out.setItemCount(header.size());
@@ -75,10 +76,12 @@ final class AvroFormat {
                 out.writeString(entry.getValue());
             }
             out.writeMapEnd();
-            out.writeFixed(SYNC_MARKER);
-            if (rows.hasNext()) {
-                writeBlock(rows, file, out);
-                out.writeFixed(SYNC_MARKER);
+            out.writeFixed(syncMarker);
+            if (count > 0) {
+                out.writeLong(count);
+                out.writeLong(block.size());
+                block.writeTo(file);
+                out.writeFixed(syncMarker);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -86,17 +89,14 @@ final class AvroFormat {
         return file.toByteArray();
     }
 
-    /** {@code direct} writes to {@code file} without a buffer. */
-    private void writeBlock(Iterator<Row> rows, OutputStream file, Encoder direct) throws IOException {
-        var block = new ByteArrayOutputStream(1024);
+    /** Returns how many rows there were. */
+    private long encode(Iterator<Row> rows, OutputStream block) throws IOException {
         Encoder out = EncoderFactory.get().binaryEncoder(block, null);
         long count = 0;
         for (; rows.hasNext(); count++) {
             rowWriter.write(rows.next(), out);
         }
         out.flush();
-        direct.writeLong(count);
-        direct.writeLong(block.size());
-        block.writeTo(file);
+        return count;
     }
 }

@@ -4,7 +4,7 @@ import java.util.List;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 
-/** One entry of a manifest list. Tidewater's tables have one partition spec and no deletes. */
+/** One entry of a manifest list. Tidewater's tables have one partition spec and no delete files. */
 public record Manifest(
         String path,
         long length,
@@ -13,8 +13,10 @@ public record Manifest(
         Long snapshotId,
         Integer addedFilesCount,
         Integer existingFilesCount,
+        Integer deletedFilesCount,
         Long addedRowsCount,
         Long existingRowsCount,
+        Long deletedRowsCount,
         List<PartitionFieldSummary> partitions)
         implements ManifestFile {
     /** The sequence number of a manifest that no snapshot holds yet. */
@@ -58,8 +60,10 @@ public record Manifest(
                 snapshot,
                 addedFilesCount,
                 existingFilesCount,
+                deletedFilesCount,
                 addedRowsCount,
                 existingRowsCount,
+                deletedRowsCount,
                 partitions);
     }
 
@@ -71,16 +75,6 @@ public record Manifest(
     @Override
     public ManifestContent content() {
         return ManifestContent.DATA;
-    }
-
-    @Override
-    public Integer deletedFilesCount() {
-        return 0;
-    }
-
-    @Override
-    public Long deletedRowsCount() {
-        return 0L;
     }
 
     @Override

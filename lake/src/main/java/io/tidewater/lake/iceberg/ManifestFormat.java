@@ -6,7 +6,6 @@ import static org.apache.iceberg.types.Types.NestedField.required;
 import io.tidewater.lake.object.Iterators;
 import java.util.Iterator;
 import java.util.Map;
-import java.util.function.LongUnaryOperator;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -14,16 +13,12 @@ import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Types.IntegerType;
 import org.apache.iceberg.types.Types.LongType;
 import org.apache.iceberg.types.Types.StructType;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Encodes the manifests of one schema and partitioning. Iceberg's manifest writer derives all of this again for every
  * file, which takes longer than writing a manifest of one entry. Thread-safe.
  */
 final class ManifestFormat {
-    private static final int EXISTING = 0;
-    private static final int ADDED = 1;
-
     private final AvroFormat avro;
     private final Map<String, String> header;
 
@@ -61,17 +56,12 @@ final class ManifestFormat {
                 "content", "data");
     }
 
-    /**
-     * Files that were read from a manifest keep their sequence numbers. The others inherit theirs from whichever
-     * snapshot first lists the manifest, so it can be written before its place in the history is known.
-     *
-     * @param addedBy that snapshot's id, if it is known already
-     */
-    byte[] write(Iterator<DataFile> files, @Nullable Long addedBy, LongUnaryOperator snapshotIdAt) {
-        return avro.write(header, Iterators.map(files, file -> entry(file, addedBy, snapshotIdAt)));
+    byte[] write(Iterator<ManifestEntry> entries) {
+        return avro.write(header, Iterators.map(entries, ManifestFormat::toRow));
     }
 
-    private static AvroFormat.Row entry(DataFile file, @Nullable Long addedBy, LongUnaryOperator snapshotIdAt) {
+    private static AvroFormat.Row toRow(ManifestEntry entry) {
+        DataFile file = entry.file();
         var fields = AvroFormat.row(
                 file.content().id(),
                 file.location(),
@@ -86,9 +76,11 @@ final class ManifestFormat {
                 file.lowerBounds(),
                 file.upperBounds(),
                 file.splitOffsets());
-        Long sequence = file.dataSequenceNumber();
-        return sequence == null
-                ? AvroFormat.row(ADDED, addedBy, null, null, fields)
-                : AvroFormat.row(EXISTING, snapshotIdAt.applyAsLong(sequence), sequence, sequence, fields);
+        return AvroFormat.row(
+                entry.status().code,
+                entry.snapshotId(),
+                entry.dataSequenceNumber(),
+                entry.fileSequenceNumber(),
+                fields);
     }
 }

@@ -101,8 +101,10 @@ public final class ManifestLists {
                 (Long) entry.get("added_snapshot_id"),
                 (Integer) entry.get("added_files_count"),
                 (Integer) entry.get("existing_files_count"),
+                (Integer) entry.get("deleted_files_count"),
                 (Long) entry.get("added_rows_count"),
                 (Long) entry.get("existing_rows_count"),
+                (Long) entry.get("deleted_rows_count"),
                 ((List<?>) entry.get("partitions"))
                         .stream().map(range -> rangeFrom((GenericRecord) range)).toList());
     }

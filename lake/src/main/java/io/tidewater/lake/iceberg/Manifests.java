@@ -3,16 +3,18 @@ package io.tidewater.lake.iceberg;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.core.port.Lake.Upload;
+import io.tidewater.lake.iceberg.ManifestEntry.Status;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.Iterators;
 import io.tidewater.lake.object.LakeStore;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionSpec;
 
@@ -31,33 +33,46 @@ public final class Manifests {
         this.store = store;
     }
 
-    /** Reads {@code files} once, and keeps only their bytes. */
-    public Written write(
-            Metadata metadata, PartitionSpec spec, Iterator<DataFile> files, Manifest.Kind kind, String keyPrefix) {
-        // Only an append's manifest is sure to be in the next snapshot: appends may overtake a round of maintenance.
-        Long addedBy = kind == Manifest.Kind.FRESH ? metadata.snapshotIdAt(metadata.lastSequenceNumber() + 1) : null;
-        var all = new ArrayList<DataFile>();
-        Iterator<DataFile> noted = Iterators.map(files, file -> {
-            all.add(file.copyWithoutStats());
-            return file;
+    /** Reads {@code source} once, and keeps its statistics only as bytes. */
+    public Written write(PartitionSpec spec, Iterator<ManifestEntry> source, Manifest.Kind kind, String keyPrefix) {
+        var entries = new ArrayList<ManifestEntry>();
+        Iterator<ManifestEntry> noted = Iterators.map(source, entry -> {
+            entries.add(entry.withoutStatistics());
+            return entry;
         });
         Upload upload = CheckedKeys.name(
-                keyPrefix + "m", kind.extension, formats.get(spec).write(noted, addedBy, metadata::snapshotIdAt));
-        List<DataFile> existing =
-                all.stream().filter(file -> file.dataSequenceNumber() != null).toList();
-        long existingRows = existing.stream().mapToLong(DataFile::recordCount).sum();
+                keyPrefix + "m", kind.extension, formats.get(spec).write(noted));
+        LongSummaryStatistics added = rowCounts(entries, Status.ADDED);
+        LongSummaryStatistics existing = rowCounts(entries, Status.EXISTING);
+        LongSummaryStatistics deleted = rowCounts(entries, Status.DELETED);
+        long oldestSequence = entries.stream()
+                .filter(entry -> entry.status() != Status.DELETED)
+                .map(ManifestEntry::dataSequenceNumber)
+                .filter(Objects::nonNull)
+                .min(Long::compare)
+                .orElse(Manifest.UNASSIGNED);
         var manifest = new Manifest(
                 store.locationOf(upload.key()),
                 upload.bytes().length,
                 Manifest.UNASSIGNED,
-                existing.stream().mapToLong(DataFile::dataSequenceNumber).min().orElse(Manifest.UNASSIGNED),
+                oldestSequence,
                 Manifest.UNASSIGNED,
-                all.size() - existing.size(),
-                existing.size(),
-                all.stream().mapToLong(DataFile::recordCount).sum() - existingRows,
-                existingRows,
-                PartitionRange.of(spec, all));
+                (int) added.getCount(),
+                (int) existing.getCount(),
+                (int) deleted.getCount(),
+                added.getSum(),
+                existing.getSum(),
+                deleted.getSum(),
+                PartitionRange.of(
+                        spec, entries.stream().map(ManifestEntry::file).toList()));
         return new Written(manifest, upload);
+    }
+
+    private static LongSummaryStatistics rowCounts(List<ManifestEntry> entries, Status status) {
+        return entries.stream()
+                .filter(entry -> entry.status() == status)
+                .mapToLong(entry -> entry.file().recordCount())
+                .summaryStatistics();
     }
 
     /** Data files that no manifest lists yet, as a manifest would. */
@@ -66,7 +81,7 @@ public final class Manifests {
                 Iterators.map(files.iterator(), file -> FileDetails.decode(spec, file, store.locationOf(file.key())));
     }
 
-    /** The files of all these manifests, in order. */
+    /** The live files of all these manifests, in order. */
     public CompletableFuture<Entries> fetchFiles(List<Manifest> manifests, PartitionSpec spec) {
         var keys =
                 manifests.stream().map(manifest -> store.keyOf(manifest.path())).toList();

@@ -95,16 +95,24 @@ public record Metadata(
             allSchemas.add(tree(SchemaParser.toJson(schema)));
             highestColumnId = Math.max(highestColumnId, schema.highestFieldId());
         }
-        return with(allSchemas, highestColumnId, retained, timestampMs);
+        var log = retained.stream()
+                .map(snapshot -> new LogEntry(snapshot.timestampMs(), snapshot.snapshotId()))
+                .toList();
+        return with(allSchemas, highestColumnId, retained, log, timestampMs);
     }
 
-    /** The same version with only its current snapshot. */
-    public Metadata withoutHistory() {
-        return with(
-                schemas, lastColumnId, snapshots.isEmpty() ? snapshots : List.of(snapshots.getLast()), lastUpdatedMs);
+    /** The same version with only its current snapshot. The log stays whole, for readers that fetch the rest later. */
+    public Metadata withOnlyCurrentSnapshot() {
+        List<Snapshot> current = snapshots.isEmpty() ? snapshots : List.of(snapshots.getLast());
+        return with(schemas, lastColumnId, current, snapshotLog, lastUpdatedMs);
     }
 
-    private Metadata with(List<JsonNode> allSchemas, int highestColumnId, List<Snapshot> retained, long timestampMs) {
+    private Metadata with(
+            List<JsonNode> allSchemas,
+            int highestColumnId,
+            List<Snapshot> retained,
+            List<LogEntry> log,
+            long timestampMs) {
         Snapshot current = retained.isEmpty() ? null : retained.getLast();
         return new Metadata(
                 formatVersion,
@@ -124,9 +132,7 @@ public record Metadata(
                 current == null ? NO_SNAPSHOT : current.snapshotId(),
                 current == null ? Map.of() : Map.of("main", new Ref(current.snapshotId(), "branch")),
                 retained,
-                retained.stream()
-                        .map(snapshot -> new LogEntry(snapshot.timestampMs(), snapshot.snapshotId()))
-                        .toList(),
+                log,
                 List.of());
     }
 
@@ -137,14 +143,6 @@ public record Metadata(
     /** The partitioning, bound to the current schema. */
     public PartitionSpec parseSpec() {
         return PartitionSpecParser.fromJson(SchemaParser.fromJson(schemas.getLast()), partitionSpecs.getLast());
-    }
-
-    /**
-     * The id of the snapshot with this sequence number. Ids are derived so that a file's sequence number also tells
-     * which snapshot added it, and they stay below 2^53 so that JavaScript reads them exactly.
-     */
-    public long snapshotIdAt(long sequenceNumber) {
-        return ((long) (tableUuid.hashCode() & 0xF_FFFF) << 32) + sequenceNumber;
     }
 
     public byte[] toJson() {

@@ -119,8 +119,10 @@ public final class Policy {
      * with the table: large files first, then the oldest, until it is half full.
      */
     static List<DataFile> filesToSettle(List<DataFile> files, List<Manifest> folded) {
-        long bytesPerFile = bytesOf(folded)
-                / Math.max(1, folded.stream().mapToLong(Manifest::files).sum());
+        long entries = folded.stream()
+                .mapToLong(manifest -> (long) manifest.files() + manifest.deletedFilesCount())
+                .sum();
+        long bytesPerFile = bytesOf(folded) / Math.max(1, entries);
         if (files.size() * bytesPerFile <= WORKING_MANIFEST_BYTES) {
             return List.of();
         }

@@ -24,6 +24,7 @@ import java.util.concurrent.CompletableFuture;
  */
 record PreparedRewrite(
         Commit.Factory commits,
+        long snapshotId,
         List<Upload> uploads,
         List<Manifest> oldManifests,
         List<Manifest> newManifests,
@@ -46,7 +47,10 @@ record PreparedRewrite(
             }
             if (!oldPaths.isEmpty()) {
                 commit.addSnapshot(
-                        kept, newManifests, commit.parentSummary().afterRewrite(added, removed, replacedKeys));
+                        snapshotId,
+                        kept,
+                        newManifests,
+                        commit.parentSummary().afterRewrite(added, removed, replacedKeys));
             }
             return commit.finish(more || Policy.isDue(table.id(), kept));
         });

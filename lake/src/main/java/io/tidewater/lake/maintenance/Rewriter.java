@@ -12,8 +12,10 @@ import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
+import io.tidewater.lake.iceberg.ManifestEntry;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.Metadata;
+import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary.Amount;
 import io.tidewater.lake.maintenance.Policy.Plan;
 import io.tidewater.lake.merge.DataFileEncoder;
@@ -116,10 +118,10 @@ public final class Rewriter {
             Entries all = entries.followedBy(compactedEntries);
             var written = new ArrayList<Manifests.Written>();
             if (!settled.isEmpty()) {
-                written.add(write(all, settled, Kind.SETTLED));
+                written.add(write(all, settled, List.of(), Kind.SETTLED));
             }
-            if (!working.isEmpty()) {
-                written.add(write(all, working, Kind.WORKING));
+            if (!working.isEmpty() || !removed.isEmpty()) {
+                written.add(write(all, working, removed, Kind.WORKING));
             }
             var uploads = new ArrayList<>(compacted.uploads());
             written.forEach(manifest -> uploads.add(manifest.upload()));
@@ -127,6 +129,7 @@ public final class Rewriter {
             folded.forEach(manifest -> replaced.add(store.keyOf(manifest.path())));
             return new PreparedRewrite(
                     commits,
+                    SnapshotIds.ofRewriteOf(metadata),
                     uploads,
                     folded,
                     written.stream().map(Manifests.Written::manifest).toList(),
@@ -136,11 +139,21 @@ public final class Rewriter {
                     plan.more());
         }
 
-        private Manifests.Written write(Entries all, List<DataFile> chosen, Kind kind) {
-            Set<String> locations = chosen.stream().map(DataFile::location).collect(Collectors.toSet());
-            Entries entries = all.filter(file -> locations.contains(file.location()));
-            return manifests.write(metadata, spec, entries.iterator(), kind, keyPrefix);
+        private Manifests.Written write(Entries all, List<DataFile> live, List<DataFile> removed, Kind kind) {
+            Set<String> kept = locationsOf(live);
+            Set<String> gone = locationsOf(removed);
+            Entries chosen = all.filter(file -> kept.contains(file.location()) || gone.contains(file.location()));
+            Iterator<ManifestEntry> entries = Iterators.map(
+                    chosen.iterator(),
+                    file -> gone.contains(file.location())
+                            ? ManifestEntry.replaced(file, metadata)
+                            : ManifestEntry.folded(file, metadata));
+            return manifests.write(spec, entries, kind, keyPrefix);
         }
+    }
+
+    private static Set<String> locationsOf(List<DataFile> files) {
+        return files.stream().map(DataFile::location).collect(Collectors.toSet());
     }
 
     private List<String> keysOf(List<DataFile> files) {

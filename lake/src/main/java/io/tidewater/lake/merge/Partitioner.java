@@ -3,6 +3,7 @@ package io.tidewater.lake.merge;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.rows.Times;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.lake.iceberg.IcebergValues;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -44,11 +46,24 @@ final class Partitioner {
     Partitioner(Schema schema, PartitionSpec spec, IntConsumer onNewPartition) {
         this.onNewPartition = onNewPartition;
         for (PartitionField field : spec.fields()) {
-            @SuppressWarnings("unchecked") // The spec has checked that the transform takes the column's type.
-            var transform = (Transform<Object, Object>) field.transform();
             var column = spec.schema().findField(field.sourceId());
-            sources.add(new Source(schema.indexOf(column.name()), transform.bind(column.type())));
+            sources.add(new Source(schema.indexOf(column.name()), bind(field, column.type())));
         }
+    }
+
+    /**
+     * Before 1970, Iceberg's library puts the last microsecond of a period's first second in the period before, where
+     * readers do not look for it. Whole seconds it gets right.
+     */
+    private static Function<Object, Object> bind(PartitionField field, Type column) {
+        @SuppressWarnings("unchecked") // The spec has checked that the transform takes the column's type.
+        var transform = (Transform<Object, Object>) field.transform();
+        Function<Object, Object> bound = transform.bind(column);
+        boolean byPeriod =
+                column.typeId() == Type.TypeID.TIMESTAMP && transform.preservesOrder() && !transform.isIdentity();
+        return byPeriod
+                ? micros -> bound.apply((long) micros - Math.floorMod((long) micros, Times.MICROS_PER_SECOND))
+                : bound;
     }
 
     void add(RowBatch batch) {

@@ -179,7 +179,8 @@ public final class ParquetWriter {
                     nulls,
                     bounds.nans(),
                     Bounds.toIceberg(leaf.type(), bounds.lower()),
-                    Bounds.toIceberg(leaf.type(), bounds.upper())));
+                    // Spark and Polars put NaN above every number, yet would skip the file by a bound that omits it.
+                    bounds.nans() > 0 ? null : Bounds.toIceberg(leaf.type(), bounds.upper())));
         }
         return summaries;
     }

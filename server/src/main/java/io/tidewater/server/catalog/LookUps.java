@@ -76,7 +76,7 @@ final class LookUps {
     private Answer loaded(Exchange exchange, String key, byte[] stored) {
         byte[] metadata = switch (exchange.parameters().text("snapshots").orElse("all")) {
             case "all" -> stored;
-            case "refs" -> Metadata.parse(key, stored).withoutHistory().toJson();
+            case "refs" -> Metadata.parse(key, stored).withOnlyCurrentSnapshot().toJson();
             default -> throw new TidewaterException(ErrorCode.BAD_REQUEST, "snapshots must be all or refs");
         };
         return Answer.json(Map.of(

@@ -1,0 +1,51 @@
+package io.tidewater.lake.iceberg;
+
+import org.apache.iceberg.DataFile;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A file as a new manifest lists it. A null sequence number is inherited from the snapshot that first lists the
+ * manifest. The snapshot's id could be too, but PyIceberg would then overwrite the status with it.
+ */
+public record ManifestEntry(
+        Status status,
+        long snapshotId,
+        @Nullable Long dataSequenceNumber,
+        @Nullable Long fileSequenceNumber,
+        DataFile file) {
+    public enum Status {
+        EXISTING(0),
+        ADDED(1),
+        DELETED(2);
+
+        final int code;
+
+        Status(int code) {
+            this.code = code;
+        }
+    }
+
+    public static ManifestEntry appended(DataFile file, Metadata parent) {
+        return new ManifestEntry(Status.ADDED, SnapshotIds.ofAppendTo(parent), null, null, file);
+    }
+
+    /** A file that a round of maintenance on {@code base} has made, or has read from a manifest and kept. */
+    public static ManifestEntry folded(DataFile file, Metadata base) {
+        return file.dataSequenceNumber() == null
+                ? new ManifestEntry(Status.ADDED, SnapshotIds.ofRewriteOf(base), base.lastSequenceNumber(), null, file)
+                : listedBefore(Status.EXISTING, SnapshotIds.thatAdded(file, base), file);
+    }
+
+    /** A file that a round of maintenance on {@code base} has compacted away. */
+    public static ManifestEntry replaced(DataFile file, Metadata base) {
+        return listedBefore(Status.DELETED, SnapshotIds.ofRewriteOf(base), file);
+    }
+
+    ManifestEntry withoutStatistics() {
+        return new ManifestEntry(status, snapshotId, dataSequenceNumber, fileSequenceNumber, file.copyWithoutStats());
+    }
+
+    private static ManifestEntry listedBefore(Status status, long snapshotId, DataFile file) {
+        return new ManifestEntry(status, snapshotId, file.dataSequenceNumber(), file.fileSequenceNumber(), file);
+    }
+}
