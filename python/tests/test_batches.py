@@ -31,6 +31,23 @@ def test_every_library_gives_the_same_batch(rows: Any) -> None:
 
 
 @pytest.mark.parametrize(
+    "dictionaries",
+    [
+        [pa.array([f"{letter}{n}" for n in range(100)]) for letter in "ab"],
+        [pa.array(["a", None]), pa.array(["b", "c"])],
+        [pa.array([b"a", b"b"], pa.binary_view())],
+    ],
+    ids=["more together than an index holds", "with a null", "of views"],
+)
+def test_each_record_batch_may_bring_its_own_dictionary(dictionaries: list[pa.Array]) -> None:
+    chunks = [pa.DictionaryArray.from_arrays(pa.array(range(len(each)), pa.int8()), each) for each in dictionaries]
+
+    batch = fit(pa.table({"kind": pa.chunked_array(chunks)}), pa.schema({"kind": pa.string()}), None)
+
+    assert batch["kind"] == pa.concat_arrays([each.cast(pa.string()) for each in dictionaries])
+
+
+@pytest.mark.parametrize(
     ("column", "given", "stored"),
     [
         ("count", [1, 2.0, "3", None], [1, 2, 3, None]),

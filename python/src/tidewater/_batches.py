@@ -120,7 +120,7 @@ def _input_of(rows: Any, target: pa.StructType) -> _Input:
     if _is_pandas(rows):
         return _pandas_input(rows, target)
     if hasattr(rows, "__arrow_c_stream__"):
-        return _arrow_input(pa.table(rows))
+        return _arrow_input(pa.table(rows), target)
     if hasattr(rows, "collect"):
         raise TypeError("append takes rows, not a query: collect() it first")
     if isinstance(rows, Mapping | str | bytes):
@@ -130,13 +130,14 @@ def _input_of(rows: Any, target: pa.StructType) -> _Input:
     return _Input(len(listed), lambda start, end: from_python(listed[start:end], target), listed.__getitem__, False)
 
 
-def _arrow_input(table: pa.Table) -> _Input:
-    array = table.to_struct_array().combine_chunks() if table.num_rows else pa.nulls(0)
+def _arrow_input(table: pa.Table, target: pa.StructType) -> _Input:
+    def convert(start: int, end: int) -> pa.Array:
+        return _contiguous(table[start:end].to_struct_array(), target)
 
     def row(index: int) -> Mapping[str, Any]:
         return {name: _shown(column[index]) for name, column in zip(table.column_names, table.columns, strict=True)}
 
-    return _Input(table.num_rows, lambda start, end: array[start:end], row, True)
+    return _Input(table.num_rows, convert, row, True)
 
 
 def _shown(scalar: pa.Scalar) -> Any:
@@ -173,7 +174,7 @@ def _pandas_input(frame: Any, target: pa.StructType) -> _Input:
 def _from_series(series: Any, field: pa.Field) -> pa.Array:
     with within(field.name):
         if series.dtype != object:
-            return _contiguous(pa.array(series))
+            return _contiguous(pa.array(series), field.type)
         try:
             return from_python(series.where(series.notna(), None).tolist(), field.type)
         except MisfitError as misfit:
@@ -182,5 +183,11 @@ def _from_series(series: Any, field: pa.Field) -> pa.Array:
             raise
 
 
-def _contiguous(array: pa.Array | pa.ChunkedArray) -> pa.Array:
-    return array.combine_chunks() if isinstance(array, pa.ChunkedArray) else array
+def _contiguous(array: pa.Array | pa.ChunkedArray, target: pa.DataType) -> pa.Array:
+    if not isinstance(array, pa.ChunkedArray):
+        return array
+    try:
+        return array.combine_chunks()
+    except pa.ArrowInvalid:
+        # Each chunk may have its own dictionary, and Arrow cannot join them if they hold nulls or outgrow the index.
+        return pa.concat_arrays([conform(chunk, target) for chunk in array.chunks])

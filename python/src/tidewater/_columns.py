@@ -73,7 +73,8 @@ def conform(array: pa.Array, target: pa.DataType) -> pa.Array:
     if array.null_count == len(array):
         return pa.nulls(len(array), target)
     if pa.types.is_dictionary(array.type):
-        values = conform(array.dictionary, target) if array.type.value_type == pa.string_view() else array.dictionary
+        views = array.type.value_type in (pa.string_view(), pa.binary_view())
+        values = conform(array.dictionary, target) if views else array.dictionary
         return conform(values.take(array.indices), target)
     if pa.types.is_struct(target) and pa.types.is_struct(array.type):
         return _struct(array, target)
