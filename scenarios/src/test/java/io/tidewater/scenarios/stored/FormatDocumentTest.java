@@ -31,29 +31,18 @@ import org.junit.jupiter.api.Test;
 
 /** The stored types are plain records, so a rename in one would change the format unnoticed. */
 class FormatDocumentTest {
-    private static final Map<Class<?>, String> LEAVES = Map.of(
-            int.class,
-            "int",
-            Integer.class,
-            "int",
-            long.class,
-            "int",
-            Long.class,
-            "int",
-            double.class,
-            "float",
-            boolean.class,
-            "bool",
-            String.class,
-            "text",
-            byte[].class,
-            "bytes",
-            ByteBuffer.class,
-            "bytes",
-            TableName.class,
-            "text",
-            Schema.class,
-            "schema");
+    private static final Map<Class<?>, String> LEAVES = Map.ofEntries(
+            Map.entry(int.class, "int"),
+            Map.entry(Integer.class, "int"),
+            Map.entry(long.class, "int"),
+            Map.entry(Long.class, "int"),
+            Map.entry(double.class, "float"),
+            Map.entry(boolean.class, "bool"),
+            Map.entry(String.class, "text"),
+            Map.entry(byte[].class, "bytes"),
+            Map.entry(ByteBuffer.class, "bytes"),
+            Map.entry(TableName.class, "text"),
+            Map.entry(Schema.class, "schema"));
 
     private final Map<String, String> rules = new LinkedHashMap<>();
 
