@@ -23,7 +23,7 @@ from history_check.record import Json, outcome
 RETENTIONS_TO_CLEAN_UP = 24
 CROWD = 12
 BALLAST_TABLETS = 8
-BALLAST_ROW_BYTES = 40_000
+BALLAST_ROW_BYTES = 100_000
 
 
 @dataclass
