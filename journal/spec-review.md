@@ -2,7 +2,8 @@
 
 `lake` encodes Parquet pages and Iceberg metadata itself, `formats` parses Arrow itself, and `store` builds its own S3
 requests. Their tests compare them with one Java library each, which shows that two programs agree and not that either
-is right. So a reader who had written none of it went through it beside the texts.
+is right. So a reader who had written none of it went through it beside the texts. A second reader did the same on the
+finished code, and looked at these notes only afterwards.
 
 | text | version | compared with |
 | --- | --- | --- |
@@ -12,7 +13,7 @@ is right. So a reader who had written none of it went through it beside the text
 | Arrow's `Columnar.rst` (IPC), `Schema.fbs` | `apache/arrow` 515410b | framing, buffers, compression, dictionaries, the file form |
 | AWS's S3 API model and its guide to conditional writes | botocore 1.43.11 | PUT, GET, list, bulk delete and multipart, on both sides: `store` and `blob` |
 
-## Mismatches, all fixed
+## What the first reading found, all fixed
 
 | where | what was wrong | test |
 | --- | --- | --- |
@@ -25,6 +26,37 @@ is right. So a reader who had written none of it went through it beside the text
 | Parquet reader | Rule 3 for old lists was missing, which dropped a level of struct. A map without values read as a struct. A column that starts in the middle of a row was accepted. | the same |
 | Arrow reader | It ignored the metadata version, and Arrow 0.17's mark for compression, so it took compressed bytes for values. | `ArrowTest` |
 | blob service | It ignored three of GET's four conditions and `partNumber`, answered `If-Match` on no object with 412 for 404, and took parts under 5 MiB. Listings were in UTF-16 order, did not repeat their parameters, and gave the folder that they started in. | `StockClientTest` |
+
+## What the second reading found, all fixed
+
+Each test failed before its fix.
+
+| where | what was wrong | test |
+| --- | --- | --- |
+| Iceberg | The library's time transforms put `1969-01-01T00:00:00.999999`, and every such microsecond before 1970, in the period before. **Filters skipped the row, our own too.** Tests against the same library could not see it. | `PartitionTest` |
+| Iceberg | Compaction wrote no `DELETED` entries, and its files did not name their snapshot. PyIceberg's `inspect.entries()` failed on every compacted table. | `MaintenanceTest`, `test_stock_readers.py` |
+| Iceberg | An upper bound may leave NaN out, and ours did. But Spark and Polars put NaN above every number, so **`x > 5` missed it**. Bounds are optional, and that one is now withheld. | `DataFilesTest`, `test_stock_readers.py` |
+| Avro | Every file had the same sync marker, which a string's bound could contain. It is now a hash of the rows. | `ManifestListsTest` |
+| REST | `snapshots=refs` cut the snapshot log too. Java's client fetches the other snapshots later, but not the log, by which it travels in time. | `CatalogTest` |
+| Arrow reader | Arrow's Java library writes an empty buffer as a length of zero and no frame. With LZ4 that was refused, so a column of empty strings was enough to fail an append. | `ArrowTest` |
+| Python client | Record batches may each bring a dictionary. `append` raised pyarrow's own error if together they outgrew the index type or held a null, and refused a dictionary of binary views. | `test_batches.py` |
+| blob service | A bulk delete ignored its `Content-MD5`, and each key's ETag or version, so it deleted what S3 would have kept. | `StockClientTest` |
+
+### Compaction's `DELETED` entries
+
+The first reading left these out. A round writes its manifests before it knows its place in the history, snapshot ids
+came from that place, and an inherited id makes PyIceberg overwrite the status and read the deleted files too.
+
+| option | cost |
+| --- | --- |
+| write the working manifest at the commit | up to 4 MiB of encoding while appends wait |
+| one more small manifest at the commit | a PUT for each round, and a GET in the next |
+| **derive the id from the version that the round read** | none in requests; the entries stay until the next round |
+
+The last works because only one of the rounds that read a snapshot can commit. A later round must still say which
+snapshot added a file, and the library's reader gives only sequence numbers. So a compacted file takes the data sequence
+number of the version that was read, as Iceberg's own compaction does, and inherits its file sequence number. Where the
+two differ, a round added it.
 
 ## Checked and right
 
@@ -42,6 +74,10 @@ Arrow refusals are big-endian files, types that tables lack, nested dictionaries
 precision. Parquet refusals are 11 damaged files, 3 with the deprecated LZ4, a 2 GiB column and Spark's wrapped `INT96`.
 None of Arrow's 135 fuzz cases raised anything but our own errors.
 
+- The Python client converted each column of Arrow's `cpp-21.0.0` integration streams that a table can hold, whole and at
+  two offsets. About 600 cases gave the same values. Only nanoseconds differed, which it drops by design.
+- On a compacted table, Spark and PyIceberg give the same row counts for eight metadata tables, and Spark's `changes`
+  gives each row once.
 - PyIceberg planned 1,485 filters over edge values in 37 tables, of every transform. It missed a file in three cases.
   It reads a double partition value as a float, so that partitioning is now refused too. It misses a float of minus
   infinity. And it does not wrap
@@ -51,11 +87,18 @@ None of Arrow's 135 fuzz cases raised anything but our own errors.
 
 | departure | why |
 | --- | --- |
-| Compaction writes no `DELETED` entries | They are "informational only". A round writes its manifests before its snapshot's id is known, and with an inherited id PyIceberg would overwrite the status and **read the deleted files too**. Doing it safely takes one more manifest in every round's commit. |
-| Compacted files inherit their snapshot's id | For the same reason. PyIceberg's `inspect.entries()` fails on them; scans are right. |
+| A negative decimal bound takes 16 bytes, not the fewest | Polars 1.44 reads the bound `ff` as 2.55 for -0.01, and an absent one as 0. Sixteen bytes read rightly in every reader tested. |
+| No identity partitions of floats or doubles | PyIceberg 0.11 decodes the double 0.1 as 0.10000000149, and a float can be widened. |
+| No identity partitions or bounds for UUIDs | Iceberg 1.12 puts `80000000-…` below `00000000-…`, and PyIceberg above. |
+| `truncate` wraps at the lowest integers | The specification's result does not fit the type. With width 10 and the lowest `int`, `n < 0` finds nothing in Spark, Polars or PyIceberg. Clamping would trade that for `n = -2147483648`, whose literal Java's readers wrap. We write what Java writes. |
 | The metadata log is empty | It is optional, and its files would be deleted while it named them. |
-| `current-snapshot-id` is -1 for none; the Avro sync marker is fixed | The first is what Java writes. The second matters only in files of several blocks. |
+| `current-snapshot-id` is -1 for none | The specification's notes allow it, and Java writes it. |
 | Parquet's Brotli and old LZ4; Arrow's list views, run ends and nested dictionaries | Refused by name. |
+| The blob service checks no `x-amz-checksum-*` value | Nodes send none, and their objects carry checksums of their own. |
 | Signatures are not corrected for a wrong clock | A node over 15 minutes out is cut off from the store, which is safe. |
+
+PyIceberg 0.11 also fails, with an error, on three things that the specifications allow: a filter on a widened column,
+whose old bounds are four bytes; a filter on a name with a dot; and two decimal partition fields of one type, the second
+of which Avro names by reference. [The catalog's page](../docs/catalog.md#tested-readers) lists them.
 
 Nothing here ran against AWS itself.
