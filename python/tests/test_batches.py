@@ -151,6 +151,14 @@ def test_a_batch_past_the_limit_is_divided_unless_it_must_be_atomic() -> None:
         encode(rows, SCHEMA, None, divisible=False)
 
 
+def test_many_small_rows_are_divided_into_batches_of_a_few_megabytes() -> None:
+    rows = pa.table({"url": pa.repeat("/home", 4_000_000)})
+
+    sizes = [len(part) for part, _ in encode(rows, rows.schema, None, divisible=True)]
+
+    assert 2 << 20 < min(sizes) <= max(sizes) <= 4 << 20
+
+
 def test_a_row_past_the_limit_is_refused_before_any_is_sent() -> None:
     with pytest.raises(TidewaterError, match="a row may have") as raised:
         encode([{"id": 1}, {"id": 2, "url": "x" * MAX_BATCH_BYTES}], SCHEMA, None, divisible=True)

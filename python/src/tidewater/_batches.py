@@ -16,6 +16,7 @@ from ._errors import ErrorCode, TidewaterError
 
 MAX_BATCH_BYTES = 32 << 20
 _PART_BYTES = 4 << 20
+_END_MARKER_BYTES = 8
 
 
 class ArrowStream(Protocol):
@@ -48,7 +49,7 @@ def encode(
     whole = fit(rows, schema, on_rejected)
     if whole.get_total_buffer_size() <= _PART_BYTES:
         return iter([(_stream_of(whole), whole.num_rows)])
-    framing = len(_stream_of(whole[:0]))
+    framing: int = schema.serialize().size + _END_MARKER_BYTES
 
     def size(batch: pa.RecordBatch) -> int:
         return framing + int(pa.ipc.get_record_batch_size(batch))
