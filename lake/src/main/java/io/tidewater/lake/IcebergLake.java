@@ -51,6 +51,7 @@ public final class IcebergLake implements Lake {
     private final LakeStore store;
     private final Executor executor;
     private final Executor maintenance;
+    private final Executor decoding;
     private final PartitionSpecs specs = new PartitionSpecs();
     private final VersionCache versions;
     private final Manifests manifests;
@@ -58,15 +59,18 @@ public final class IcebergLake implements Lake {
     private final Rewriter rewriter;
 
     /**
-     * Neither executor is ever made to wait for the store.
+     * No executor is ever made to wait for the store.
      *
      * @param executor runs commits, which take under a millisecond and which checkpoints wait for
      * @param maintenance runs rewrites, which can take seconds
+     * @param decoding decodes columns for scans, a millisecond or two at a time
      */
-    public IcebergLake(ObjectStore objects, Executor executor, Executor maintenance, long cacheBytes) {
+    public IcebergLake(
+            ObjectStore objects, Executor executor, Executor maintenance, Executor decoding, long cacheBytes) {
         this.store = new LakeStore(objects);
         this.executor = executor;
         this.maintenance = maintenance;
+        this.decoding = decoding;
         this.versions = new VersionCache(store, executor, cacheBytes);
         this.manifests = new Manifests(store);
         this.commits = new Commit.Factory(store, versions, executor);
@@ -194,7 +198,7 @@ public final class IcebergLake implements Lake {
     public Iterator<RowBatch> scan(
             TableDefinition table, BaseTable base, List<DataFile> extra, Schema projection, @Nullable Filter filter) {
         PartitionSpec spec = specs.of(table);
-        return new TableScan(store, spec, projection, filter)
+        return new TableScan(store, decoding, spec, projection, filter)
                 .read(awaitManifests(base), manifests.describe(spec, extra));
     }
 

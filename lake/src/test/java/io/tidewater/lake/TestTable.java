@@ -52,7 +52,7 @@ final class TestTable {
 
     /** Forgets all that is cached. */
     void changeOwner() {
-        lake = new IcebergLake(store, Runnable::run, Runnable::run, IcebergLake.DEFAULT_CACHE_BYTES);
+        lake = new IcebergLake(store, Runnable::run, Runnable::run, Runnable::run, IcebergLake.DEFAULT_CACHE_BYTES);
     }
 
     Schema schema() {

@@ -85,8 +85,12 @@ public final class NodeServer implements AutoCloseable {
         var cache = own(openCache(settings, address));
         var peers = own(new HttpTransport(exposure.towardsPeers(address)));
         var store = new RetryingStore(s3.bucket(), threads.store());
-        var lake =
-                new IcebergLake(store, threads.commits(), threads.maintenance(), settings.get(Options.METADATA_MEMORY));
+        var lake = new IcebergLake(
+                store,
+                threads.commits(),
+                threads.maintenance(),
+                threads.decoding(),
+                settings.get(Options.METADATA_MEMORY));
         var node = new Node(
                 address,
                 protocol,

@@ -45,7 +45,8 @@ final class TableCheck {
 
     TableCheck(ObjectStore store, List<Manifest> manifests, Inventory inventory, Faults faults) {
         this.store = new LakeStore(store);
-        this.lake = new IcebergLake(store, ForkJoinPool.commonPool(), ForkJoinPool.commonPool(), CACHE_BYTES);
+        this.lake = new IcebergLake(
+                store, ForkJoinPool.commonPool(), ForkJoinPool.commonPool(), Runnable::run, CACHE_BYTES);
         this.manifests = manifests;
         this.inventory = inventory;
         this.faults = faults;

@@ -4,10 +4,13 @@ import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import org.jspecify.annotations.Nullable;
 
 /** Lazy pipelines. A stream will not do: its iterator buffers the whole of each inner stream of a flat map. */
 public final class Iterators {
@@ -37,6 +40,32 @@ public final class Iterators {
                 return hasNext()
                         ? current.next()
                         : Collections.<B>emptyIterator().next();
+            }
+        };
+    }
+
+    /** The same items, each made by the executor while the last is in use.  It blocks. */
+    public static <A> Iterator<A> oneAhead(Iterator<A> source, Executor executor) {
+        return new Iterator<>() {
+            private @Nullable CompletableFuture<A> ahead = start();
+
+            private @Nullable CompletableFuture<A> start() {
+                return source.hasNext() ? CompletableFuture.supplyAsync(source::next, executor) : null;
+            }
+
+            @Override
+            public boolean hasNext() {
+                return ahead != null;
+            }
+
+            @Override
+            public A next() {
+                if (ahead == null) {
+                    throw new NoSuchElementException();
+                }
+                A item = LakeStore.await(ahead);
+                ahead = start();
+                return item;
             }
         };
     }

@@ -1,7 +1,9 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.lake.object.Iterators;
 import io.tidewater.lake.parquet.ParquetReader.Origin;
 import io.tidewater.lake.parquet.StoredField.Primitive;
 import java.io.IOException;
@@ -10,10 +12,11 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.UnaryOperator;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
@@ -75,7 +78,27 @@ public final class RowGroupReader {
 
     /** Decodes a batch at a time, in the types that the file has. */
     public Iterator<RowBatch> batches(Function<Range, ByteBuffer> bytes) {
-        return origin.reading(() -> new Batches(bytes));
+        return zip(bytes, UnaryOperator.identity());
+    }
+
+    /** The same, with each column decoded by the executor, a batch ahead. A single batch is not worth handing over. */
+    public Iterator<RowBatch> batches(Function<Range, ByteBuffer> bytes, Executor decoding) {
+        return origin.reading(this::batchRows) < group.num_rows
+                ? zip(bytes, column -> Iterators.oneAhead(column, decoding))
+                : batches(bytes);
+    }
+
+    private Iterator<RowBatch> zip(Function<Range, ByteBuffer> bytes, UnaryOperator<Iterator<Column>> run) {
+        return origin.reading(() -> {
+            int batchRows = batchRows();
+            List<Iterator<Column>> columns = fields.stream()
+                    .map(field -> run.apply(new Steps<>(batchRows, decoderOf(field, bytes))))
+                    .toList();
+            return new Steps<>(batchRows, (rows, _) -> {
+                List<Column> decoded = columns.stream().map(Iterator::next).toList();
+                return origin.reading(() -> new RowBatch(schema, rows, decoded));
+            });
+        });
     }
 
     private ColumnMetaData chunk(Primitive leaf) {
@@ -88,21 +111,26 @@ public final class RowGroupReader {
         return new Range(offset, Math.toIntExact(chunk.total_compressed_size));
     }
 
-    private final class Batches implements Iterator<RowBatch> {
-        private final Map<Integer, ChunkReader> readers = new HashMap<>();
+    private int batchRows() {
+        long uncompressed = 0;
+        for (Primitive leaf : leaves) {
+            ColumnMetaData chunk = chunk(leaf);
+            // A page can hold many nulls or indexes in a few bytes, so count the slots that they decode to.
+            uncompressed += chunk.total_uncompressed_size + Long.BYTES * chunk.num_values;
+        }
+        long rowBytes = 1 + Math.max(0, uncompressed) / Math.max(1, group.num_rows);
+        return Math.clamp(BATCH_BYTES / rowBytes, 1, BATCH_ROWS);
+    }
+
+    /** What {@code decode} makes of the group's rows, a batch's worth at a time. */
+    private final class Steps<T> implements Iterator<T> {
         private final int batchRows;
+        private final Step<T> decode;
         private long rowsLeft = group.num_rows;
 
-        Batches(Function<Range, ByteBuffer> bytes) {
-            long uncompressed = 0;
-            for (Primitive leaf : leaves) {
-                ColumnMetaData chunk = chunk(leaf);
-                readers.put(leaf.column(), new ChunkReader(leaf, chunk, bytes.apply(rangeOf(chunk))));
-                // A page can hold many nulls or indexes in a few bytes, so count the slots that they decode to.
-                uncompressed += chunk.total_uncompressed_size + Long.BYTES * chunk.num_values;
-            }
-            long rowBytes = 1 + Math.max(0, uncompressed) / Math.max(1, rowsLeft);
-            batchRows = Math.clamp(BATCH_BYTES / rowBytes, 1, BATCH_ROWS);
+        Steps(int batchRows, Step<T> decode) {
+            this.batchRows = batchRows;
+            this.decode = decode;
         }
 
         @Override
@@ -111,26 +139,34 @@ public final class RowGroupReader {
         }
 
         @Override
-        public RowBatch next() {
+        public T next() {
             if (!hasNext()) {
                 throw new NoSuchElementException();
             }
-            return origin.reading(this::decode);
-        }
-
-        private RowBatch decode() throws IOException {
             int rows = (int) Math.min(batchRows, rowsLeft);
             rowsLeft -= rows;
+            return decode.take(rows, rowsLeft == 0);
+        }
+    }
+
+    private interface Step<T> {
+        T take(int rows, boolean last);
+    }
+
+    private Step<Column> decoderOf(StoredField field, Function<Range, ByteBuffer> bytes) {
+        var readers = new HashMap<Integer, ChunkReader>();
+        for (Primitive leaf : field.leaves()) {
+            ColumnMetaData chunk = chunk(leaf);
+            readers.put(leaf.column(), new ChunkReader(leaf, chunk, bytes.apply(rangeOf(chunk))));
+        }
+        return (rows, last) -> origin.reading(() -> {
             for (ChunkReader reader : readers.values()) {
                 reader.advance(rows);
-                if (rowsLeft == 0 && !reader.isExhausted()) {
+                if (last && !reader.isExhausted()) {
                     throw new IOException("a column has more rows than its row group");
                 }
             }
-            var columns = fields.stream()
-                    .map(field -> Assembler.assemble(field, leaf -> Objects.requireNonNull(readers.get(leaf.column()))))
-                    .toList();
-            return new RowBatch(schema, rows, columns);
-        }
+            return Assembler.assemble(field, leaf -> Objects.requireNonNull(readers.get(leaf.column())));
+        });
     }
 }

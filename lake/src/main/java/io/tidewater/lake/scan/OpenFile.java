@@ -12,6 +12,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 
@@ -46,8 +47,8 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
         return ParquetReader.ofDataFile(key, file.recordCount(), tail);
     }
 
-    /** Fetches the group's columns. Decoding is left to the thread that takes the result. */
-    CompletableFuture<Supplier<Iterator<RowBatch>>> fetch(RowGroupReader group) {
+    /** Fetches the group's columns. Decoding begins only when the result is taken. */
+    CompletableFuture<Supplier<Iterator<RowBatch>>> fetch(RowGroupReader group, Executor decoding) {
         var parts = new TreeMap<Long, CompletableFuture<byte[]>>();
         if (tail.length == file.fileSizeInBytes()) {
             parts.put(0L, CompletableFuture.completedFuture(tail));
@@ -57,11 +58,13 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
             }
         }
         return CompletableFuture.allOf(parts.values().toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> () -> group.batches(range -> {
-                    var part = Objects.requireNonNull(parts.floorEntry(range.offset()));
-                    return ByteBuffer.wrap(
-                            part.getValue().join(), (int) (range.offset() - part.getKey()), range.length());
-                }));
+                .thenApply(_ -> () -> group.batches(
+                        range -> {
+                            var part = Objects.requireNonNull(parts.floorEntry(range.offset()));
+                            return ByteBuffer.wrap(
+                                    part.getValue().join(), (int) (range.offset() - part.getKey()), range.length());
+                        },
+                        decoding));
     }
 
     private static List<Range> coalesce(List<Range> chunks) {

@@ -13,6 +13,7 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
@@ -20,10 +21,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * One read of a table: manifests, then footers, then column chunks, each pruned and each fetched ahead of its use.
- * All decoding happens on the thread that iterates, which blocks while it waits for the store.
+ * The thread that iterates blocks while it waits for the store, and for the columns that the executor decodes.
  */
 public final class TableScan {
     private final LakeStore store;
+    private final Executor decoding;
     private final PartitionSpec spec;
     private final Schema projection;
     private final @Nullable Filter filter;
@@ -38,8 +40,10 @@ public final class TableScan {
         }
     }
 
-    public TableScan(LakeStore store, PartitionSpec spec, Schema projection, @Nullable Filter filter) {
+    public TableScan(
+            LakeStore store, Executor decoding, PartitionSpec spec, Schema projection, @Nullable Filter filter) {
         this.store = store;
+        this.decoding = decoding;
         this.spec = spec;
         this.projection = projection;
         this.filter = filter;
@@ -57,7 +61,7 @@ public final class TableScan {
                 List.of(listedFiles(manifests), matching(extra)).iterator(), some -> some);
         var opened = Iterators.readAhead(files, OpenFile::bytesToOpen, file -> OpenFile.open(store, file));
         var groups = Iterators.flatMap(opened, this::matchingGroups);
-        var fetched = Iterators.readAhead(groups, Group::sizeBytes, group -> group.file.fetch(group.reader));
+        var fetched = Iterators.readAhead(groups, Group::sizeBytes, group -> group.file.fetch(group.reader, decoding));
         return Iterators.flatMap(Iterators.flatMap(fetched, Supplier::get), this::select);
     }
 

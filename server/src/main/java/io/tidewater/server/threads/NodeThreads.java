@@ -33,6 +33,7 @@ public final class NodeThreads implements AutoCloseable {
     private final Executor bulk = appendPool("bulk", cores, Priority.NORMAL);
     private final Executor workers = pool("worker", cores, Priority.BELOW_APPENDS);
     private final Executor maintenance = pool("maintenance", Math.ceilDiv(cores, 4), Priority.BELOW_PASSES);
+    private final Executor decoding = pool("decode", cores, Priority.BELOW_APPENDS);
     private final Executor scans;
 
     public NodeThreads(int scanThreads) {
@@ -97,6 +98,11 @@ public final class NodeThreads implements AutoCloseable {
     /** Rewrites small files. */
     public Executor maintenance() {
         return maintenance;
+    }
+
+    /** Decodes a large scan's columns side by side. */
+    public Executor decoding() {
+        return decoding;
     }
 
     /** Not virtual threads, because decoding would hold the carriers that the store's requests run on. */
