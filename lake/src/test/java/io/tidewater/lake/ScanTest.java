@@ -10,6 +10,7 @@ import io.tidewater.api.rows.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
 class ScanTest {
@@ -85,16 +86,41 @@ class ScanTest {
     @Test
     void damageToALargeFileIsNoticedThoughItIsReadInRanges() {
         var table = tableOfOneLargeFile(200);
-        String key = table.store.objects.keySet().stream()
-                .filter(name -> name.endsWith(".parquet"))
-                .findAny()
-                .orElseThrow();
+        String key = dataKeyOf(table);
         byte[] intact = table.store.objects.get(key);
 
         for (int at : new int[] {5, intact.length / 2, intact.length - 100, intact.length - 6, intact.length - 1}) {
             table.store.objects.put(key, flipped(intact, at));
             assertFailsNaming(table, key);
         }
+    }
+
+    @Test
+    void columnsThatOtherThreadsDecodeStayInStepAndReportDamageOnce() {
+        var table = new TestTable("id long not null, payload binary");
+        RowBatch written = Rows.of(table.schema(), 30_000, i -> {
+            byte[] payload = new byte[100];
+            random.nextBytes(payload);
+            return List.of((long) i, payload);
+        });
+        table.append(written);
+        table.decodeOn(ForkJoinPool.commonPool());
+
+        assertThat(table.scan(table.schema(), null)).hasSizeGreaterThan(2);
+        assertThat(RowBatch.concat(table.scan(table.schema(), null))).isEqualTo(written);
+
+        String key = dataKeyOf(table);
+        byte[] intact = table.store.objects.get(key);
+        table.store.objects.put(key, flipped(intact, intact.length * 3 / 4));
+        assertFailsNaming(table, key);
+        assertThatThrownBy(table::rows).message().containsOnlyOnce(key);
+    }
+
+    private static String dataKeyOf(TestTable table) {
+        return table.store.objects.keySet().stream()
+                .filter(name -> name.endsWith(".parquet"))
+                .findAny()
+                .orElseThrow();
     }
 
     private static void assertFailsNaming(TestTable table, String key) {

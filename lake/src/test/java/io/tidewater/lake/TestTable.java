@@ -22,11 +22,13 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.Executor;
 
 /** One table, with the core's part played in the simplest way: upload, move the pointer, delete what is obsolete. */
 final class TestTable {
     final FakeStore store = new FakeStore();
     IcebergLake lake;
+    private Executor decoding = Runnable::run;
     TableDefinition definition;
     BaseTable base;
     long nowMillis = 1_800_000_000_000L;
@@ -52,7 +54,12 @@ final class TestTable {
 
     /** Forgets all that is cached. */
     void changeOwner() {
-        lake = new IcebergLake(store, Runnable::run, Runnable::run, Runnable::run, IcebergLake.DEFAULT_CACHE_BYTES);
+        lake = new IcebergLake(store, Runnable::run, Runnable::run, decoding, IcebergLake.DEFAULT_CACHE_BYTES);
+    }
+
+    void decodeOn(Executor threads) {
+        decoding = threads;
+        changeOwner();
     }
 
     Schema schema() {
