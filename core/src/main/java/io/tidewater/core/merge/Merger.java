@@ -21,8 +21,6 @@ import org.jspecify.annotations.Nullable;
  * on to the base table. All that it knows is a hint: a new owner works it out again from the manifest.
  */
 public final class Merger {
-    /** Triggered tablets above this size queue apart from the many small ones. */
-    private static final long LARGE_BYTES = 2 << 20;
 
     private final Tenure tenure;
     private final WorkerPool pool;
@@ -143,10 +141,7 @@ public final class Merger {
             if (!isTriggered()) {
                 return WorkerPool.Lane.BACKGROUND;
             }
-            if (tablet.definition().tablets() > 1) {
-                return WorkerPool.Lane.TRIGGERED_SPREAD;
-            }
-            return bytes() > LARGE_BYTES ? WorkerPool.Lane.TRIGGERED_LARGE : WorkerPool.Lane.TRIGGERED_SMALL;
+            return tablet.definition().tablets() > 1 ? WorkerPool.Lane.TRIGGERED_SPREAD : WorkerPool.Lane.TRIGGERED;
         }
 
         void enqueue() {

@@ -32,13 +32,11 @@ public final class WorkerPool {
     /** More checkpoints than this at once on one node are a burst. */
     private static final int MOST_UNPRESSED = 8;
 
-    /** Busy lanes share the workers' time by weight, so neither one large tablet nor many small ones starve the rest. */
+    /** Each lane is first come, first served, and busy lanes share the workers' time by weight, so nothing starves. */
     enum Lane {
         /** Tablets of a table that has several, whose checkpoint has the most steps still to go. */
         TRIGGERED_SPREAD(256),
-        /** These give the store the most uploads for their work, and its rate limit cannot be made up for later. */
-        TRIGGERED_SMALL(16),
-        TRIGGERED_LARGE(4),
+        TRIGGERED(16),
         BACKGROUND(1),
         /** Runs only while no checkpoint is queued. */
         MAINTENANCE(1);
@@ -297,7 +295,7 @@ public final class WorkerPool {
     }
 
     private int triggered() {
-        return queued(Lane.TRIGGERED_SPREAD) + queued(Lane.TRIGGERED_SMALL) + queued(Lane.TRIGGERED_LARGE);
+        return queued(Lane.TRIGGERED_SPREAD) + queued(Lane.TRIGGERED);
     }
 
     private int queued(Lane lane) {

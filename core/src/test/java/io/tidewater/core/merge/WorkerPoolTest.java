@@ -23,19 +23,19 @@ class WorkerPoolTest {
         WorkerPool pool = pool(Settings.builder().workers(4));
         var job = new Job(0);
         pool.enqueue(job, Lane.BACKGROUND);
-        pool.enqueue(job, Lane.TRIGGERED_SMALL);
+        pool.enqueue(job, Lane.TRIGGERED);
         settle();
         assertThat(started).containsExactly(job);
     }
 
     @Test
-    void neitherALargeTabletNorBackgroundWorkWaitsOutABurst() {
+    void neitherATableOfSeveralTabletsNorBackgroundWorkWaitsOutABurst() {
         WorkerPool pool = pool(Settings.builder().workers(1));
-        IntStream.range(0, 2000).forEach(_ -> pool.enqueue(new Job(1000), Lane.TRIGGERED_SMALL));
-        var large = new Job(16 << 20);
+        IntStream.range(0, 2000).forEach(_ -> pool.enqueue(new Job(1000), Lane.TRIGGERED));
+        var spread = new Job(16 << 20);
         var background = new Job(1000);
         var maintenance = new Job(0);
-        pool.enqueue(large, Lane.TRIGGERED_LARGE);
+        pool.enqueue(spread, Lane.TRIGGERED_SPREAD);
         pool.enqueue(background, Lane.BACKGROUND);
         pool.enqueue(maintenance, Lane.MAINTENANCE);
         settle();
@@ -43,14 +43,23 @@ class WorkerPoolTest {
             started.get(i).done.complete(null);
             settle();
         }
-        assertThat(started.subList(0, 5)).contains(large, background);
+        assertThat(started.subList(0, 5)).contains(spread, background);
         assertThat(started).hasSize(2003).last().isSameAs(maintenance);
+    }
+
+    @Test
+    void checkpointsStartInTheOrderOfTheirArrivalWhateverTheirSize() {
+        WorkerPool pool = pool(Settings.builder().workers(4));
+        var jobs = List.of(new Job(1000), new Job(16 << 20), new Job(10), new Job(8 << 20));
+        jobs.forEach(job -> pool.enqueue(job, Lane.TRIGGERED));
+        settle();
+        assertThat(started).isEqualTo(jobs);
     }
 
     @Test
     void aWorkerMovesOnWhileItsLastPassCommitsUntilTheByteBudgetIsSpent() {
         WorkerPool pool = pool(Settings.builder().workers(1).memoryBytes(400));
-        IntStream.range(0, 3).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED_SMALL));
+        IntStream.range(0, 3).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED));
         settle();
         for (int i = 0; i < started.size(); i++) {
             started.get(i).worker.encoded();
@@ -62,7 +71,7 @@ class WorkerPoolTest {
     @Test
     void passesThatMayMakeManyFilesStartTwoAtATimeUntilTheyKnowBetter() {
         WorkerPool pool = pool(Settings.builder().workers(8).memoryBytes(1000));
-        IntStream.range(0, 4).forEach(_ -> pool.enqueue(new Job(10, 5000), Lane.TRIGGERED_SMALL));
+        IntStream.range(0, 4).forEach(_ -> pool.enqueue(new Job(10, 5000), Lane.TRIGGERED));
         settle();
         assertThat(started).hasSize(2);
         started.get(0).worker.holds(600);
@@ -77,7 +86,7 @@ class WorkerPoolTest {
     @Test
     void withoutOverlapAWorkerIsHeldUntilItsCommit() {
         WorkerPool pool = pool(Settings.builder().workers(1).overlapCommits(false));
-        IntStream.range(0, 2).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED_SMALL));
+        IntStream.range(0, 2).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED));
         settle();
         started.getFirst().worker.encoded();
         settle();
@@ -97,7 +106,7 @@ class WorkerPoolTest {
     @Test
     void aLastingQueueSpillsOntoIdleNodesUpToTheirWorkers() {
         WorkerPool pool = pool(Settings.builder().workers(1));
-        IntStream.range(0, 10).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED_SMALL));
+        IntStream.range(0, 10).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED));
         settle();
         pool.borrowFrom(Map.of("idle", 2));
         var helpers = new ArrayList<String>();
@@ -112,7 +121,7 @@ class WorkerPoolTest {
     @Test
     void aPassThatItsHelperRefusesWaitsForAWorkerAheadOfTheQueue() {
         WorkerPool pool = pool(Settings.builder().workers(1));
-        IntStream.range(0, 10).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED_SMALL));
+        IntStream.range(0, 10).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED));
         pool.borrowFrom(Map.of("idle", 1));
         settle();
         assertThat(started.getFirst().worker.moveToHelper()).isEqualTo("idle");
@@ -130,10 +139,10 @@ class WorkerPoolTest {
     @Test
     void aBurstPressesItsLastPassTooButALoneCheckpointIsNotPressed() {
         WorkerPool pool = pool(Settings.builder().workers(64));
-        pool.enqueue(new Job(100), Lane.TRIGGERED_SMALL);
+        pool.enqueue(new Job(100), Lane.TRIGGERED);
         settle();
         assertThat(started.getLast().worker.isPressed()).isFalse();
-        IntStream.range(0, 20).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED_SMALL));
+        IntStream.range(0, 20).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED));
         settle();
         assertThat(pool.hasTriggered()).isFalse();
         assertThat(started.getLast().worker.isPressed()).isTrue();
