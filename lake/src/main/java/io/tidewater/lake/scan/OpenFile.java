@@ -1,5 +1,7 @@
 package io.tidewater.lake.scan;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.ParquetReader;
@@ -14,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 
 /** A data file whose last bytes have been fetched: all of a small one, or at least the footer of a large one. */
@@ -22,7 +25,8 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
     private static final int CHEAP_BYTES = 1 << 20;
 
     private static final int FOOTER_GUESS_BYTES = 64 << 10;
-    private static final int MAX_RANGE_BYTES = 8 << 20;
+    /** A store sends one request's bytes no faster than a scan decodes them, so longer ranges are fetched side by side. */
+    private static final int MAX_RANGE_BYTES = 2 << 20;
 
     static long bytesToOpen(DataFile file) {
         return file.fileSizeInBytes() <= CHEAP_BYTES ? file.fileSizeInBytes() : FOOTER_GUESS_BYTES;
@@ -54,7 +58,7 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
             parts.put(0L, CompletableFuture.completedFuture(tail));
         } else {
             for (Range range : coalesce(group.ranges())) {
-                parts.put(range.offset(), store.fetchRange(key, range.offset(), range.length()));
+                parts.put(range.offset(), fetchInPieces(range));
             }
         }
         return CompletableFuture.allOf(parts.values().toArray(CompletableFuture<?>[]::new))
@@ -65,6 +69,24 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
                                     part.getValue().join(), (int) (range.offset() - part.getKey()), range.length());
                         },
                         decoding));
+    }
+
+    private CompletableFuture<byte[]> fetchInPieces(Range range) {
+        if (range.length() <= MAX_RANGE_BYTES) {
+            return store.fetchRange(key, range.offset(), range.length());
+        }
+        // A footer has no checksum, and a damaged one must not ask for more memory than its file could fill.
+        if (range.offset() < 0 || range.end() > file.fileSizeInBytes()) {
+            throw new TidewaterException(ErrorCode.CORRUPT, "cannot read " + key + ": a column lies outside the file");
+        }
+        byte[] whole = new byte[range.length()];
+        return CompletableFuture.allOf(IntStream.range(0, Math.ceilDiv(whole.length, MAX_RANGE_BYTES))
+                        .map(piece -> piece * MAX_RANGE_BYTES)
+                        .mapToObj(at -> store.fetchRange(
+                                        key, range.offset() + at, Math.min(MAX_RANGE_BYTES, whole.length - at))
+                                .thenAccept(bytes -> System.arraycopy(bytes, 0, whole, at, bytes.length)))
+                        .toArray(CompletableFuture<?>[]::new))
+                .thenApply(_ -> whole);
     }
 
     private static List<Range> coalesce(List<Range> chunks) {
