@@ -44,4 +44,3 @@ tmpfs. Checkpoint p99 in ms; every run passed its checks.
 The store's rate limit holds a warm p99 near 1.6 s, and hides a cold node behind it. The median shows more: with the
 cache it is 1,210 all cold, 850 with one node cold, and 560 warm.
 
-MORE
