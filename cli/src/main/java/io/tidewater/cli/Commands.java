@@ -1,6 +1,5 @@
 package io.tidewater.cli;
 
-import java.nio.charset.Charset;
 import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST;
 import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_COMMAND_LIST_HEADING;
 import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_DESCRIPTION;
@@ -33,6 +32,7 @@ import io.tidewater.cli.serve.SettingsCommand;
 import io.tidewater.cli.table.TableCommand;
 import io.tidewater.server.settings.Kind;
 import io.tidewater.server.settings.Spelling;
+import java.nio.charset.Charset;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.csv.CsvOptions;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -122,6 +124,27 @@ class CsvTest {
     private static Object read(byte[] file, Schema schema, CsvOptions options) throws IOException {
         return RowBatch.concat(Inputs.drain(CSV.reader(new ByteArrayInputStream(file), schema, options)))
                 .rows();
+    }
+
+    @ParameterizedTest
+    @ValueSource(
+            strings = {
+                "2024-02-29T23:59:58", "2024-02-29 23:59:58.1", "0001-01-01T00:00:00.000009", "2024-02-29T23:59:58.12Z",
+                "2023-02-29T23:59:58", "2024-02-29T24:00:00", "2024-02-29T23:59:58.", "2024-02-29T23:59:58.1234567",
+                "2024-02-29T23:59:58.Z", "2024-02-29T23:59:5Z", "2024-02-29T23:59:58+02"
+            })
+    void aTimeReadsTheSameWithHyphensAsWithSlashes(String time) {
+        for (String type : List.of("timestamp", "timestamptz")) {
+            assertThat(timeOrRefusal(time, type)).isEqualTo(timeOrRefusal(time.replace('-', '/'), type));
+        }
+    }
+
+    private static Object timeOrRefusal(String time, String type) {
+        try {
+            return Inputs.read(CSV, "v\n" + time, Schema.parse("v " + type)).rows();
+        } catch (IOException | TidewaterException e) {
+            return "refused";
+        }
     }
 
     @Test

@@ -16,6 +16,7 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /** Primitive values as text, the same in filters, JSON and CSV: ISO 8601 for times, and Base64 for bytes. */
 public final class ValueText {
@@ -27,6 +28,9 @@ public final class ValueText {
             "(\\d{4})[-/.](\\d\\d?)[-/.](\\d\\d?)"
                     + "(?:[T ](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,6})0{0,3})?)? ?(Z|UTC|[-+]\\d\\d(?::?\\d\\d)?)?)?",
             Pattern.CASE_INSENSITIVE);
+
+    private static final String PLAIN_TIME = "0000-00-00T00:00:00.000000";
+    private static final int FRACTION_AT = PLAIN_TIME.indexOf('.') + 1;
 
     /** Unlike 01/02/2024, these cannot be misread. */
     private static final DateTimeFormatter MONTH_BY_NAME = new DateTimeFormatterBuilder()
@@ -123,6 +127,10 @@ public final class ValueText {
 
     /** A date alone means midnight, and a timestamptz without a zone is in UTC. */
     private static Object parseTime(Type type, String text) {
+        LocalDateTime plain = type.kind() == Type.Kind.DATE ? null : parsePlainTime(text, type);
+        if (plain != null) {
+            return type.kind() == Type.Kind.TIMESTAMPTZ ? plain.toInstant(ZoneOffset.UTC) : plain;
+        }
         Matcher parts = DATE_TIME.matcher(text);
         if (!parts.matches()) {
             parts = match(DATE_TIME, LocalDate.parse(text, MONTH_BY_NAME).toString());
@@ -140,6 +148,32 @@ public final class ValueText {
             throw new IllegalArgumentException();
         }
         return type.kind() == Type.Kind.DATE ? date : date.atTime(time);
+    }
+
+    /** The spelling that programs write, without the cost of a regular expression. Null for any other. */
+    private static @Nullable LocalDateTime parsePlainTime(String text, Type type) {
+        int end = text.length() - (type.kind() == Type.Kind.TIMESTAMPTZ && text.endsWith("Z") ? 1 : 0);
+        if (end < FRACTION_AT - 1 || end == FRACTION_AT || end > PLAIN_TIME.length()) {
+            return null;
+        }
+        for (int i = 0; i < end; i++) {
+            char c = text.charAt(i);
+            char wanted = PLAIN_TIME.charAt(i);
+            if (wanted == '0' ? c < '0' || c > '9' : c != wanted && !(wanted == 'T' && c == ' ')) {
+                return null;
+            }
+        }
+        int nanos = 0;
+        for (int i = FRACTION_AT; i < FRACTION_AT + 9; i++) {
+            nanos = 10 * nanos + (i < end ? text.charAt(i) - '0' : 0);
+        }
+        int year = 100 * twoDigits(text, 0) + twoDigits(text, 2);
+        return LocalDate.of(year, twoDigits(text, 5), twoDigits(text, 8))
+                .atTime(twoDigits(text, 11), twoDigits(text, 14), twoDigits(text, 17), nanos);
+    }
+
+    private static int twoDigits(String text, int at) {
+        return 10 * (text.charAt(at) - '0') + text.charAt(at + 1) - '0';
     }
 
     private static int part(Matcher parts, int group) {
