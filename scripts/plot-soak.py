@@ -1,9 +1,7 @@
 #!/usr/bin/env python3
-"""Plots a long bench run, and prints each figure by quarter of the run. Needs matplotlib.
+"""Plots a run of scripts/soak, and prints each figure by quarter of the run. Needs matplotlib.
 
-usage: scripts/plot-soak.py REPORT.json PICTURE.png [GC.log ...]
-
-The logs are those of the nodes' JVMs, from -Xlog:gc:file=gc-%p.log:utctime.
+usage: scripts/plot-soak.py DIR PICTURE.png
 """
 
 import json
@@ -11,7 +9,6 @@ import re
 import sys
 from collections import defaultdict
 from collections.abc import Callable, Iterable
-from datetime import datetime
 from pathlib import Path
 from statistics import median
 from typing import Any
@@ -22,7 +19,7 @@ Second = dict[str, Any]
 ByMinute = dict[int, float]
 Summary = Callable[[list[float]], float]
 
-COLLECTION = re.compile(r"^\[(\S+)\].*Pause.*->(\d+)M", re.MULTILINE)
+HISTOGRAM_LINE = re.compile(r"^ *\d+: +\d+ +(\d+) +(\S+)", re.MULTILINE)
 
 
 def by_minute(
@@ -35,19 +32,27 @@ def by_minute(
     return {minute: summary(values) for minute, values in sorted(minutes.items())}
 
 
-def live_heap(logs: list[Path]) -> ByMinute:
-    """Of the process that ran longest, as a leak would show best there. The least in a minute is nearest to live."""
-    collections = max(
-        (COLLECTION.findall(log.read_text()) for log in logs), key=len, default=[]
-    )
-    times = [datetime.fromisoformat(time).timestamp() for time, _ in collections]
+def live_heap(folder: Path) -> ByMinute:
+    """Without the collector's own filler, which a histogram counts as live."""
     return by_minute(
-        ((time - times[0], float(size)) for time, (_, size) in zip(times, collections)),
-        min,
+        (
+            (
+                int(file.stem.removeprefix("memory-")),
+                sum(
+                    int(size)
+                    for size, name in HISTOGRAM_LINE.findall(file.read_text())
+                    if "Filler" not in name
+                )
+                / 1e6
+                or None,
+            )
+            for file in folder.glob("memory-*.txt")
+        ),
+        max,
     )
 
 
-def panels(timeline: list[Second], logs: list[Path]) -> dict[str, dict[str, ByMinute]]:
+def panels(timeline: list[Second], folder: Path) -> dict[str, dict[str, ByMinute]]:
     def line(
         part: str, value: Callable[[Any], float | None], summary: Summary = median
     ) -> ByMinute:
@@ -61,12 +66,10 @@ def panels(timeline: list[Second], logs: list[Path]) -> dict[str, dict[str, ByMi
         )
 
     return {
-        "Memory, MB": {
-            "resident, largest node": line(
-                "cost", lambda cost: max(cost["node_rss_mb"]), max
-            ),
-            "heap after collection, oldest node": live_heap(logs),
+        "Resident memory of the node that stays up, MB": {
+            "resident": line("cost", lambda cost: cost["node_rss_mb"][0], max)
         },
+        "Its live heap, MB": {"live": live_heap(folder)},
         "Objects in the bucket": {
             "objects": line("cost", lambda cost: cost["objects"])
         },
@@ -81,6 +84,9 @@ def panels(timeline: list[Second], logs: list[Path]) -> dict[str, dict[str, ByMi
                 "backlog", lambda backlog: backlog["oldest_unmerged_s"], max
             ),
         },
+        "All nodes' processor time, cores": {
+            "cores": line("cost", lambda cost: sum(cost["node_cpu_cores"]))
+        },
         "Append wait, ms": {
             "p50 of the median second": line("append_ms", lambda waits: waits["p50"]),
             "p99 of the median second": line("append_ms", lambda waits: waits["p99"]),
@@ -88,10 +94,10 @@ def panels(timeline: list[Second], logs: list[Path]) -> dict[str, dict[str, ByMi
     }
 
 
-def main(report_file: Path, picture: Path, *logs: Path) -> None:
-    report = json.loads(report_file.read_text())
+def main(folder: Path, picture: Path) -> None:
+    report = json.loads((folder / "report.json").read_text())
     minutes = len(report["timeline"]) // 60
-    shown = panels(report["timeline"], list(logs))
+    shown = panels(report["timeline"], folder)
     bursts = [
         burst for burst in report["bursts"] if burst["checkpoint_ms"]["count"] > 1
     ]
@@ -103,7 +109,7 @@ def main(report_file: Path, picture: Path, *logs: Path) -> None:
     }
 
     figure, grid = pyplot.subplots(
-        3, 2, figsize=(12, 9), sharex=True, layout="constrained"
+        4, 2, figsize=(12, 11), sharex=True, layout="constrained"
     )
     for axes, (title, lines) in zip(grid.flat, shown.items()):
         for name, points in lines.items():
@@ -117,13 +123,13 @@ def main(report_file: Path, picture: Path, *logs: Path) -> None:
             )
             print(
                 f"{title}: {name}:",
-                *(f"{median(values):,.0f}" for values in quarters if values),
+                *(f"{median(values):,.1f}" for values in quarters if values),
                 sep="\t",
             )
         for fault in report["faults"]:
             axes.axvline(fault["at_s"] / 60, color="0.9", zorder=0)
         axes.set_title(title)
-        axes.set_ylim(bottom=0)
+        axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
         if len(lines) > 1:
             axes.legend()
     figure.supxlabel(
@@ -133,6 +139,6 @@ def main(report_file: Path, picture: Path, *logs: Path) -> None:
 
 
 if __name__ == "__main__":
-    if len(sys.argv) < 3:
+    if len(sys.argv) != 3:
         sys.exit(__doc__)
     main(*map(Path, sys.argv[1:]))
