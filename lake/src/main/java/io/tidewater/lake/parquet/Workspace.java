@@ -4,11 +4,13 @@ import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
+import java.util.concurrent.TimeUnit;
 
 /** The buffers and the compressor that encode a row group. Reusing them is most of what makes a small file cheap. */
 final class Workspace implements AutoCloseable {
     private static final int ZSTD_LEVEL = 1;
     private static final int MAX_IDLE_BYTES = 8 << 20;
+    private static final long MAX_IDLE_NANOS = TimeUnit.SECONDS.toNanos(10);
     private static final BlockingDeque<Workspace> IDLE =
             new LinkedBlockingDeque<>(2 * Runtime.getRuntime().availableProcessors());
 
@@ -25,6 +27,7 @@ final class Workspace implements AutoCloseable {
     private final ByteSink compressed = new ByteSink(16 << 10);
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
     private int[] integers = new int[0];
+    private volatile long idleSinceNanos;
 
     private Workspace() {}
 
@@ -55,8 +58,20 @@ final class Workspace implements AutoCloseable {
         boolean swollen =
                 (long) pages.array().length + block.array().length + compressed.array().length + 4L * integers.length
                         > MAX_IDLE_BYTES;
+        idleSinceNanos = System.nanoTime();
         if (swollen || !IDLE.offerFirst(this)) {
             zstd.close();
+        }
+        dropStalest();
+    }
+
+    /** Buffers only grow, so a pool that kept every workspace would creep up to the largest size for each of them. */
+    private static void dropStalest() {
+        Workspace stalest = IDLE.peekLast();
+        if (stalest != null
+                && System.nanoTime() - stalest.idleSinceNanos > MAX_IDLE_NANOS
+                && IDLE.removeLastOccurrence(stalest)) {
+            stalest.zstd.close();
         }
     }
 }
