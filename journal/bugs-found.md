@@ -155,3 +155,15 @@ hour alike. Filters then skipped the row, in Tidewater's own scans too. The tran
 Found by the same review, by comparing filters across readers. Both put NaN above every number, but prune `x > 5` by an
 upper bound that leaves NaN out. Parquet's statistics were already withheld for that reason, and the manifest's were not.
 A column with a NaN now has no upper bound there.
+
+## An overloaded node ran out of descriptors, and its clients kept it overloaded
+
+Found at 30 nodes. Connections were counted on the event loops, but accepted on a thread of their own, so a starved node
+accepted thousands that nothing had counted. Late answers meanwhile made every client poll for routes, give the poll up,
+and connect again. See [overload](overload.md).
+
+## The first seconds of a load moved shards
+
+Found in the statuses of a 3-node run. A quiet cluster moved shards without waiting for the unevenness to last, and a
+load that has just begun is quiet and very uneven. One node held six of twelve shards for the next 30 s, out of CPU.
+Only moves that even out the count are now made at once.

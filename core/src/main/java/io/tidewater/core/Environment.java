@@ -18,7 +18,7 @@ import java.util.function.Supplier;
  * @param background encodes and decodes log objects, replays, and reads packs
  * @param chores makes packs and snapshots, which nobody waits for
  * @param workers encodes Parquet for passes
- * @param busyNanos the CPU time that appends have taken, divided by the number of cores
+ * @param busyNanos how long the average core has been busy, other than with scans
  */
 public record Environment(
         Scheduler loop,

@@ -80,7 +80,7 @@ public final class NodeServer implements AutoCloseable {
 
         var threads = own(new NodeThreads(settings.get(Options.SCANS)));
         var connections = new Connections(settings.find(Options.CONNECTIONS).orElseGet(Connections::affordable));
-        var listener = own(new HttpListener(exposure.socket(), exposure.tls(), threads, connections));
+        var listener = own(new HttpListener(exposure.socket(), exposure.tls(), threads.eventLoops(), connections));
         address = exposure.address(listener.port());
         var cache = own(openCache(settings, address));
         var peers = own(new HttpTransport(exposure.towardsPeers(address)));
@@ -99,7 +99,7 @@ public final class NodeServer implements AutoCloseable {
                         threads.background(),
                         threads.chores(),
                         threads.workers(),
-                        threads.appends()::busyNanos,
+                        threads.occupancy()::busyNanos,
                         store,
                         peers,
                         lake,

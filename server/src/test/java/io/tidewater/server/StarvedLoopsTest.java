@@ -11,7 +11,6 @@ import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Dispatch;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.HttpListener;
-import io.tidewater.server.threads.NodeThreads;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
@@ -24,12 +23,12 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 
 class StarvedLoopsTest {
+    private static final int LOOPS = 2;
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
     private final Connections connections = new Connections(20);
-    private final NodeThreads threads = new NodeThreads(1);
     private final HttpListener listener =
-            new HttpListener(new InetSocketAddress(LOOPBACK, 0), null, threads, connections);
+            new HttpListener(new InetSocketAddress(LOOPBACK, 0), null, LOOPS, connections);
     private final CompletableFuture<Answer> coreIsFree = new CompletableFuture<>();
     private final List<Socket> sockets = new ArrayList<>();
 
@@ -40,7 +39,6 @@ class StarvedLoopsTest {
             socket.close();
         }
         listener.close();
-        threads.close();
     }
 
     @Test
@@ -52,7 +50,7 @@ class StarvedLoopsTest {
         });
         listener.serve(
                 new Dispatch(List.of(starving), Gate.forLoopback("http://localhost"), new Admission(1 << 20, 100)));
-        for (int loop = 0; loop < threads.eventLoops(); loop++) {
+        for (int loop = 0; loop < LOOPS; loop++) {
             request();
             starved.acquire();
         }

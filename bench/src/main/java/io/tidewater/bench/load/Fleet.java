@@ -65,7 +65,8 @@ public final class Fleet implements AutoCloseable {
                 flags,
                 "-XX:MaxRAMPercentage=" + Math.min(15, 30.0 / count),
                 // Threads for every core in every process would each wake for one request at a time.
-                "-XX:ActiveProcessorCount=" + Math.max(2, Runtime.getRuntime().availableProcessors() / count),
+                "-XX:ActiveProcessorCount="
+                        + Math.max(2, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), count)),
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=20",
                 "-Dsun.net.httpserver.nodelay=true");

@@ -9,7 +9,7 @@ public final class Capacity {
     private static final double MEMORY_SAMPLES = 20;
 
     /** A shard's load is a mean with a memory of 10 s, so it lags the CPU until it has been steady for a while. */
-    private static final double MOST_CHANGE = 0.03;
+    private static final double MOST_CHANGE = 0.06;
 
     private static final int LEAST_SAMPLES = 10;
 
@@ -21,7 +21,7 @@ public final class Capacity {
     private double loads;
     private double shares;
 
-    /** @param busyNanos the CPU time that appends have taken, divided by the number of cores */
+    /** {@code busyNanos} tells how long the average core has been busy. */
     public Capacity(LongSupplier busyNanos, long nowNanos) {
         this.busyNanos = busyNanos;
         this.sampledNanos = nowNanos;

@@ -224,6 +224,14 @@ public final class Placement {
         return heaviestTablet < load - load / 8;
     }
 
+    Set<String> underMean() {
+        long mean = meanWeight();
+        return able.stream()
+                .filter(node -> weightOf(node) < mean)
+                .map(NodeStatus::address)
+                .collect(Collectors.toSet());
+    }
+
     private Set<String> lopsided() {
         long mean = meanWeight();
         if (!isBusy() || !able.stream().allMatch(NodeStatus::steady) || !moves().isEmpty()) {

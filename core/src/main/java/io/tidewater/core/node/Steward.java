@@ -14,6 +14,7 @@ import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.cluster.Placement;
 import io.tidewater.core.cluster.Timing;
+import io.tidewater.core.cluster.Unevenness;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.record.LogRecord;
@@ -64,6 +65,7 @@ final class Steward implements Claims.Listener {
     private final Directory directory;
     private final Claims claims;
     private final Capacity capacity;
+    private final Unevenness unevenness;
     private final long startedAtMillis;
     private final long warmAtNanos;
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -75,7 +77,6 @@ final class Steward implements Claims.Listener {
     private long steadyAtNanos;
     private long nextMoveNanos;
     private long unhurriedNanos;
-    private long evenNanos;
     private boolean rehearsed;
     private boolean draining;
     private boolean reviewQueued;
@@ -98,7 +99,7 @@ final class Steward implements Claims.Listener {
         this.steadyAtNanos = loop.nanoTime() + timeout.toNanos();
         this.nextMoveNanos = loop.nanoTime();
         this.unhurriedNanos = loop.nanoTime();
-        this.evenNanos = loop.nanoTime();
+        this.unevenness = new Unevenness(timeout.multipliedBy(UNEVEN_TIMEOUTS));
     }
 
     void start(int restarts) {
@@ -326,11 +327,7 @@ final class Steward implements Claims.Listener {
     private void rebalance() {
         long now = loop.nanoTime();
         List<Placement.Move> moves = placement.moves(this::canMoveNow);
-        if (moves.isEmpty()) {
-            evenNanos = now;
-        }
-        boolean unevenLongEnough =
-                now - evenNanos > timeout.multipliedBy(UNEVEN_TIMEOUTS).toNanos();
+        unevenness.observe(placement, moves, now);
         if (node.pool().hasTriggered()
                 && now - unhurriedNanos < timeout.multipliedBy(BURST_TIMEOUTS).toNanos()) {
             return;
@@ -343,7 +340,7 @@ final class Steward implements Claims.Listener {
         }
         for (Placement.Move move : moves) {
             if (move.from().equals(mine.address())
-                    && (unevenLongEnough || !move.forLoad())
+                    && (unevenness.hasLasted(move) || !move.forLoad())
                     && (now - warmAtNanos >= 0
                             || claims.served().size() > move.to().shards().size() + 1)
                     && move.to().shards().stream().allMatch(NodeStatus.ShardStatus::serving)

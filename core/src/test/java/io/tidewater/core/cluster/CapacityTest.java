@@ -14,8 +14,8 @@ class CapacityTest {
     void aQuarterOfTheCoresMeansFourTimesTheLoadWhateverBurstsAndChangesOfLoadTook() {
         run(30, 50_000_000, 0.25, true);
         run(10, 50_000_000, 1, false);
-        for (int second = 1; second <= 10; second++) {
-            run(1, 50_000_000 + second * 5_000_000, 0.5, true);
+        for (int second = 1; second <= 5; second++) {
+            run(1, 50_000_000 + second * 10_000_000, 0.5, true);
         }
 
         assertThat(capacity.estimate()).isCloseTo(200_000_000L, withinPercentage(1));

@@ -7,6 +7,7 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.LongSummaryStatistics;
@@ -99,6 +100,23 @@ class PlacementTest {
     }
 
     @Test
+    void aNodeThatHasJustStalledIsGivenNothingThoughAnotherHasLongBeenHeavy() {
+        start(3, 12, _ -> 10_000_000);
+        rebalance();
+        owners.get("node-0").replaceAll(held -> shard(held.id(), 13_500_000));
+        owners.get("node-1").replaceAll(held -> shard(held.id(), 8_000_000));
+        owners.get("node-2").replaceAll(held -> shard(held.id(), 11_000_000));
+        var unevenness = new Unevenness(Duration.ofSeconds(6));
+        assertThat(lastingTakers(unevenness, 0)).isEmpty();
+        assertThat(lastingTakers(unevenness, 7)).containsExactly("node-1");
+
+        owners.get("node-2").replaceAll(held -> shard(held.id(), 5_000_000));
+
+        assertThat(lastingTakers(unevenness, 8)).isEmpty();
+        assertThat(lastingTakers(unevenness, 15)).containsExactly("node-2");
+    }
+
+    @Test
     void anIdleClusterForgetsWhichNodeWasSlow() {
         start(2, 12, _ -> 0);
         capacities.putAll(Map.of("node-0", 200_000_000L, "node-1", 100_000_000L));
@@ -169,6 +187,15 @@ class PlacementTest {
         IntStream.range(0, shards)
                 .forEach(index -> owners.get("node-0")
                         .add(shard(ShardId.root(index, shards).name(), loadOf.applyAsLong(index))));
+    }
+
+    private List<String> lastingTakers(Unevenness unevenness, long second) {
+        Placement placement = placement(load -> load);
+        unevenness.observe(placement, placement.moves(), second * 1_000_000_000);
+        return placement.moves().stream()
+                .filter(unevenness::hasLasted)
+                .map(move -> move.to().address())
+                .toList();
     }
 
     private double busiestOverMean() {

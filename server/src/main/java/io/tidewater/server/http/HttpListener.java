@@ -3,7 +3,6 @@ package io.tidewater.server.http;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.server.threads.NodeThreads;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
@@ -48,8 +47,7 @@ public final class HttpListener implements AutoCloseable {
 
     /** Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses requests. */
     public HttpListener(
-            InetSocketAddress address, @Nullable KeyCertOptions tls, NodeThreads threads, Connections connections) {
-        int eventLoops = threads.eventLoops();
+            InetSocketAddress address, @Nullable KeyCertOptions tls, int eventLoops, Connections connections) {
         vertx = Vertx.builder()
                 .withTransport(new PortTransport(connections))
                 .with(new VertxOptions()
@@ -63,10 +61,8 @@ public final class HttpListener implements AutoCloseable {
         var shared = address.getPort() == 0
                 ? SocketAddress.sharedRandomPort(1, host)
                 : SocketAddress.inetSocketAddress(address);
-        Supplier<Deployable> oneLoop = () -> _ -> {
-            threads.appends().addThisThread();
-            return newServer(options, connections.newLoop()).listen(shared);
-        };
+        Supplier<Deployable> oneLoop =
+                () -> _ -> newServer(options, connections.newLoop()).listen(shared);
         try {
             vertx.deployVerticle(oneLoop, new DeploymentOptions().setInstances(eventLoops))
                     .toCompletionStage()

@@ -24,21 +24,23 @@ public final class NodeThreads implements AutoCloseable {
 
     private final int cores = Runtime.getRuntime().availableProcessors();
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
-    private final AppendThreads appends = new AppendThreads();
+    private final Occupancy occupancy = new Occupancy();
     private final ThreadScheduler loop = new ThreadScheduler("protocol", NodeThreads::halt);
     private final ThreadScheduler store = new ThreadScheduler("store", NodeThreads::halt);
-    private final Executor background = appendPool("background", Math.max(48, 4 * cores), Priority.NORMAL);
-    private final Executor chores = appendPool("chore", cores, Priority.BELOW_PASSES);
+    private final Executor background = pool("background", Math.max(48, 4 * cores), Priority.NORMAL);
+    private final Executor chores = pool("chore", cores, Priority.BELOW_PASSES);
     private final Executor commits = pool("commit", cores, Priority.NORMAL);
-    private final Executor bulk = appendPool("bulk", cores, Priority.NORMAL);
+    private final Executor bulk = pool("bulk", cores, Priority.NORMAL);
     private final Executor workers = pool("worker", cores, Priority.BELOW_APPENDS);
     private final Executor maintenance = pool("maintenance", Math.ceilDiv(cores, 4), Priority.BELOW_PASSES);
     private final Executor decoding = pool("decode", cores, Priority.BELOW_APPENDS);
     private final Executor scans;
 
     public NodeThreads(int scanThreads) {
-        scans = pool("scan", scanThreads, Priority.BELOW_APPENDS);
-        loop.execute(appends::addThisThread);
+        scans = pool("scan", scanThreads, () -> {
+            Priority.BELOW_APPENDS.applyToThisThread();
+            occupancy.leaveOutThisThread();
+        });
         Priority.lowerOptimizingCompiler();
     }
 
@@ -51,8 +53,8 @@ public final class NodeThreads implements AutoCloseable {
                 .forEach(id -> KernelThreads.setSlice(id, LOOP_SLICE));
     }
 
-    public AppendThreads appends() {
-        return appends;
+    public Occupancy occupancy() {
+        return occupancy;
     }
 
     /** Event loops for the node's port. One serves about 20,000 requests a second. */
@@ -115,13 +117,6 @@ public final class NodeThreads implements AutoCloseable {
         loop.close();
         store.close();
         pools.forEach(ThreadPoolExecutor::shutdownNow);
-    }
-
-    private Executor appendPool(String name, int size, Priority priority) {
-        return pool(name, size, () -> {
-            priority.applyToThisThread();
-            appends.addThisThread();
-        });
     }
 
     private Executor pool(String name, int size, Priority priority) {

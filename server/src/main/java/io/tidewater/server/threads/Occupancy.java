@@ -1,0 +1,50 @@
+package io.tidewater.server.threads;
+
+import com.sun.management.OperatingSystemMXBean;
+import java.io.IOException;
+import java.lang.management.ManagementFactory;
+import java.lang.management.ThreadMXBean;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+
+/**
+ * How much of its cores the node has used, or has had taken from it by a virtual machine's host. Scans are left out: they
+ * take whatever is idle, and say nothing of how many more rows the node could take in. Thread-safe.
+ */
+public final class Occupancy {
+    private static final Path CORES = Path.of("/proc/stat");
+    private static final int STEAL_COLUMN = 8;
+    private static final long NANOS_A_TICK = 10_000_000;
+
+    private final int cores = Runtime.getRuntime().availableProcessors();
+    private final OperatingSystemMXBean process = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+    private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
+    private final List<Thread> scanners = new CopyOnWriteArrayList<>();
+
+    void leaveOutThisThread() {
+        scanners.add(Thread.currentThread());
+    }
+
+    /** The time so far, for the average core. */
+    public long busyNanos() {
+        long scanning = scanners.stream()
+                .mapToLong(thread -> Math.max(0, clocks.getThreadCpuTime(thread.threadId())))
+                .sum();
+        return (process.getProcessCpuTime() - scanning) / cores + stolenNanos();
+    }
+
+    /** Zero where the system does not tell. */
+    private static long stolenNanos() {
+        try (var lines = Files.lines(CORES)) {
+            return (long) lines.skip(1)
+                    .takeWhile(line -> line.startsWith("cpu"))
+                    .mapToLong(line -> Long.parseLong(line.split(" +", -1)[STEAL_COLUMN]) * NANOS_A_TICK)
+                    .average()
+                    .orElse(0);
+        } catch (IOException | RuntimeException _) {
+            return 0;
+        }
+    }
+}
