@@ -10,7 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param run names this run of its process
  * @param beat rises with every status that this run gives out
  * @param steady whether it has been up long enough to be handed shards
- * @param capacity the load that would keep all its cores busy; absent until it has been busy for a while
+ * @param capacity the load that would keep all its cores busy; absent while it is quiet
  */
 public record NodeStatus(
         String address,

@@ -1,25 +1,26 @@
 package io.tidewater.core.cluster;
 
+import io.tidewater.api.cluster.NodeStatus.ShardStatus;
+import java.util.List;
 import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Measures the load that would keep all of a node's cores busy. It has a long memory, so that noise moves no shard. */
+/**
+ * Estimates the load that would keep all of a node's cores busy: its load now, over the share of them that it has been
+ * using. Load counts what was stored, so a node that is falling behind has less of it, and must not look less busy.
+ */
 public final class Capacity {
     private static final long SAMPLE_NANOS = 1_000_000_000;
-    private static final double MEMORY_SAMPLES = 20;
-
-    /** A shard's load is a mean with a memory of 10 s, so it lags the CPU until it has been steady for a while. */
-    private static final double MOST_CHANGE = 0.06;
-
-    private static final int LEAST_SAMPLES = 10;
+    private static final int MEMORY_SAMPLES = 15;
+    private static final int LEAST_SAMPLES = 5;
 
     private final LongSupplier busyNanos;
     private long sampledNanos;
     private long lastBusyNanos;
-    private long lastLoad;
+    private List<String> shards = List.of();
+    private long load;
     private int samples;
-    private double loads;
-    private double shares;
+    private double share;
 
     /** {@code busyNanos} tells how long the average core has been busy. */
     public Capacity(LongSupplier busyNanos, long nowNanos) {
@@ -28,25 +29,35 @@ public final class Capacity {
     }
 
     /** A second is not {@code typical} during a burst or a takeover, which take CPU that is no part of the load. */
-    public void observe(long nowNanos, long load, boolean typical) {
-        long elapsed = nowNanos - sampledNanos;
-        if (elapsed < SAMPLE_NANOS) {
-            return;
+    public void observe(long nowNanos, List<ShardStatus> held, boolean typical) {
+        List<ShardStatus> served = held.stream().filter(ShardStatus::serving).toList();
+        List<String> ids = served.stream().map(ShardStatus::id).toList();
+        long newLoad = served.stream().mapToLong(ShardStatus::load).sum();
+        if (newLoad < Placement.BUSY_NODE) {
+            samples = 0;
+        } else if (samples > 0 && !ids.equals(shards)) {
+            // Or a node that has given a shard away would look as busy as before, and give another.
+            share *= (double) newLoad / load;
         }
+        shards = ids;
+        load = newLoad;
+        if (nowNanos - sampledNanos >= SAMPLE_NANOS) {
+            sample(nowNanos, typical);
+        }
+    }
+
+    /** In the unit of a shard's load; absent unless the node has been busy for some seconds. */
+    public @Nullable Long estimate() {
+        return samples < LEAST_SAMPLES ? null : Math.round(load / share);
+    }
+
+    private void sample(long nowNanos, boolean typical) {
         long busy = busyNanos.getAsLong();
-        boolean steady = Math.abs(load - lastLoad) <= load * MOST_CHANGE;
-        if (typical && steady && load >= Placement.BUSY_NODE && busy > lastBusyNanos) {
-            loads += (double) load - loads / MEMORY_SAMPLES;
-            shares += (double) (busy - lastBusyNanos) / elapsed - shares / MEMORY_SAMPLES;
-            samples = Math.min(samples + 1, LEAST_SAMPLES);
+        if (typical && load >= Placement.BUSY_NODE && busy > lastBusyNanos) {
+            samples = Math.min(samples + 1, MEMORY_SAMPLES);
+            share += ((double) (busy - lastBusyNanos) / (nowNanos - sampledNanos) - share) / samples;
         }
         sampledNanos = nowNanos;
         lastBusyNanos = busy;
-        lastLoad = load;
-    }
-
-    /** In the unit of a shard's load; absent until the node has been busy for a while. */
-    public @Nullable Long estimate() {
-        return samples < LEAST_SAMPLES ? null : Math.round(loads / shares);
     }
 }

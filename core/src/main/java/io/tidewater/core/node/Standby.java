@@ -76,7 +76,9 @@ final class Standby {
         this.membership = membership;
         this.replay = replay;
         this.mirror = new PackMirror(
-                env, node.counters(), () -> node.pool().hasTriggered() || shardsAreMoving.getAsBoolean());
+                env,
+                node.counters(),
+                () -> node.pool().hasTriggered() || node.backlog().memoryIsShort() || shardsAreMoving.getAsBoolean());
         this.nextPlanNanos = env.loop().nanoTime();
     }
 

@@ -236,9 +236,7 @@ final class Steward implements Claims.Listener {
         buckets.tick();
         capacity.observe(
                 loop.nanoTime(),
-                claims.statuses().stream()
-                        .mapToLong(NodeStatus.ShardStatus::load)
-                        .sum(),
+                claims.statuses(),
                 claims.isQuiet() && !node.pool().hasTriggered());
         review();
         claims.standBy(placement, directory);

@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 import java.util.stream.Collectors;
@@ -105,9 +106,11 @@ public final class Packer {
     private CompletableFuture<Void> packLog() {
         List<PackBuilder.Source> sources =
                 sources(generation -> !generation.logged().isEmpty());
+        // Chores yield to appends, which on a node out of CPU would then be read only to be refused for lack of memory.
+        Executor threads = memoryIsShort.getAsBoolean() ? env.background() : env.chores();
         return commit(
                 CompletableFuture.supplyAsync(
-                        () -> PackBuilder.fromLog(sources, env.lake().blocks()), env.chores()),
+                        () -> PackBuilder.fromLog(sources, env.lake().blocks()), threads),
                 0,
                 manifest.position(),
                 List.of());
@@ -115,7 +118,7 @@ public final class Packer {
 
     private CompletableFuture<Void> packAgain() {
         List<Holdings.Pack> packs = dueAgain();
-        if (packs.isEmpty() || checkpointsWait.getAsBoolean()) {
+        if (packs.isEmpty() || checkpointsWait.getAsBoolean() || memoryIsShort.getAsBoolean()) {
             return Futures.done();
         }
         fanIn = tenure.settings().packFanIn();

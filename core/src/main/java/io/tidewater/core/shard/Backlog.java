@@ -34,7 +34,7 @@ public final class Backlog {
     }
 
     /** Whether rows should be packed now rather than when they are due. */
-    boolean memoryIsShort() {
+    public boolean memoryIsShort() {
         return memoryBytes() > settings.memoryBytes() / 2;
     }
 

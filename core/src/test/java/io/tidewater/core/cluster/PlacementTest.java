@@ -260,7 +260,7 @@ class PlacementTest {
                 .toList());
     }
 
-    private static ShardStatus shard(String id, long load) {
+    static ShardStatus shard(String id, long load) {
         return new ShardStatus(id, 1, true, 0, 0, 0, load, 0, 0, 0, null);
     }
 }
