@@ -167,3 +167,13 @@ and connect again. See [overload](overload.md).
 Found in the statuses of a 3-node run. A quiet cluster moved shards without waiting for the unevenness to last, and a
 load that has just begun is quiet and very uneven. One node held six of twelve shards for the next 30 s, out of CPU.
 Only moves that even out the count are now made at once.
+
+## A pass over many partitions ran its node out of memory
+
+Found by measuring a claim that had only been argued. See [many partitions](many-partitions.md).
+
+## A large frame was divided into single rows
+
+Found by timing a real file: 3 million flights took 622 s from Python. The size
+of a batch's framing was measured on an empty slice, which Arrow writes with all of its parent's string buffers, so no part
+was ever small enough. The unit test had checked the rows and not the size of the parts. It now checks both.

@@ -41,3 +41,10 @@ ran `table` commands without the optimising compiler, as too short to repay it. 
 generated file of 1.5 million rows took 5.8 and 7.9 s instead of 15.1 s twice. The large file was not timed again.
 
 Giving `--like` a sample of the file, or declaring `--columns`, avoids the rest.
+
+## Refusing is not enough
+
+Tried again with real exports, nothing was misread, but a file with US dates, decimal commas, a title or Windows-1252 text
+could be loaded only by editing it. Guessing was still ruled out, for the reason above. So four flags say what the file
+cannot, and each refusal names the flag that would help. A declared decimal comma also makes `1.5` an error. The flags are
+part of a load's cursor, since the same bytes under other flags are other rows.
