@@ -40,6 +40,9 @@ regular expressions that every cell meets, and a profile does show them on top. 
 ran `table` commands without the optimising compiler, as too short to repay it. With the compiler on for `--like`, a
 generated file of 1.5 million rows took 5.8 and 7.9 s instead of 15.1 s twice. The large file was not timed again.
 
+Plain numbers and ISO timestamps now bypass the regular expressions. For 3 million flights as CSV, in two alternating runs,
+inference went from 6.2 to 3.8 s and `append` from 8.6 to 4.3 s.
+
 Giving `--like` a sample of the file, or declaring `--columns`, avoids the rest.
 
 ## Refusing is not enough
