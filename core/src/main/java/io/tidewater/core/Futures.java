@@ -1,7 +1,9 @@
 package io.tidewater.core;
 
+import io.tidewater.api.error.TidewaterException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 
 /** Combinations of futures that the JDK lacks. */
 public final class Futures {
@@ -11,6 +13,15 @@ public final class Futures {
     public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
                 .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+    }
+
+    /** Blocks, so it is not for a loop. A failure is thrown with the code that it had. */
+    public static <T> T await(CompletableFuture<T> future) {
+        try {
+            return future.join();
+        } catch (CompletionException e) {
+            throw TidewaterException.from(e);
+        }
     }
 
     public static CompletableFuture<Void> done() {

@@ -7,6 +7,8 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.Futures;
+import io.tidewater.core.Iterators;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.lake.audit.Audit;
@@ -26,7 +28,6 @@ import io.tidewater.lake.maintenance.Policy;
 import io.tidewater.lake.maintenance.Rewriter;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.merge.PartitionCosts;
-import io.tidewater.lake.object.Iterators;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.PageBlocks;
 import io.tidewater.lake.scan.TableScan;
@@ -218,7 +219,7 @@ public final class IcebergLake implements Lake {
     private List<Manifest> awaitManifests(BaseTable base) {
         return base.manifestListKey() == null
                 ? List.of()
-                : LakeStore.await(versions.fetch(base)).manifests();
+                : Futures.await(versions.fetch(base)).manifests();
     }
 
     /** Checks every object that this version reaches, and its record of generations. It blocks. */

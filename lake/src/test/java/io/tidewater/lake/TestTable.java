@@ -10,12 +10,12 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.Futures;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Summary;
-import io.tidewater.lake.object.LakeStore;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -49,7 +49,7 @@ final class TestTable {
                 List.of(schema),
                 List.of(partitionBy));
         changeOwner();
-        publish(LakeStore.await(lake.create(definition, nextPrefix(), nowMillis)));
+        publish(Futures.await(lake.create(definition, nextPrefix(), nowMillis)));
     }
 
     /** Forgets all that is cached. */
@@ -97,21 +97,21 @@ final class TestTable {
     }
 
     void commit(Merge... merges) {
-        publish(LakeStore.await(lake.append(definition, base, List.of(merges), nextPrefix(), nowMillis)));
+        publish(Futures.await(lake.append(definition, base, List.of(merges), nextPrefix(), nowMillis)));
     }
 
     void alter(Schema schema) {
         var altered = definition.withSchema(schema);
-        publish(LakeStore.await(lake.alter(altered, base, nextPrefix(), nowMillis)));
+        publish(Futures.await(lake.alter(altered, base, nextPrefix(), nowMillis)));
         definition = altered;
     }
 
     Rewrite startRewrite() {
-        return LakeStore.await(lake.rewrite(definition, base, nextPrefix()));
+        return Futures.await(lake.rewrite(definition, base, nextPrefix()));
     }
 
     void finish(Rewrite rewrite) {
-        Version version = LakeStore.await(rewrite.commit(definition, base, nextPrefix(), nowMillis));
+        Version version = Futures.await(rewrite.commit(definition, base, nextPrefix(), nowMillis));
         upload(rewrite.uploads());
         publish(version);
         rewrittenRows += Long.parseLong(summary().getOrDefault("deleted-records", "0"));

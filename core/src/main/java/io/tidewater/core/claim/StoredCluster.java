@@ -1,7 +1,8 @@
 package io.tidewater.core.claim;
 
+import static io.tidewater.core.Futures.await;
+
 import io.tidewater.api.cluster.HashSpace;
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.layout.ClusterFile;
@@ -15,8 +16,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Consumer;
 
@@ -75,13 +74,5 @@ public final class StoredCluster {
 
     private Views views(Manifest manifest) {
         return new Views(manifest, store, Duration.ZERO);
-    }
-
-    private static <T> T await(CompletableFuture<T> future) {
-        try {
-            return future.join();
-        } catch (CompletionException e) {
-            throw TidewaterException.from(e);
-        }
     }
 }

@@ -8,19 +8,18 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Generation.LoggedRows;
 import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.Iterators;
 import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Set;
 import java.util.function.Supplier;
-import org.jspecify.annotations.Nullable;
 
 /** The rows of some generations, once their ranges are fetched. Its methods work on the calling thread. */
 public final class UnmergedRows {
@@ -59,23 +58,20 @@ public final class UnmergedRows {
 
     /** Batches of the table's current schema. The iterator throws rather than end with any row missing. */
     public Iterator<RowBatch> batches() {
+        // Nothing is read before the first batch is asked for.
+        Iterator<Part> parts =
+                Iterators.flatMap(List.of(this).iterator(), rows -> rows.parts().iterator());
+        Iterator<RowBatch> batches = Iterators.flatMap(parts, part -> batchesOf(part, table, codec));
         return new Iterator<>() {
-            private @Nullable Iterator<Part> parts;
-            private Iterator<RowBatch> current = Collections.emptyIterator();
             private long rowsGiven;
 
             @Override
             public boolean hasNext() {
-                if (parts == null) {
-                    parts = parts().iterator();
-                }
-                while (!current.hasNext() && parts.hasNext()) {
-                    current = batchesOf(parts.next(), table, codec);
-                }
-                if (!current.hasNext()) {
+                boolean more = batches.hasNext();
+                if (!more) {
                     requireAll(rowsGiven);
                 }
-                return current.hasNext();
+                return more;
             }
 
             @Override
@@ -83,7 +79,7 @@ public final class UnmergedRows {
                 if (!hasNext()) {
                     throw new NoSuchElementException();
                 }
-                RowBatch batch = current.next();
+                RowBatch batch = batches.next();
                 rowsGiven += batch.rowCount();
                 return batch;
             }

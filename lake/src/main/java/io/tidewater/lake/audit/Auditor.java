@@ -2,6 +2,7 @@ package io.tidewater.lake.audit;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.core.Iterators;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestLists;
 import io.tidewater.lake.iceberg.Manifests;
@@ -9,7 +10,6 @@ import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.iceberg.Summary.Amount;
-import io.tidewater.lake.object.Iterators;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.ParquetReader;
 import java.util.ArrayList;

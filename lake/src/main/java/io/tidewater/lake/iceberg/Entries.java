@@ -1,6 +1,6 @@
 package io.tidewater.lake.iceberg;
 
-import io.tidewater.lake.object.Iterators;
+import io.tidewater.core.Iterators;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.Iterators;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.commit.Commit;
@@ -19,10 +20,8 @@ import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary.Amount;
 import io.tidewater.lake.maintenance.Policy.Plan;
 import io.tidewater.lake.merge.DataFileEncoder;
-import io.tidewater.lake.object.Iterators;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.ParquetReader;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
@@ -94,11 +93,7 @@ public final class Rewriter {
 
         private Iterator<RowBatch> rowsOf(DataFile file, byte[] bytes) {
             var reader = ParquetReader.ofDataFile(store.keyOf(file.location()), file.recordCount(), bytes);
-            Iterator<RowBatch> stored = Iterators.flatMap(
-                    reader.rowGroups(schema).iterator(),
-                    group -> group.batches(range -> ByteBuffer.wrap(bytes, (int) range.offset(), range.length())));
-            return Iterators.flatMap(
-                    stored, batch -> List.of(batch.project(schema)).iterator());
+            return Iterators.map(reader.batches(schema, bytes), batch -> batch.project(schema));
         }
 
         private Rewrite fold(Entries entries, List<DataFile> files, Plan plan, Encoded compacted) {

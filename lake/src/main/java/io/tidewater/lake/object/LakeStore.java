@@ -7,7 +7,6 @@ import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 
 /** The store as the lake sees it: read-only, with whole objects checked against their keys. */
 public final class LakeStore {
@@ -54,14 +53,5 @@ public final class LakeStore {
         throw new TidewaterException(
                 ErrorCode.CORRUPT,
                 "Iceberg metadata names " + location + ", which is outside this store. Was the bucket moved?");
-    }
-
-    /** Waits for a read, and throws its failure with the code that it had. */
-    public static <T> T await(CompletableFuture<T> read) {
-        try {
-            return read.join();
-        } catch (CompletionException e) {
-            throw TidewaterException.from(e);
-        }
     }
 }

@@ -3,7 +3,7 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.lake.object.Iterators;
+import io.tidewater.core.Iterators;
 import io.tidewater.lake.parquet.ParquetReader.Origin;
 import java.io.Closeable;
 import java.io.IOException;

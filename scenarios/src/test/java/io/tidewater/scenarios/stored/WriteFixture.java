@@ -1,6 +1,6 @@
 package io.tidewater.scenarios.stored;
 
-import static io.tidewater.lake.object.LakeStore.await;
+import static io.tidewater.core.Futures.await;
 
 import io.tidewater.cluster.Directories;
 import io.tidewater.core.layout.Envelope;

@@ -3,6 +3,7 @@ package io.tidewater.server.http;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.Futures;
 import io.tidewater.server.access.Grant;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
@@ -16,7 +17,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
@@ -115,9 +115,7 @@ public final class Exchange {
     /** Blocks for the future's value. Throws {@link CancellationException} as soon as the sender leaves. */
     public <T> T await(CompletableFuture<T> future) {
         try {
-            return tie(future).join();
-        } catch (CompletionException e) {
-            throw TidewaterException.from(e);
+            return Futures.await(tie(future));
         } finally {
             synchronized (this) {
                 tied.removeIf(CompletableFuture::isDone);

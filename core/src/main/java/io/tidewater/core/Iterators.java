@@ -1,4 +1,4 @@
-package io.tidewater.lake.object;
+package io.tidewater.core;
 
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -44,7 +44,7 @@ public final class Iterators {
         };
     }
 
-    /** The same items, each made by the executor while the last is in use.  It blocks. */
+    /** The same items, each made by the executor while the last is in use. It blocks. */
     public static <A> Iterator<A> oneAhead(Iterator<A> source, Executor executor) {
         return new Iterator<>() {
             private @Nullable CompletableFuture<A> ahead = start();
@@ -63,7 +63,7 @@ public final class Iterators {
                 if (ahead == null) {
                     throw new NoSuchElementException();
                 }
-                A item = LakeStore.await(ahead);
+                A item = Futures.await(ahead);
                 ahead = start();
                 return item;
             }
@@ -93,7 +93,7 @@ public final class Iterators {
                 }
                 Started<B> oldest = started.remove();
                 startedBytes -= oldest.bytes;
-                return LakeStore.await(oldest.result);
+                return Futures.await(oldest.result);
             }
         };
     }
