@@ -13,7 +13,9 @@ import picocli.CommandLine.Command;
 final class CompletionCommand extends Action {
     @Override
     public Exit run(Terminal terminal) {
-        terminal.print(AutoComplete.bash("tidewater", Commands.parserFor()));
+        String script = AutoComplete.bash("tidewater", Commands.parserFor());
+        // picocli turns off bash's own completion of file names, and then offers none for append's file.
+        terminal.print(script.replace("compopt +o default", "true"));
         return Exit.DONE;
     }
 }
