@@ -75,7 +75,7 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
         if (range.length() <= MAX_RANGE_BYTES) {
             return store.fetchRange(key, range.offset(), range.length());
         }
-        // A footer has no checksum, and a damaged one must not ask for more memory than its file could fill.
+        // A wrong footer must not ask for more memory than its file could fill.
         if (range.offset() < 0 || range.end() > file.fileSizeInBytes()) {
             throw new TidewaterException(ErrorCode.CORRUPT, "cannot read " + key + ": a column lies outside the file");
         }

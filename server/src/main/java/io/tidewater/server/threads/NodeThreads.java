@@ -33,14 +33,11 @@ public final class NodeThreads implements AutoCloseable {
     private final Executor bulk = pool("bulk", cores, Priority.NORMAL);
     private final Executor workers = pool("worker", cores, Priority.BELOW_APPENDS);
     private final Executor maintenance = pool("maintenance", Math.ceilDiv(cores, 4), Priority.BELOW_PASSES);
-    private final Executor decoding = pool("decode", cores, Priority.BELOW_APPENDS);
+    private final Executor decoding = scanPool("decode", cores);
     private final Executor scans;
 
     public NodeThreads(int scanThreads) {
-        scans = pool("scan", scanThreads, () -> {
-            Priority.BELOW_APPENDS.applyToThisThread();
-            occupancy.leaveOutThisThread();
-        });
+        scans = scanPool("scan", scanThreads);
         Priority.lowerOptimizingCompiler();
     }
 
@@ -117,6 +114,13 @@ public final class NodeThreads implements AutoCloseable {
         loop.close();
         store.close();
         pools.forEach(ThreadPoolExecutor::shutdownNow);
+    }
+
+    private Executor scanPool(String name, int size) {
+        return pool(name, size, () -> {
+            Priority.BELOW_APPENDS.applyToThisThread();
+            occupancy.leaveOutThisThread();
+        });
     }
 
     private Executor pool(String name, int size, Priority priority) {
