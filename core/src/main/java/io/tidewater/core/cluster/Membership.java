@@ -29,9 +29,6 @@ import org.slf4j.LoggerFactory;
 public final class Membership {
     private static final Logger LOG = LoggerFactory.getLogger(Membership.class);
 
-    /** For this long after a peer's last answer, a ping that fails is sent again almost at once. */
-    private static final int EAGER_TICKS = 8;
-
     private final String address;
     private final Environment env;
     private final Scheduler loop;
@@ -165,6 +162,7 @@ public final class Membership {
         if (!status.address().equals(address)) {
             Peer peer = peerAt(status.address());
             peer.movedHeartbeats = 0;
+            peer.ticksUnanswered = 0;
             hear(peer, status);
         }
     }
@@ -242,7 +240,6 @@ public final class Membership {
                             && replies.getFirst() instanceof Reply.Pong pong
                             && pong.status().address().equals(peer.address)) {
                         peer.everReached = true;
-                        peer.ticksUnanswered = 0;
                         peer.reachedNanos = loop.nanoTime();
                         heard(pong.status());
                     } else if (failure != null
@@ -250,7 +247,10 @@ public final class Membership {
                             && peer.movedHeartbeats < 2) {
                         // A firewall can refuse too, which shows when the heartbeat goes on moving.
                         declareDead(peer, "nothing is listening there");
-                    } else if (failure != null && !peer.dead && peer.ticksUnanswered < EAGER_TICKS) {
+                    } else if (failure != null
+                            && !peer.dead
+                            && loop.nanoTime() - peer.reachedNanos
+                                    < timing.failureTimeout().toNanos()) {
                         // A dying process closes its connections one by one, and its port may be the last.
                         loop.schedule(timing.tick().dividedBy(8), () -> pingUnlessPinging(peer));
                     }

@@ -32,10 +32,14 @@ final class Standby {
     /** A dead owner's shards are nobody's to inherit any more, just when they are about to be taken. */
     private static final int TIMEOUTS_OF_GRACE = 3;
 
+    /** In a burst a live owner can be late again and again, when there is least time to read its log. */
+    private static final int TIMEOUTS_BETWEEN_ALARMS = 5;
+
     private static final class Watch {
         final long sinceNanos;
         String owner;
         long wantedNanos;
+        long nextReadNanos;
 
         /** When the log was read, if the owner has been late ever since. */
         @Nullable
@@ -49,6 +53,7 @@ final class Standby {
         Watch(String owner, long now) {
             this.owner = owner;
             this.sinceNanos = now;
+            this.nextReadNanos = now;
         }
     }
 
@@ -121,8 +126,9 @@ final class Standby {
         if (!membership.isLate(watch.owner)) {
             watch.lateNanos = null;
             watch.start.readSnapshot(snapshotPosition);
-        } else if (watch.lateNanos == null) {
+        } else if (watch.lateNanos == null && now - watch.nextReadNanos >= 0) {
             watch.lateNanos = now;
+            watch.nextReadNanos = now + TIMEOUTS_BETWEEN_ALARMS * timeoutNanos;
             watch.start.readLog();
         }
     }
