@@ -39,7 +39,7 @@ Collectors, on `dense-kill` while the machine was 40% slower (generator at 5.5 t
 | G1, 25 ms goal, no survivor copying | 6,017 | 1,302 | 6.4 | 400 of them, median 35 ms, worst 508 |
 | generational Shenandoah | 7,119 | 1,639 | 8.0 | |
 
-ZGC was not run: it cannot use compressed pointers, and Shenandoah had shown what barriers cost here.
+ZGC and the parallel collector [lost later](cold-jvm.md).
 
 ## Wrong guesses
 
@@ -54,7 +54,7 @@ ZGC was not run: it cannot use compressed pointers, and Shenandoah had shown wha
 The cache was trained on a few commands. It is now trained on nine seconds of ingest, seven bursts and the death of a
 peer, so a node loads those classes and compiles those paths from the recorded profiles. That adds about 25 s to a build.
 The one comparison, 6,050 against 5,931 ms, was within the noise. It is kept because the compilers' share of a burst fell
-from 3.0 cores to 1.3 with it and the lower priority together, and I did not separate the two.
+from 3.0 cores to 1.3 with it and the lower priority together, and I did not separate the two. [A cold node](cold-jvm.md) gains clearly.
 
 ## Smaller things, reasoned from the profile
 

@@ -44,3 +44,36 @@ tmpfs. Checkpoint p99 in ms; every run passed its checks.
 The store's rate limit holds a warm p99 near 1.6 s, and hides a cold node behind it. The median shows more: with the
 cache it is 1,210 all cold, 850 with one node cold, and 560 warm.
 
+### One checkpoint on an idle cluster
+
+An idle node never runs the checkpoint's code often enough to compile it, so I expected a warm-up to help most here.
+`varied/lone`, median in ms, one run of each in shuffled order on each of three 4-core virtual machines:
+
+| option | median | cores, while the load ran |
+| --- | --- | --- |
+| **cache** | 149; 152; 135 | 0.8 |
+| no cache | 159; 157; 155 | 0.9 |
+| warm-up | 148; 147; 136 | 1.4 |
+| compiling after a tenth of the calls (`-XX:CompileThresholdScaling=0.1`) | 155; 145; 152 | 2.0 |
+
+The cache is worth about 10 ms and the warm-up nothing. What remains is the store: the slowest of four PUTs, and a log write.
+
+### The parallel collector at full size
+
+It looked like the winner above, at half the memory. But that load is small and each node lived for 43 s at most. So one node
+was given its third of `dense` for 150 s, once, on a busy machine. Rows outlive a young collection, so the old generation grew
+by 45 MB a second until the heap held 7,951 MiB, of which 674 were live. The process reached 8,718 MiB, against a target of
+8,192, and the full collection stopped it for 336 ms. [Shenandoah](burst-overheads.md) had already lost on CPU.
+
+## The choice
+
+The cache and G1 stay, with no warm-up.
+
+- The cache takes 400 ms off an all-cold burst, and 1.5 s off the write gap of a whole restart.
+- The warm-up took 45 to 75 ms off a cold burst's median p99, which is about what one option's runs differ by. It costs
+  seconds of CPU at every start, and 150 lines that must follow every change to the node's wiring.
+- ZGC loses the cache and compressed pointers, and was the slowest to start.
+
+Not measured: whether a warm-up shortens the first takeover of a node that has been up for long. The cache's training has one
+takeover, and a node that joins a busy cluster replays a few shards for practice. The all-cold restart, in which every node
+replays and claims, had the same write gap with the warm-up, but there the warm-up had only just begun.

@@ -62,7 +62,7 @@ it arrives, so a large one is hedged as if it were small; only the budget of one
 
 ### End to end
 
-The load of [the queue-order runs](queue-order.md), with the hot table's owner killed 200 ms into the burst so that there
+The load of [the first queue-order runs](queue-order.md), with the hot table's owner killed 200 ms into the burst so that there
 are reads to hedge. Five runs each on shared virtual machines, at 20cb3ff. Log writes were hedged in both. The switch is
 `-Dtidewater.unhedged=UPLOAD,GET,GET_RANGE` in commit 0a0fe43, "Try other orders for passes and uploads, no helpers, and
 no hedges".
