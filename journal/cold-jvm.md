@@ -23,8 +23,8 @@ The warm-up runs a second node inside the process, at nice 10, over a bucket in 
 
 `varied/cold` appends 200,000 rows a second to 2,000 tables, and checkpoints them all three times. All three nodes are
 killed at 7 s, so the burst at 15 s falls on a cluster that has served for about four seconds. The burst at 25 s is warm. One
-node is killed at 29 s, and the burst at 47 s is that node's first. It cannot come much sooner, since a restarted node is given no
-shard for several seconds.
+node is killed at 29 s, and the burst at 47 s is the first since. How many shards it had back by then was not recorded.
+The burst cannot come much sooner, since a restarted node is given no shard for several seconds.
 
 ```sh
 ./tidewater bench --workload workloads/varied/cold.json --seed $RANDOM --node-jvm-flag=-XX:AOTMode=off
