@@ -51,3 +51,20 @@ of CPU a request, in three windows of 5 s:
 At 16,000 requests a second that is about one core of event loops in the whole cluster. The kernel has 43% of their
 time. A flight recording of the rest had only 64 samples, a fifth of them in parsing, so no hand-written parser was
 tried. Fewer requests would save more than cheaper ones.
+
+## Waking less often
+
+At 30 nodes a node gets 9,400 requests a second, each of one append. One node with that load, on loopback, spent 2.0
+cores, and 44% of that in the event loops. Their profile is flat. As shares of the whole process:
+
+| sending the answer, in the kernel | waiting for sockets | parsing calls | checking rows | the rest: HTTP, futures, reads |
+| --- | --- | --- | --- | --- |
+| 12.5% | 5.8% | 3.2% | 1.0% | 21% |
+
+| option | result |
+| --- | --- |
+| **look at the sockets every 2 ms while 200 requests are under way** | kept. Waiting fell from 5.8% to 3.8% on loopback. In one run on three VMs it was 7.3% on the node without it, and 3.7% and 2.0% on those with it |
+| a hand-written parser, or Netty without Vert.x | not tried: each could save 3% at most |
+| a job sends one request to one node, which relays in bulk | not built. It would cut 9,400 requests to about 3,200, but 97% of rows would cross the network twice, each answer would wait for the slowest of a whole batch, and a slow relay would hold up rows for healthy nodes |
+
+I expected waking to be a third of the cost. It was a seventh, and the whole process gained 2 to 4%.

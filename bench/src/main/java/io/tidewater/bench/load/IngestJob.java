@@ -14,6 +14,9 @@ import java.util.concurrent.ExecutionException;
 
 /** Plays one job: flushes on schedule through a client of its own, and vanishes and returns as planned. */
 final class IngestJob {
+    /** Jobs wake together, since waking a thread for each costs more than making its rows. Waits include the delay. */
+    private static final long WAKE_MICROS = 2_000;
+
     private final Job job;
     private final Stage stage;
     private final List<Feed> feeds = new ArrayList<>();
@@ -60,7 +63,7 @@ final class IngestJob {
     private void flushUpTo(int end) throws InterruptedException {
         Flushes flushes = job.flushes();
         for (; flush < end; flush++) {
-            stage.clock().sleepUntil(flushes.timeOf(flush));
+            stage.clock().sleepUntil(Math.ceilDiv(flushes.timeOf(flush), WAKE_MICROS) * WAKE_MICROS);
             stage.starting(flushes.timeOf(flush));
             feeds.forEach(feed -> feed.fallDue(flush + 1));
         }
