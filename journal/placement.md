@@ -11,7 +11,7 @@ sets the burst's p99. The goal was 1.3 times the mean, with no shard moving back
 There is no leader. Every node computes the same moves from the same statuses, and only a shard's owner acts. A wrong
 view costs a needless move and nothing else, so a leader would have added an election and bought no safety.
 
-- Load is bytes a second plus 2,000 for each append, with a memory of 10 s. It is kept in the manifest, so a shard
+- Load is bytes a second plus 6,000 for each append, with a memory of 10 s. It is kept in the manifest, so a shard
   arrives with its load and its new owner does not look idle.
 - The heaviest node gives to the lightest, the next to the next. A move must close the gap by 1.3 times the shard's
   weight, so the reverse move cannot qualify without a real change in load.
@@ -38,9 +38,39 @@ peeled off in a few splits, not whether this one split is even. The last row cos
 
 On ten overloaded machines shards moved 21 times in 200 s. Load is measured as what was stored, not what was offered,
 so a node that had stalled looked light and was handed more. One move came two seconds after the load began, on almost
-no evidence. A busy cluster must now stay uneven for six seconds before anything moves. An idle one does not wait, so a
-new cluster still settles at once.
+no evidence. A cluster must now stay uneven for six seconds before anything moves for load. Moves that even out a
+quiet cluster's counts do not wait, so a new cluster still settles at once.
+
+## Even load is not even room
+
+The first 30-node run met the goal of 1.3, and its nodes still ranged from 2.3 to 3.7 busy cores. The node that received
+the most bytes was among the idlest. An append had been counted as 2,000 bytes, where the sizing figures make it about
+6,800, and the machines differed: in a later run one spent over three times the CPU on a row that another did.
+
+Each node now publishes its *capacity*: its load over the share of its cores that it has been using. A shard weighs more
+on a node whose capacity is under the median. That also lets machines of different sizes share a cluster.
+
+| the share of cores, measured as | result |
+| --- | --- |
+| a fixed piece of work, timed | not tried: it would miss the kernel's and the host's part, which is where the machines differ |
+| the whole machine's busy time | not tried: nodes that share a machine would all look equally busy, whatever they held |
+| the threads that appends keep busy | a node that was out of CPU for a whole run looked 14% slower than its peers. It had lost the rest to the collector, the compiler and the host |
+| **the whole process, less scans, plus time stolen by the host** | the same node's figures give 48% |
+
+Scans are left out because they follow a table's home: a node would hand the scanned shard on, and the next would too.
+
+Three things went wrong on the way.
+
+1. **The measure feeds on itself.** Some of a node's CPU does not grow with its load. A node that measured 1.6 times as
+   fast as its peers was given twice their load, and then measured 2.4. Differences now count to the power 0.8.
+2. **A stall still looked like idleness,** when capacity was a slow mean and load was not. An overloaded node's load halved
+   while it refused appends, and it was handed a shard. Capacity is now the present load over a slow mean of the share, so
+   a node's weight follows its CPU. The six seconds of unevenness are also counted for each giver and each taker. One
+   count for the whole cluster had always run out, because some move was always due somewhere.
+3. **The right move waited 25 s.** A shard moves only just after a pack, and the heaviest of several near equals kept
+   changing. One that can move at once is now preferred to one that is slightly better.
 
 ## Left as it is
 
-Load counts appends only. A table that is scanned or checkpointed all the time weighs no more than one that is not.
+A table that is scanned or checkpointed all the time weighs no more than one that is not. A dead node's shards are dealt
+without regard to capacity, because their heirs must be known in advance.
