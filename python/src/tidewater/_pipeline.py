@@ -29,6 +29,10 @@ class _Slot:
     overtook: bool = False
     refusal: TidewaterError | None = None
 
+    @property
+    def late(self) -> bool:
+        return now() - self.sent_at > DOUBT_AFTER
+
 
 class Pipeline:
     """Acknowledges batches in order. It lives on the router's event loop.
@@ -52,6 +56,7 @@ class Pipeline:
         self._window: deque[_Slot] = deque()
         self._window_bytes = 0
         self._reordered = False
+        self._last_was_late = False
         self._failure: TidewaterError | None = None
 
     @classmethod
@@ -92,7 +97,7 @@ class Pipeline:
 
     def _fill_window(self) -> None:
         # New batches wait behind a late one, rather than each open another connection to a node that is slow already.
-        if self._window and now() - self._window[0].sent_at > DOUBT_AFTER:
+        if self._window and (self._last_was_late or self._window[0].late):
             return
         while self._unsent and not self._reordered:
             if self._window_bytes >= _WINDOW_BYTES or len(self._window) >= _WINDOW_BATCHES:
@@ -129,6 +134,7 @@ class Pipeline:
         while self._window and self._window[0].stored:
             slot = self._window.popleft()
             self._window_bytes -= len(slot.call["rows"])
+            self._last_was_late = slot.late
             slot.on_outcome(None)
         if self._window and self._window[0].refusal is not None:
             self.fail(self._window[0].refusal)

@@ -108,7 +108,8 @@ class Router:
 
     async def _request(self, group: Group, address: str, members: list[Pending]) -> None:
         # The limit grows, so that a large request on a slow link gets through in the end.
-        limit = DOUBT_AFTER + REQUEST_TIMEOUT * (1 << min(3, max(pending.attempts_in_doubt for pending in members)))
+        grown = REQUEST_TIMEOUT * (1 << min(3, max(pending.attempts_in_doubt for pending in members)))
+        limit = DOUBT_AFTER + max(grown, self._nodes.patience.stretch(REQUEST_TIMEOUT))
         try:
             replies = await self._nodes.send(address, [pending.call for pending in members], limit)
         except TidewaterError as fault:

@@ -99,7 +99,7 @@ public final class NodeServer implements AutoCloseable {
                         threads.background(),
                         threads.chores(),
                         threads.workers(),
-                        threads.occupancy()::busyNanos,
+                        () -> threads.occupancy().busyNanos((double) connections.open() / connections.limit()),
                         store,
                         peers,
                         lake,

@@ -97,6 +97,10 @@ public final class HttpTransport implements Transport, AutoCloseable {
         }
         try {
             NodeConnections node = nodes.computeIfAbsent(address, this::connectionsTo);
+            if (!(body instanceof Wire.Request sent
+                    && sent.calls().stream().allMatch(Call.GetRoutes.class::isInstance))) {
+                node.keepOne();
+            }
             byte[] bytes = mapper.writeValueAsBytes(body);
             var request = new DefaultFullHttpRequest(
                     HttpVersion.HTTP_1_1,

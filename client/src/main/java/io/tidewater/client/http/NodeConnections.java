@@ -42,6 +42,7 @@ final class NodeConnections {
     private final @Nullable Tls tls;
     private final Set<Channel> open = new HashSet<>();
     private final Deque<Connection> idle = new ArrayDeque<>();
+    private int kept;
     private boolean sweepDue;
     private boolean closed;
 
@@ -54,6 +55,11 @@ final class NodeConnections {
 
     Endpoint endpoint() {
         return endpoint;
+    }
+
+    /** Until this is called the node has only been asked for routes, and even the last connection to it is spare. */
+    void keepOne() {
+        kept = 1;
     }
 
     void begin(FullHttpRequest request, Exchange exchange) {
@@ -130,7 +136,7 @@ final class NodeConnections {
     }
 
     private void sweepLater() {
-        if (idle.size() > 1 && !sweepDue) {
+        if (idle.size() > kept && !sweepDue) {
             sweepDue = true;
             loop.schedule(this::sweep, MAX_SPARE.toNanos(), TimeUnit.NANOSECONDS);
         }
@@ -138,7 +144,7 @@ final class NodeConnections {
 
     private void sweep() {
         sweepDue = false;
-        while (idle.size() > 1 && idle.getLast().idleNanos() > MAX_SPARE.toNanos()) {
+        while (idle.size() > kept && idle.getLast().idleNanos() > MAX_SPARE.toNanos()) {
             idle.removeLast().channel().close();
         }
         sweepLater();

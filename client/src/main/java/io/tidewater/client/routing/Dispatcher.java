@@ -7,6 +7,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -100,8 +101,12 @@ final class Dispatcher implements RouteFinder.Listener {
             waitMillis = Math.max(waitMillis, Requests.waitMillis(pending.call));
             timeouts = Math.max(timeouts, pending.timeouts);
         }
-        // The limit grows, so that a large request on a slow link gets through in the end.
-        Duration limit = context.options().requestTimeout().multipliedBy(1L << Math.min(timeouts, 3));
+        // The limit grows, so that a large request on a slow link gets through in the end, and a slow node is not sent
+        // everything twice.
+        Duration usual = context.options().requestTimeout();
+        Duration limit = Collections.max(List.of(
+                usual.multipliedBy(1L << Math.min(timeouts, 3)),
+                context.patience().stretch(usual)));
         group.timer = scheduler.schedule(limit.plusMillis(waitMillis), () -> {
             group.calls.forEach(pending -> pending.timeouts++);
             failed(group, address, new TidewaterException(ErrorCode.UNAVAILABLE, address + " did not answer"));

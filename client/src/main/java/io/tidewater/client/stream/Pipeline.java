@@ -27,7 +27,7 @@ final class Pipeline {
     private static final int WINDOW_BATCHES = 5_000;
 
     /**
-     * New batches wait behind one that is this late, since they cannot be acknowledged before it. Each would otherwise
+     * New batches wait behind one that is this late, or that follows such a one. Each would otherwise
      * open a connection of its own, and thousands of writers would use up a slow node's descriptors in seconds.
      */
     private static final Duration OVERDUE = RouterOptions.defaults().doubtAfter();
@@ -41,6 +41,7 @@ final class Pipeline {
     private long windowBytes;
     private long sequence;
     private int overtakers;
+    private boolean lastWasLate;
     private @Nullable TidewaterException failure;
 
     private static final class Slot {
@@ -108,7 +109,7 @@ final class Pipeline {
 
     private void fillWindow() {
         Slot oldest = window.peek();
-        if (oldest != null && scheduler.nanoTime() - oldest.sentNanos > OVERDUE.toNanos()) {
+        if (oldest != null && (lastWasLate || isLate(oldest))) {
             return;
         }
         while (overtakers == 0 && !unsent.isEmpty() && windowBytes < WINDOW_BYTES && window.size() < WINDOW_BATCHES) {
@@ -117,6 +118,10 @@ final class Pipeline {
             windowBytes += slot.call.rows().length;
             send(slot);
         }
+    }
+
+    private boolean isLate(Slot slot) {
+        return scheduler.nanoTime() - slot.sentNanos > OVERDUE.toNanos();
     }
 
     @SuppressWarnings("ReferenceEquality")
@@ -156,6 +161,7 @@ final class Pipeline {
         while (!window.isEmpty() && window.element().stored) {
             Slot slot = window.remove();
             windowBytes -= slot.call.rows().length;
+            lastWasLate = isLate(slot);
             slot.acknowledged.complete(slot.nextOffset);
         }
         Slot oldest = window.peek();

@@ -18,17 +18,35 @@ public final class Occupancy {
     private static final int STEAL_COLUMN = 8;
     private static final long NANOS_A_TICK = 10_000_000;
 
+    /** The share of its cores past which a node has no room for a burst, once the kernel has had its part. */
+    private static final double FULL = 0.6;
+
     private final int cores = Runtime.getRuntime().availableProcessors();
     private final OperatingSystemMXBean process = ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
     private final ThreadMXBean clocks = ManagementFactory.getThreadMXBean();
     private final List<Thread> scanners = new CopyOnWriteArrayList<>();
+    private long lastNanos = System.nanoTime();
+    private long lastUsedNanos;
+    private long busyNanos;
 
     void leaveOutThisThread() {
         scanners.add(Thread.currentThread());
     }
 
-    /** The time so far, for the average core. */
-    public long busyNanos() {
+    /**
+     * The time so far, for the average core. A fast node could be given more jobs than it has connections for, so any
+     * stretch counts as at least as busy as {@code connectionsUsed}, a fraction, makes it.
+     */
+    public synchronized long busyNanos(double connectionsUsed) {
+        long now = System.nanoTime();
+        long used = usedNanos();
+        busyNanos += Math.max(used - lastUsedNanos, (long) ((now - lastNanos) * connectionsUsed * FULL));
+        lastNanos = now;
+        lastUsedNanos = used;
+        return busyNanos;
+    }
+
+    private long usedNanos() {
         long scanning = scanners.stream()
                 .mapToLong(thread -> Math.max(0, clocks.getThreadCpuTime(thread.threadId())))
                 .sum();
