@@ -33,6 +33,26 @@ of 17 kB for each manifest list read. Neither the simulator, whose lake is a toy
 The cache keeps the versions of tables that have moved away for two hours, so under restarts it fills to its setting. The
 last round lowered the setting so that it would be reached in time to see whether anything else rose.
 
+## The cold start
+
+Every node is killed and its disk emptied, with 30,000 tables and 600 jobs waiting. The slowest table first took 16 s and
+12 s, against a target of 15. We read each thread's processor time every two seconds, and took a flight recording, on 8
+cores that other work also used. The store was never the limit. By the time a node served its shards it had spent 6.6 s
+in its event loops, 6.2 s compiling and only 2.4 s replaying.
+
+- A ninth of the event loops' samples were in the refusal "the node is starting". Hundreds of clients arrive as the port
+  opens, and every loop set up the JSON writer for it at once. It is now made once, beforehand.
+- At 16 s the balancer moved a shard between two nodes that had four each, and the taker needed 4.9 s. It moved another
+  back 9 s later. The loads showed only whose writers had caught up first. For its first 48 s a node now gives a shard
+  only to one that has at least two fewer.
+
+Six cold starts on a quiet machine then took 8.2 to 10.7 s, and no shard moved in the one run's two that we read through.
+The balancer's weights and the clients' pacing changed in the same hour, so we do not know each change's share.
+
+We guessed that the first node up would find the others dead and take every shard. It did not happen, since a node binds
+its port about a second before it joins, so we added no wait for peers. Nodes that start many seconds apart do cause it,
+and the first then serves alone until it has handed shards on.
+
 ## What the plots leave out
 
 The longest append of each minute is about 15 s throughout, because preempted jobs stay down that long while their rows
