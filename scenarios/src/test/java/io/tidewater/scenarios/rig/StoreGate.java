@@ -21,7 +21,7 @@ import java.util.function.Predicate;
 
 /** Stands between nodes and the store, and holds back chosen requests, so that a test can stop at a step. */
 public final class StoreGate implements AutoCloseable {
-    private static final Set<String> HOP_HEADERS =
+    private static final Set<String> DROPPED_HEADERS =
             Set.of("host", "connection", "content-length", "expect", "transfer-encoding", "date", "authorization");
     private static final int BACKLOG = 4096;
 
@@ -153,7 +153,7 @@ public final class StoreGate implements AutoCloseable {
     }
 
     private static boolean isPassedOn(String header) {
-        return !HOP_HEADERS.contains(header.toLowerCase(Locale.ROOT));
+        return !DROPPED_HEADERS.contains(header.toLowerCase(Locale.ROOT));
     }
 
     @Override
