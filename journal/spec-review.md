@@ -11,7 +11,7 @@ finished code, and looked at these notes only afterwards.
 | Iceberg's REST OpenAPI | the same | config, paging, each served route's parameters and errors |
 | `parquet.thrift`, `LogicalTypes.md` | `apache/parquet-format` 24102ed | statistics, column chunks, logical types, the old list and map forms |
 | Arrow's `Columnar.rst` (IPC), `Schema.fbs` | `apache/arrow` 515410b | framing, buffers, compression, dictionaries, the file form |
-| AWS's S3 API model and its guide to conditional writes | botocore 1.43.11 | PUT, GET, list, bulk delete and multipart, on both sides: `store` and `blob` |
+| AWS's S3 API model and its guide to conditional writes | botocore 1.43.11, then 1.43.67 | PUT, GET, list, bulk delete and multipart, on both sides: `store` and `blob` |
 
 ## What the first reading found, all fixed
 
@@ -29,7 +29,7 @@ finished code, and looked at these notes only afterwards.
 
 ## What the second reading found, all fixed
 
-Each test failed before its fix.
+Each was reproduced before it was fixed. Changes made to these modules during the reading were read too, and added none.
 
 | where | what was wrong | test |
 | --- | --- | --- |
