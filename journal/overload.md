@@ -4,7 +4,7 @@
 
 The first 30-node run had nodes that stayed overloaded, ran out of descriptors, and left a table 28 s without an
 acknowledgement. Cold nodes that met the full load at once fell minutes behind. In both cases the node had nearly enough
-CPU, and what it did once it was behind made it fall further behind. There were three such loops.
+CPU, and what it did once it was behind made it fall further behind. There were four such loops.
 
 ## 1. Clients asked more of a slow cluster
 
@@ -40,3 +40,29 @@ acknowledgement, and the burst's p99 was 49 s. Because it stored little, [placem
 gave it another shard.
 
 Once half of `row-memory` is in use, packs are now made at normal priority, and packing again and mirroring wait.
+
+## 4. A slow node got everything twice
+
+With those three mended, a 20-node run still had one node that stayed 15 to 30 s behind, with CPU to spare. It held 16,000
+connections, its limit, for 11,000 jobs, and accepted 3,000 new ones a second.
+
+- A stream held its new batches only while the oldest was 700 ms late. After each slow answer it sent what it had held,
+  and the next flush usually came within 700 ms and opened a second connection. The node closed idle ones to make room,
+  and their jobs opened them again. A stream now also holds back if its *last* answer was late.
+- A request unanswered for 10 s was sent again, and the node logged both copies. That limit now stretches too.
+- Every job kept its connection to the node that had first given it the routes. That one is now closed.
+- A fast node was given more jobs than it had connections for. Its share of the limit now counts towards how busy it is.
+
+These four went in together, so their parts are not separated.
+
+## Result
+
+Cold nodes, and the full load from the first second. Single runs, on the same VMs, of which some were shared with others.
+
+| build | nodes | longest write gap | append p99 | burst p99, at 90 s and later |
+| --- | --- | --- | --- | --- |
+| with 1 and 2 | 10 | 199 s | 47 s | 49 s, and 32 s with a kill |
+| with 3 | 20 | 148 s | 19 s | 27 s, 13 s |
+| with 4 | 20 | 13 s | 3.3 s | 8.2 s, 4.9 s |
+
+No node ran out of descriptors in any of them. In the last, the most sockets on a node were 15,995, against 21,055.

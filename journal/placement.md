@@ -57,6 +57,7 @@ on a node whose capacity is under the median. That also lets machines of differe
 | the threads that appends keep busy | a node that was out of CPU for a whole run looked 14% slower than its peers. It had lost the rest to the collector, the compiler and the host |
 | **the whole process, less scans, plus time stolen by the host** | the same node's figures give 48% |
 
+A node also counts as at least 0.6 busy when all its connections are in use, and in proportion below that.
 Scans are left out because they follow a table's home: a node would hand the scanned shard on, and the next would too.
 
 Three things went wrong on the way.
@@ -73,4 +74,6 @@ Three things went wrong on the way.
 ## Left as it is
 
 A table that is scanned or checkpointed all the time weighs no more than one that is not. A dead node's shards are dealt
-without regard to capacity, because their heirs must be known in advance.
+without regard to capacity, because their heirs must be known in advance. A node splits a shard to shed part of it
+only while no move is due anywhere, so in a large cluster that is still settling, a slow node with two large shards waits:
+one stayed at 1.3 to 1.45 times the mean for 70 s.
