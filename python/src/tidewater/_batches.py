@@ -11,8 +11,9 @@ from typing import Any, Protocol, TypeAlias
 
 import pyarrow as pa
 
-from ._columns import MisfitError, conform, from_python, match_names, within
+from ._columns import MisfitError, conform, match_names, within
 from ._errors import ErrorCode, TidewaterError
+from ._objects import from_python
 
 MAX_BATCH_BYTES = 32 << 20
 _PART_BYTES = 4 << 20
