@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidewater.bench.Bench;
 import io.tidewater.bench.BenchOptions;
 import io.tidewater.bench.report.Report;
+import io.tidewater.bench.report.Words;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.terminal.Terminal;
@@ -52,7 +53,7 @@ public final class DemoCommand extends Action {
                 .row(
                         "rows acknowledged",
                         Units.number(report.rowsAcknowledged()) + " in "
-                                + Units.count(report.checks().tables(), "table"))
+                                + Words.counted(report.checks().tables(), "table"))
                 .row(
                         "lost, doubled, wrong",
                         report.rowsLost() + ", " + report.rowsDuplicated() + ", " + report.rowsWrong())

@@ -5,6 +5,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.bench.report.Words;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.Units;
 import io.tidewater.client.checkpoint.CheckpointListener;
@@ -30,7 +31,7 @@ public final class Waits implements CheckpointListener {
     /** Finishes the sentence "The tablet is ...". */
     public static String describe(Reply.Progress progress) {
         String state = switch (progress.state()) {
-            case QUEUED -> "queued behind " + Units.count(progress.place(), "tablet");
+            case QUEUED -> "queued behind " + Words.counted(progress.place(), "tablet");
             case RUNNING -> "merging";
             case COMMITTING -> "uploading and committing";
             case FAILING -> "failing to merge";
@@ -58,7 +59,7 @@ public final class Waits implements CheckpointListener {
     String describe(List<TableName> unfinished) {
         TableName first = unfinished.getFirst();
         String others =
-                unfinished.size() == 1 ? "" : " (" + Units.count(unfinished.size() - 1, "more table") + " to go)";
+                unfinished.size() == 1 ? "" : " (" + Words.counted(unfinished.size() - 1, "more table") + " to go)";
         return first + " is " + reasons.getOrDefault(first, "waiting for its owner to seal it") + others;
     }
 

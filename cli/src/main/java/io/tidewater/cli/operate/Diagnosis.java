@@ -11,9 +11,9 @@ import io.tidewater.api.cluster.Route;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.bench.report.Words;
 import io.tidewater.cli.checkpoint.Waits;
 import io.tidewater.cli.operate.Verdict.Reason;
-import io.tidewater.cli.terminal.Units;
 import java.util.ArrayList;
 import java.util.Optional;
 import java.util.stream.Stream;
@@ -27,7 +27,7 @@ record Diagnosis(Reply.Status status) {
         for (NodeStatus node : status.nodes()) {
             cutFromStore(node).ifPresent(reasons::add);
             if (node.pool().failing() > 0) {
-                String failing = Units.count(node.pool().failing(), "tablet");
+                String failing = Words.counted(node.pool().failing(), "tablet");
                 reasons.add(new Reason(
                         UNHEALTHY, failing + " on " + node.address() + " cannot be merged", readLog(node.address())));
             }

@@ -1,6 +1,6 @@
 package io.tidewater.cli.operate;
 
-import static io.tidewater.cli.terminal.Units.count;
+import static io.tidewater.bench.report.Words.counted;
 import static io.tidewater.cli.terminal.Units.number;
 
 import io.tidewater.cli.command.Action;
@@ -43,23 +43,23 @@ public final class VerifyCommand extends Action {
     private static String describe(Findings findings) {
         List<String> faults = findings.faults();
         var lines = new ArrayList<String>();
-        lines.add(findings.sound() ? "sound" : count(faults.size(), "fault"));
+        lines.add(findings.sound() ? "sound" : counted(faults.size(), "fault"));
         faults.stream().limit(FAULTS_SHOWN).forEach(fault -> lines.add("  " + fault));
         if (faults.size() > FAULTS_SHOWN) {
             lines.add("  and " + number(faults.size() - FAULTS_SHOWN) + " more, which --json lists");
         }
         lines.add("%s, %s and %s"
                 .formatted(
-                        count(findings.objects(), "object"),
-                        count(findings.shards(), "shard"),
-                        count(findings.tables(), "table")));
+                        counted(findings.objects(), "object"),
+                        counted(findings.shards(), "shard"),
+                        counted(findings.tables(), "table")));
         lines.add("%s in base tables, and %s on their way there"
-                .formatted(count(findings.baseRows(), "row"), number(findings.unpublishedRows())));
+                .formatted(counted(findings.baseRows(), "row"), number(findings.unpublishedRows())));
         lines.add("unused, which is no fault: %s in the trash, %s, %s"
                 .formatted(
                         number(findings.trash().size()),
-                        count(findings.orphans().size(), "orphan"),
-                        count(findings.strays().size(), "stray")));
+                        counted(findings.orphans().size(), "orphan"),
+                        counted(findings.strays().size(), "stray")));
         return String.join("\n", lines);
     }
 }

@@ -5,12 +5,12 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.bench.report.Words;
 import io.tidewater.cli.command.ClientAction;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
-import io.tidewater.cli.terminal.Units;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
 import java.io.IOException;
@@ -67,9 +67,9 @@ public final class AppendCommand extends ClientAction {
         }
         String earlier = result.rowsAlreadyStored() == 0
                 ? ""
-                : " An earlier run had stored " + Units.count(result.rowsAlreadyStored(), "row") + " of this file.";
+                : " An earlier run had stored " + Words.counted(result.rowsAlreadyStored(), "row") + " of this file.";
         return report(
-                terminal, result, "Appended " + Units.count(result.rows(), "row") + " to " + table + "." + earlier);
+                terminal, result, "Appended " + Words.counted(result.rows(), "row") + " to " + table + "." + earlier);
     }
 
     /**
@@ -107,7 +107,7 @@ public final class AppendCommand extends ClientAction {
             long sent = session.await(writer.close());
             session.await(session.streams().delete(table, name));
             if (sent > 0) {
-                terminal.note("Only the first " + Units.count(sent, "row") + " went in.");
+                terminal.note("Only the first " + Words.counted(sent, "row") + " went in.");
             }
             throw e;
         }
@@ -127,7 +127,7 @@ public final class AppendCommand extends ClientAction {
         if (!unused && !fingerprint.equals(writer.cursor())) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,
-                    "stream \"" + writer.name() + "\" holds " + Units.count(writer.nextOffset(), "row")
+                    "stream \"" + writer.name() + "\" holds " + Words.counted(writer.nextOffset(), "row")
                             + " of a different file, or of this one under other flags, so nothing was appended. Give this file a --stream name of its own.");
         }
         return writer.nextOffset();

@@ -1,10 +1,10 @@
 package io.tidewater.cli.serve;
 
+import io.tidewater.bench.report.Words;
 import io.tidewater.blob.Profile;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.terminal.Terminal;
-import io.tidewater.cli.terminal.Units;
 import io.tidewater.cluster.ClusterOptions;
 import io.tidewater.cluster.LocalCluster;
 import io.tidewater.cluster.Supervisor;
@@ -55,7 +55,7 @@ public final class DevCommand extends Action {
         var cluster = new LocalCluster(options());
         var supervisor = new Supervisor(cluster, terminal::note);
         Runtime.getRuntime().addShutdownHook(new Thread(supervisor::stop));
-        terminal.note("Starting the blob service and " + Units.count(nodes, "node") + " in " + cluster.dir());
+        terminal.note("Starting the blob service and " + Words.counted(nodes, "node") + " in " + cluster.dir());
         cluster.start();
 
         Path env = Files.writeString(cluster.dir().resolve("env"), exports(cluster.environment()));

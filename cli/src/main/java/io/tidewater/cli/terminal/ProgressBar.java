@@ -1,5 +1,6 @@
 package io.tidewater.cli.terminal;
 
+import io.tidewater.bench.report.Words;
 import java.time.Duration;
 
 /** Shows a person how many rows are done, a few times a second. */
@@ -26,7 +27,7 @@ public final class ProgressBar {
         }
         nextDraw = now + BETWEEN_DRAWS_NANOS;
         if (total == 0) {
-            terminal.progress(label + " " + Units.count(done, "row"));
+            terminal.progress(label + " " + Words.counted(done, "row"));
         } else {
             int filled = Math.clamp(WIDTH * done / total, 0, WIDTH);
             terminal.progress("%s [%s%s] %s of %s"
@@ -35,7 +36,7 @@ public final class ProgressBar {
                             "#".repeat(filled),
                             ".".repeat(WIDTH - filled),
                             Units.number(done),
-                            Units.count(total, "row")));
+                            Words.counted(total, "row")));
         }
     }
 }

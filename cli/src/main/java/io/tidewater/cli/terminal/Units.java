@@ -16,11 +16,6 @@ public final class Units {
         return String.format(Locale.ROOT, "%,d", value);
     }
 
-    /** Such as "1 row" or "3,376 rows". */
-    public static String count(long value, String noun) {
-        return number(value) + " " + noun + (value == 1 ? "" : "s");
-    }
-
     public static String size(long bytes) {
         if (bytes < 1024) {
             return bytes + " B";
