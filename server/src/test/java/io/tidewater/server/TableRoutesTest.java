@@ -5,6 +5,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.client.Tidewater;
 import java.net.http.HttpResponse;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -41,6 +43,24 @@ class TableRoutesTest {
         assertThat(scan(http, "routes.joined", "{'columns': ['url'], 'where': 'id in (59, 60)', 'format': 'csv'}")
                         .lines())
                 .containsExactly("url", "/page/59", "/page/60");
+    }
+
+    @Test
+    void theJavaClientsLimitCountsRowsThatPassTheFilter() {
+        http.createTable("routes.limited");
+        http.append("routes.limited", "s", 0, 20);
+        ScanRequest lastTen = ScanRequest.all().withWhere("id >= 10");
+
+        try (var client = Tidewater.connect(http.address())) {
+            assertThat(client.scan("routes.limited", lastTen.withLimit(3L))
+                            .readAll()
+                            .rowCount())
+                    .isEqualTo(3);
+            assertThat(client.scan("routes.limited", lastTen.withLimit(15L))
+                            .readAll()
+                            .rowCount())
+                    .isEqualTo(10);
+        }
     }
 
     @Test
