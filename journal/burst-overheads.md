@@ -65,3 +65,36 @@ from 3.0 cores to 1.3 with it and the lower priority together, and I did not sep
   now queue by `Urgency`.
 - Waiting three times as long before doubting a watch saved 0.35 requests a checkpoint, but made a frozen owner cost up to
   1.4 s more, which the protocol scenarios forbid. It was taken out again.
+
+## Waiting for a core
+
+With a node dead, the protocol's thread and the event loops each got about 0.4 of a core, while the optimising compiler
+at nice 10 got 0.5. A thread that wakes waits out the running one's slice, whatever their priorities, and a checkpoint
+changes threads dozens of times. I switched policies from outside between the eight bursts of one run of `dense`, and read
+`schedstat`. Seconds, over the first 2 s of each burst and all three nodes:
+
+| policy | event loops waited | protocol waited | 98% published by, ms |
+| --- | --- | --- | --- |
+| nice alone | 5.1; 5.9 | 2.1; 2.2 | 6,432; 1,670 |
+| **slices of 0.3 ms for the loops** | 2.4; 3.0 | 1.1; 1.3 | 2,111; 2,314 |
+| `SCHED_IDLE` for the compiler and packing | 1.9; 2.7 | 0.9; 1.3 | 1,973; 1,657 |
+| both, and for passes too | 1.8; 2.1 | 1.1; 1.1 | 5,747; 2,009 |
+
+Each halves the wait. None shows in the checkpoints' times, which on that day were set by a load generator short of cores.
+I kept the slices, because they leave every thread its share, whereas idle threads would stop packing and compiling just
+when a node is overloaded. They need Linux 6.12, and are ignored before it.
+
+## Slabs for logged rows
+
+A young collection copies the 4 to 8 s of rows that wait for a pack. G1 never moves an array that fills a region, so a busy
+shard now copies each batch into one (`Slabs`). I expected pauses to halve. Total pause in about 30 s, in ms:
+
+| machine | small arrays | slabs |
+| --- | --- | --- |
+| the quieter one, `dense-kill` | 610; 617; 3,636 | 592; 600; 602 |
+| the busy one, `dense` | 5,425 | 2,894; 3,574 |
+
+So they help only where collections are slow, which on these virtual machines is while the heap is first being touched.
+Steady CPU, as a share of the load generator's, fell from 0.91-0.96 to 0.75-0.81 between the builds of the first row.
+Those also differ in the slices, in reusing Zstandard's contexts for pages, and in checking a pack's blocks once. I did
+not separate them.

@@ -56,12 +56,51 @@ of the noise. Prefetch was not run again with pages.
 - I expected a standby's takeover to be nearly free. It still lists the snapshots and the log, claims, and lists again, so
   it only halves.
 
+## The first choice
+
+Ranges. Once passes copy pages, the standby is faster after a kill: 1.85 s against 2.65 s, with a shorter write gap. But it
+paid all the time: 0.7 to 1.5 more cores, which broke the limit of 4 in four runs of five, and about 1 GiB more a node.
+That left the project's aim, 2 s while a node dies, missed by half a second or more.
+
+## A cheaper standby
+
+I traced every step of `dense-kill`. Times are in ms from the burst's start, on a busy machine:
+
+| kill | counted as dead | snapshots read | serving | the dead node's passes start, median | published, median / 98% |
+| --- | --- | --- | --- | --- | --- |
+| 300 | 678 to 764 | 919 to 1,101 | 1,310 to 1,545 | 1,850 | 2,258 / 2,579 |
+
+Two things were news. A killed JVM took 0.4 s to close its port, and nothing useful happened meanwhile. And snapshots are
+3 to 6 MB, mostly rows logged while the last pack was being made, so reading one took as long as reading the log.
+
+Following the log was the dear part of the old standby, and it saves least. So the heir now keeps only what is cheap:
+
+- It reads each new snapshot, whose position is in the owner's status. That also names the packs.
+- It copies those packs one piece of 8 MiB at a time, into spare room in the cache, and not during a burst or a takeover.
+- It reads the log when a ping has gone unanswered for two ticks. Reading is harmless, so it need not wait to be sure.
+
+Orphans used to go to the nodes with the fewest shards, which would have made the same three nodes heirs to all of 30. They
+now go by rendezvous hashing. Two smaller changes apply with or without a standby: a broken connection is pinged again at
+once, and a seal goes ahead of the 2,500 appends that were held during the takeover, so that its pass starts a log write sooner.
+
+`dense-kill` on the quiet machine with the store in memory, alternating, at de12ba0:
+
+| | checkpoint p99 | write gap | GETs | steady cores | MiB a node |
+| --- | --- | --- | --- | --- | --- |
+| `--set standby=false` | 2,161; 2,918; 2,376 | 1,520; 2,037; 1,645 | 3,154; 5,063; 5,139 | 3.2; 3.4; 3.2 | 5,150 to 5,350 |
+| **standby** | 1,812; 1,926; 2,022 | 1,466; 1,250; 1,284 | 2,208; 2,002; 2,270 | 3.8; 3.6; 3.6 | 5,530 to 5,740 |
+
+After a pause, a takeover now takes 100 to 200 ms from the verdict.
+
+**Its first version gained nothing.** In an earlier sitting, on a day when that machine's load generator took 40% more CPU, it
+gave 2,570, 3,387 and 4,481 against 3,047, 3,572 and 3,156. The trace showed the two survivors finding *each other* late every few
+hundred milliseconds, and each reading the other's logs in the middle of the burst. A call from a peer now counts as an
+answer, and a log is read at most once in five failure timeouts. Cheaper polling in the event loops came between the two
+sittings too, so I cannot say how much of the difference is that fix.
+
+I also expected it to cost 0.25 cores. It costs 0.4, and doubles the cache.
+
 ## The choice
 
-Ranges. Once passes copy pages, the standby is faster after a kill: 1.85 s against 2.65 s, with a shorter write gap. But
-the target there is 5 s, which ranges meet. The standby pays all the time: 0.7 to 1.5 more cores, which breaks the limit of
-4 in four runs of five, about 1 GiB more a node, twice the cache, and a worse append p99 in most runs, which is already over its target. Dollars
-hardly move, since GETs are cheap.
-
-It is the option to revive where cores are plentiful and a kill's tail matters more. Caching packs without following the
-log might keep part of the gain for less, and was not built.
+The cheaper standby, by default. It takes half a second off the burst and stays under 4 cores. Ranges remain for whatever the
+heir lacks, and for nodes that are short of CPU or disk and turn `standby` off.
