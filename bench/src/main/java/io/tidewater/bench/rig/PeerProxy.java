@@ -25,10 +25,12 @@ final class PeerProxy implements AutoCloseable {
     private static final int END_OF_HEAD = 0x0d0a0d0a;
     private static final InetAddress LOOPBACK = InetAddress.getLoopbackAddress();
 
+    private record Listener(ServerSocket socket, Thread acceptor) {}
+
     private final int port;
     private final int nodePort;
     private final Cuts cuts;
-    private Optional<ServerSocket> listener = Optional.empty();
+    private Optional<Listener> listener = Optional.empty();
 
     PeerProxy(int port, int nodePort, Cuts cuts) {
         this.port = port;
@@ -48,8 +50,7 @@ final class PeerProxy implements AutoCloseable {
             var socket = new ServerSocket();
             socket.setReuseAddress(true);
             socket.bind(new InetSocketAddress(LOOPBACK, port), 4096);
-            listener = Optional.of(socket);
-            Thread.startVirtualThread(() -> accept(socket));
+            listener = Optional.of(new Listener(socket, Thread.startVirtualThread(() -> accept(socket))));
         } catch (IOException e) {
             throw new UncheckedIOException("the proxy cannot listen at " + address(), e);
         }
@@ -60,10 +61,14 @@ final class PeerProxy implements AutoCloseable {
     public synchronized void close() {
         try {
             if (listener.isPresent()) {
-                listener.get().close();
+                listener.get().socket().close();
+                // The port stays open until the thread has left its accept.
+                listener.get().acceptor().join();
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
+        } catch (InterruptedException _) {
+            Thread.currentThread().interrupt();
         } finally {
             listener = Optional.empty();
         }
