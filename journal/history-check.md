@@ -71,7 +71,7 @@ failed `ReceiptsStayReadable` once and waited too briefly for deletion. Of the 5
 trash was due. They look like the late copies that `s3-bad` lands up to 30 s after a write, here long after its deletion,
 which the guarantees allow; that was not proved.
 
-## The final code
+## The second checker
 
 A second checker, which had not seen the source either, drew up the promises afresh from the manual and compared them with
 the check. Splits, maintenance, schema changes, drops, the Python client and the `fresh` warehouse were covered. These were not:
@@ -100,10 +100,48 @@ about 100 batches a second for each copy.
 In the fourth run the clocks' error exceeded the retention, so `ReceiptsStayReadable` had no case. The two runs on `s3-bad`
 did not wait for an empty bucket.
 
-The check still leaves out TLS, tokens other than an admin's, striping, MinIO, the Java client, readers other than PyIceberg,
-scans with `columns` or `limit`, `list_streams`, opens with a lower epoch, lists of structs, and batches or backlogs near a
-limit. The Python client writes only integers and strings, though it reads every type. The patches below were tried only
-with the earlier load.
+## The third checker
+
+By now heirs followed their owners' shards, a busy shard kept its rows in slabs, and a node gave way when it alone lost a
+bucket. A third checker listed the promises from the manual, compared, and then read those classes to aim the faults. It found
+that the check could hardly have reached any of them:
+
+- **Faults came too quickly.** An heir starts 6 s after ownership settles, and the next fault came within 5 s of recovery.
+  Eight faults now follow 10 s of calm. One freezes the heirs after they have read a late owner's log, lets the owner write on, and
+  kills it. The record counts mirrored packs, to show that heirs were at work.
+- **No pause was shorter than 1 s,** and a disk was only ever kept or wiped. Now there are pauses of 0.3 to 1.5 s, and old and torn disks.
+- **No shard ever held 1 MiB.** `--ballast` writes about 2.5 MB a second. The nodes do not count slabs, so this is inferred from the
+  record: with lighter rows than today's, a quarter of the ballast tablets' 4 s periods already brought over 1 MiB.
+- **Three promises had no check:** `limit` with `columns`, `list_streams`, and opens with a lower epoch.
+
+Six runs while the code still changed all passed: three on one machine, one more there with two buckets, and two on four
+machines. These are all the runs of the last code, each with ballast. All have the nodes of `721d9c0`. The last two
+are of `3c5dd0f`, which rearranges some of the command line and the Python client.
+
+| run | store, settings | faults | requests | batches acknowledged | checkpoints | packs mirrored | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| one machine, 360 s | `s3` | 29 | 94,782 | 30,670 | 2,003 | 1,080 | passed, and the bucket emptied |
+| one machine, 360 s | `s3-bad`; defaults, but 2 workers and `pack-fan-in` 2 | 29 | 91,426 | 28,996 | 1,286 | 755 | passed |
+| five machines, 340 s, two copies of the check | `s3` | P with three nodes; short pauses; old and wiped disks; a planned stop | 164,313 | 54,238 | 3,998 | 1,511 | passed, and the bucket emptied |
+| five machines, 200 s | two buckets on two machines, `s3` | nodes cut from one bucket, two at once from different ones, and one while another died; a bucket's service killed | 55,619 | 20,368 | 1,188 | 549 | passed; nodes gave way 6 times |
+| one machine, 330 s, `3c5dd0f` | `s3`; `pack-fan-in` 3 | 29 | 85,887 | 28,015 | 1,821 | 1,703 | passed, and the bucket emptied |
+| five machines, 260 s, `3c5dd0f` | `s3-bad`; 1 worker, retention 30 s | clocks 600 s ahead and behind, a one-way cut, 10% packet loss, pauses, all power lost at once, a node destroyed | 74,824 | 23,529 | 1,042 | 879 | passed |
+
+With two buckets PyIceberg read nothing, since it takes one endpoint. With wrong clocks `ReceiptsStayReadable` had no case.
+
+The check still leaves out TLS, tokens other than an admin's, MinIO, the Java client, readers other than PyIceberg, lists of
+structs, partitions by anything but identity, more than four nodes, and batches or backlogs near a limit. The Python client writes
+only integers and strings, though it reads every type. The patches below were tried only with the first load.
+
+## A long wait in churn
+
+Seed 744805 of `churn` passed with a write gap of 17.0 s, where five other runs had 5.2 to 7.5 s. The first guess was the
+client's patience, which had just been made to stretch up to eight times after slow answers, and a frozen node. The
+acknowledgement logs refuted it: no freeze was near. Every gap over 7 s, 34 streams of 30 jobs, ran from about 390.7 s to 407.5 s.
+
+At 389 s a shard was handed to a node, and at 390 s that node was cut from the store, before it had served the shard. A third node served
+it from 393 s. The cut ended at 405 s. Why those jobs did not follow the new route, when the rest did, was not found, and
+nothing was changed. Promise 5 holds, since the wait ended with the fault, but a cut that lasts might hold such jobs for longer.
 
 ## Does it notice a broken product?
 
