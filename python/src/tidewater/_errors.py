@@ -29,11 +29,11 @@ class ErrorCode(StrEnum):
     @property
     def needs_owner(self) -> bool:
         """Whether the remedy is to find out who owns the shard now."""
-        return self in (ErrorCode.MOVED, ErrorCode.UNAVAILABLE)
+        return self in (ErrorCode.MOVED, ErrorCode.UNAVAILABLE, ErrorCode.REPLAYING)
 
     @property
     def retryable(self) -> bool:
-        return self.needs_owner or self in (ErrorCode.BUSY, ErrorCode.REPLAYING)
+        return self.needs_owner or self is ErrorCode.BUSY
 
 
 class TidewaterError(Exception):

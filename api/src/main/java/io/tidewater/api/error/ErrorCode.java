@@ -29,8 +29,8 @@ public enum ErrorCode {
     BAD_TICKET(400, Remedy.FIX_REQUEST),
     /** A queue or the backlog is full. */
     BUSY(429, Remedy.WAIT),
-    /** The node is taking the shard over. */
-    REPLAYING(503, Remedy.WAIT),
+    /** The node is taking the shard over. It may never finish, and another node may have. */
+    REPLAYING(503, Remedy.FIND_OWNER),
     /** The node does not own the shard. A write that was under way may have been stored: send it again unchanged. */
     MOVED(421, Remedy.FIND_OWNER),
     /** A node or the store did not answer. The outcome is unknown: send the request again unchanged. */
