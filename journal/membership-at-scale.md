@@ -34,4 +34,5 @@ It showed three things that did not.
 A job connects only to the owners of its streams, so I took connections to be bounded. On 30 real nodes the median node
 had 18,000 where the streams needed 9,400, which is the limit with 20,000 descriptors. A client whose request is late asks
 another node for routes, drew that node afresh each time, and kept the connection. It now returns to the same few, and
-the median is 13,000. The slowest nodes still reach the limit, because a late request makes its client open another.
+the median is 13,000. The slowest nodes still reached the limit, because a late request made its client open another:
+see [overload](overload.md).

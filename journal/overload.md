@@ -57,7 +57,7 @@ These four went in together, so their parts are not separated.
 
 ## Result
 
-Cold nodes, and the full load from the first second. Single runs, on the same VMs, of which some were shared with others.
+Cold nodes, and the full load from the first second. Single runs, on VMs whose hosts were shared.
 
 | build | nodes | longest write gap | append p99 | burst p99, at 90 s and later |
 | --- | --- | --- | --- | --- |
