@@ -177,3 +177,11 @@ Found by measuring a claim that had only been argued. See [many partitions](many
 Found by timing a real file: 3 million flights took 622 s from Python. The size
 of a batch's framing was measured on an empty slice, which Arrow writes with all of its parent's string buffers, so no part
 was ever small enough. The unit test had checked the rows and not the size of the parts. It now checks both.
+
+## A client stayed with a node that was stuck replaying
+
+Found as [a write gap of 17 s](history-check.md#a-long-wait-in-churn) in `churn`. A node was handed a shard and lost the store before
+it could serve it. It held each call for 3.6 s and then said `replaying`, which raised no doubt about the owner. Only silence
+did, and an answer after 3.6 s stretches the silence that a client tolerates to 5.6 s. So the client never asked for the
+routes again, though another node had the shard. Both clients now ask after `replaying`. The scenario `routing-stuck-replaying`
+holds them to it. The cause was inferred from the logs and reproduced in a test, not seen in that run's clients.

@@ -115,7 +115,7 @@ that the check could hardly have reached any of them:
 - **Three promises had no check:** `limit` with `columns`, `list_streams`, and opens with a lower epoch.
 
 Six runs while the code still changed all passed: three on one machine, one more there with two buckets, and two on four
-machines. These are all the runs of the last code, each with ballast. All have the nodes of `721d9c0`. The last two
+machines. These are all the runs of the frozen code, each with ballast. All have the nodes of `721d9c0`. The last two
 are of `3c5dd0f`, which rearranges some of the command line and the Python client.
 
 | run | store, settings | faults | requests | batches acknowledged | checkpoints | packs mirrored | verdict |
@@ -135,13 +135,16 @@ only integers and strings, though it reads every type. The patches below were tr
 
 ## A long wait in churn
 
-Seed 744805 of `churn` passed with a write gap of 17.0 s, where five other runs had 5.2 to 7.5 s. The first guess was the
-client's patience, which had just been made to stretch up to eight times after slow answers, and a frozen node. The
-acknowledgement logs refuted it: no freeze was near. Every gap over 7 s, 34 streams of 30 jobs, ran from about 390.7 s to 407.5 s.
+Seed 744805 of `churn` passed with a write gap of 17.0 s, where five other runs had 5.2 to 7.5 s. The first guess was a frozen
+node and the client's patience, which had just been made to stretch after slow answers. The acknowledgement logs showed no
+freeze near it. Every gap over 7 s, in 30 jobs, ran from about 390.7 s to 407.5 s.
 
-At 389 s a shard was handed to a node, and at 390 s that node was cut from the store, before it had served the shard. A third node served
-it from 393 s. The cut ended at 405 s. Why those jobs did not follow the new route, when the rest did, was not found, and
-nothing was changed. Promise 5 holds, since the wait ended with the fault, but a cut that lasts might hold such jobs for longer.
+At 389 s a shard was handed to a node, and from 390 s to 405 s that node was cut from the store, before it had served the shard.
+A third node served it from 393 s. So the guess was half right: [the patience was at fault](bugs-found.md#a-client-stayed-with-a-node-that-was-stuck-replaying),
+but not at a frozen node. No check failed, since the wait ended with the fault; it was noticed as a figure out of line.
+
+The fix, `044a453`, came after every run above. On it 16,000 new seeds passed, and so did a run on one machine
+(200 s, 12 faults, 12,299 batches, 753 checkpoints). `churn`, the runs on separate machines and the patches were not repeated.
 
 ## Does it notice a broken product?
 
