@@ -22,7 +22,8 @@ took about a quarter of the event loops' time, with a seventh as much again on t
 
 Silence means something only against a background of quick answers. A node that freezes in a healthy cluster is still
 doubted after 700 ms, and all the protocol scenarios kept their deadlines. The price is that one which freezes in a slow
-cluster may be doubted after as much as 5.6 s.
+cluster may be doubted after as much as 5.6 s. It also hid a node that answered `replaying` slowly and for ever, which a
+churn run [found](bugs-found.md).
 
 ## 2. Connections were counted too late
 

@@ -10,8 +10,8 @@ import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
 
 /**
- * How much of its cores the node has used, or has had taken from it by a virtual machine's host. Scans are left out: they
- * take whatever is idle, and say nothing of how many more rows the node could take in. Thread-safe.
+ * How busy the node has been: its CPU, time that a virtual machine's host took, and its connections. Scans are left out:
+ * they take whatever is idle, and say nothing of how many more rows the node could take in. Thread-safe.
  */
 public final class Occupancy {
     private static final Path CORES = Path.of("/proc/stat");
