@@ -185,3 +185,8 @@ it could serve it. It held each call for 3.6 s and then said `replaying`, which 
 did, and an answer after 3.6 s stretches the silence that a client tolerates to 5.6 s. So the client never asked for the
 routes again, though another node had the shard. Both clients now ask after `replaying`. The scenario `routing-stuck-replaying`
 holds them to it. The cause was inferred from the logs and reproduced in a test, not seen in that run's clients.
+
+## A test's node lost its port to an outgoing connection
+
+Found by the damage tests on a busy machine. The acceptance harness took its ports from the range that the system gives
+to outgoing connections, and one of those took a port before its node bound it. It now draws from below that range.

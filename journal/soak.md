@@ -17,7 +17,10 @@ and about 107 objects each.
 | 9 minutes, 200 tables | 15 s, 90 s | Objects still rising after 36 commits a table. The plateau needs 20 snapshots, a round of maintenance and a retention |
 | 43 minutes, stopped | 1 and 6 minutes | Stack traces at planned stops. The heap rose by 5 MB a minute, with no bend |
 | 61 minutes | 40 s, 4 minutes | Objects level from minute 22. Backlog and waits flat. The heap still rising: it had begun before the cause was found |
-| 50 minutes, with the fix | the same, and `metadata-memory` 64 MiB | In [Operations](../docs/operations.md#the-soak) |
+| 50 minutes, with the fix | the same, and `metadata-memory` 64 MiB | The heap after a collection still rose by 1 MB a minute |
+| 9 minutes, half the size, on 2 cores | the same, and 32 MiB | Passes fell behind for good. The three nodes, the store and the load need about 2.5 cores at that size |
+| 73 minutes, half the size, on shared cores | the same | The live heap by quarter: 73, 101, 118 and 130 MB. Heap dumps gave the cause |
+| 61 minutes, with that fixed | the same | In [Operations](../docs/operations.md#the-soak) |
 
 ![The third round, whose heap does not level off](soak-leaking.png)
 
@@ -31,7 +34,23 @@ schemas, where a handful would do. That was [a leak](bugs-found.md#every-manifes
 of 17 kB for each manifest list read. Neither the simulator, whose lake is a toy, nor any short run could have shown it.
 
 The cache keeps the versions of tables that have moved away for two hours, so under restarts it fills to its setting. The
-last round lowered the setting so that it would be reached in time to see whether anything else rose.
+later rounds lowered the setting so that it would be reached in time to see whether anything else rose.
+
+## The last megabyte a minute
+
+We guessed old garbage, so the soak now forces a full collection every three minutes, by taking a histogram. The rise was
+real. No class gained instances, yet byte arrays gained bytes, which a histogram cannot explain. Heap dumps at minutes 26
+and 49, with each array charged to the fields that hold it, did: the metadata cache stayed at 27 MB, and the idle
+Parquet workspaces went from 31 to 48 MB. Their buffers only grow, and compaction meets larger chunks as tables age.
+
+The pool was bounded, by two workspaces a core of 8 MiB or more each, but would have taken days to get there. A lower
+size limit would have made every large pass allocate its buffers again. Instead a workspace that has been idle for 10 s
+is dropped, which leaves the few that are in steady use.
+
+![The round whose live heap creeps](soak-creeping.png)
+
+That round's waits are those of a busy host, with builds and tests on its cores. At minute 32 a restarted node took 28 s
+to replay 83 log objects, and one table had no write acknowledged for 45 s. We put that down to the host, without proof.
 
 ## The cold start
 
@@ -57,8 +76,3 @@ and the first then serves alone until it has handed shards on.
 
 The longest append of each minute is about 15 s throughout, because preempted jobs stay down that long while their rows
 fall due. The report's write gap leaves that time out.
-
-## Still open
-
-With the fix the heap rose by about 1 MB a minute over the last 20, then fell back to its level of minute 24 once the load
-ended. That fits old garbage, but does not rule out a slow leak. Two histograms of live objects, hours apart, would.
