@@ -76,3 +76,9 @@ and the first then serves alone until it has handed shards on.
 
 The longest append of each minute is about 15 s throughout, because preempted jobs stay down that long while their rows
 fall due. The report's write gap leaves that time out.
+
+## Still open
+
+In the last round resident memory rose from 1,550 to 1,567 MB over the second half. The JVM accounts for 5 MB of compiled
+code and 3 MB of direct buffers. The other 9 MB may be Zstandard's contexts or the allocator's fragments. An hour cannot
+tell a slow approach to a bound from a leak of that size, which would be about 400 MB a day at the soak's pace.
