@@ -6,41 +6,48 @@ come from node logs and profiles of several runs, and are rounded.
 ## The floor of a burst
 
 A checkpoint needs four objects: the data file, a manifest, a manifest list and the metadata file. Iceberg v2 has no way to
-put two in one object, and a receipt must be readable with every node down, so none can wait. The bucket takes 3,500 at
+put two in one object, and a receipt must be readable with every node down, so [none can wait](fewer-puts.md). The bucket takes 3,500 at
 once and 3,500 a second after that. With log writes and hedges, 2,000 checkpoints therefore need about 1.45 s, plus a seal
 before and a commit after. `quiet-burst`, and `full` without disk stalls, are at 1.7 s and are throttled hundreds of times,
 so they are at that floor.
 
 ## Two seconds while a node dies
 
-The burst's 5 s target is met, and the project's aim of 2 s is not. The dead node's third of the tables waits for a chain:
+The burst's 5 s target is met. The project's aim of 2 s is met in two runs of `dense-kill` out of three, and `full-kill` misses it by
+0.14 s. The dead node's third of the tables waits for a chain. In `full-kill` their seals were answered at about 1.4 s, and the
+rest is passes, uploads and the commit:
 
 | step | ms |
 | --- | --- |
-| the kill comes 0.2 s into the burst, and is noticed at the next ping | 250 |
-| takeover: two listings, the snapshot and up to 80 log objects, the claim, a listing, all on saturated cores | 550 to 900 |
-| clients find the new owner and seal | 200 to 400 |
-| 667 passes, each holding a worker while it reads about eight ranges from the store | 700 |
-| uploads and the commit | 250 |
+| the kill comes, 0.2 s into the burst plus the bench's look-up of the owner | 300 |
+| the killed process closes its port; its heirs read the log meanwhile | 150 to 400 |
+| the rest of the log, the claim and a listing, on saturated cores | 200 to 600 |
+| clients find the new owner, and the seal is logged | 100 to 200 |
+| 667 passes, uploads and the commit | 750 |
 
-A [warm standby](cold-takeover.md) shortens the second and fourth, and gave 1.85 s in `dense-kill`. It costs about a core
-all the time, so it lost. Not tried: caching a peer's packs without following its log, and listing the log beside the snapshots.
+The [standby](cold-takeover.md) took out the snapshot and most reads of packs. What is left is CPU: two nodes do 2,000 checkpoints,
+all the ingest and 6,000 jobs' rerouting, and the compiler takes about one core of their eight. Not tried: starting passes
+before the listing that confirms the claim, and leaving the last seconds' rows uncompressed in a burst.
 
-After a pause the same chain starts 1.3 s later, at the failure timeout. That is also why the write gap is over 3 s on a busy machine.
+After a pause the same chain starts at the failure timeout, by when the log has been read.
 
 ## The hot table's second
 
 Its checkpoint is a seal at the home, a seal at the three other tablets, an upload and a commit for each, an offer, and
-then two or three versions in a row, because the merges reach the home at different times. That is eight to ten trips to
-the store, each about 100 ms in a burst. [Going first in both queues](queue-order.md) did not shorten the chain. Sealing all
-tablets at once, and holding the first version briefly for the other offers, would take out three trips. Neither was built.
+then a version. That is about eight trips to the store, each about 100 ms in a burst.
+[Going first in both queues](queue-order.md) did not shorten the chain. Traces showed two or three versions in a row, so the home now
+holds a version for up to 250 ms while a watched ticket needs more, and a seal goes ahead of waiting appends. I expected
+300 ms from the two. `full` gave 1,220 after and 1,231 before, one run each, so no gain is shown. The first seal alone takes
+about 340 ms, while 2,000 clients connect. Sealing all tablets at once would take out one trip, but a new client does not know
+how many there are.
 
 ## Appends at 250 ms
 
 A batch waits up to 100 ms to be gathered, or for the PUT ahead of it, and then for its own, whose p99 is 150 ms before
 hedging. A job's request is answered when its slowest shard is. That gives 250 ms with no other load (`quiet-burst`), and
 young collections of 40 to 70 ms every six seconds add the rest. [Gathering for less, or fewer shards](shards-per-node.md),
-moved p99 by 20 ms at most, and [other collectors](burst-overheads.md) cost more than they gave.
+moved p99 by 20 ms at most. Hedging sooner [cannot help](hedging-and-throttling.md), since a slow write has usually been
+stored already, and [other collectors](burst-overheads.md) cost more than they gave.
 
 ## Five dollars
 
@@ -49,8 +56,8 @@ $5.40. Below that, only a longer merge age helps, which is a longer backlog.
 
 ## An idle checkpoint in 150 ms
 
-One run met this and one did not. It is the slowest of four parallel PUTs (about 75 ms) and one log write (45 ms), after a new client's look-up of routes
-and a pass in code that an idle node has not compiled.
+Runs fall on both sides of this, from 135 to 152. It is the slowest of four parallel PUTs (about 75 ms) and one log write
+(45 ms), after a new client's look-up of routes. I had blamed cold code too, but [a warm-up](cold-jvm.md) changed nothing.
 
 ## Three times the rows
 
@@ -58,16 +65,3 @@ Each 100,000 rows a second costs about half a core. The largest part of that is
 Zstandard, which compresses each row for the log, for a pack and for the base table, and decompresses it for
 the merge. Copying pages in background merges too would save two of those, at the price of
 [larger files](rows-to-columns.md) for every table. It was not tried.
-
-## Four cores
-
-Steady CPU is 4.0 to 4.2. [Pages in packs](rows-to-columns.md) added about 0.3, and the event loops take the most: each of
-16,000 requests a second is a wake-up, a read and a write.
-
-## The disk under the benchmark
-
-In `full-pause`, three times, all three nodes' PUTs fell from about 330 a second to under 60 for two or three seconds. Reads and
-listings were still answered, and nodes and blob service were half idle. The blob service syncs to the file system that
-also takes 40 MB a second of unsynced pack cache, so a sync can wait behind that. The first `full` had the same signs in
-its burst, with no request throttled, but its timeline was not kept, so the cause there is inferred. A second `full` with
-everything on tmpfs had no second with an append p99 over 1 s, and its burst took 1.7 s at p99 against 3.9 s.
