@@ -144,7 +144,8 @@ A third node served it from 393 s. So the guess was half right: [the patience wa
 but not at a frozen node. No check failed, since the wait ended with the fault; it was noticed as a figure out of line.
 
 The fix, `044a453`, came after every run above. On it 16,000 new seeds passed, and so did a run on one machine
-(200 s, 12 faults, 12,299 batches, 753 checkpoints). `churn`, the runs on separate machines and the patches were not repeated.
+(200 s, 12 faults, 12,299 batches, 753 checkpoints). Seed 744805 of `churn` then gave a gap of 6.1 s, and a new seed 7.4 s.
+The runs on separate machines and the patches were not repeated.
 
 ## Does it notice a broken product?
 
