@@ -33,10 +33,11 @@ class BlobServerTest {
                 var node = connect(server, "node-0");
                 var bench = connect(server, "bench")) {
             List.of("a", "b", "c")
-                    .forEach(key -> node.bucket().put(key, new byte[10]).join());
-            node.bucket().delete(List.of("a", "b")).join();
-            node.bucket().list("", "").join();
-            bench.bucket().get("c").join();
+                    .forEach(key ->
+                            node.stripes().getFirst().put(key, new byte[10]).join());
+            node.stripes().getFirst().delete(List.of("a", "b")).join();
+            node.stripes().getFirst().list("", "").join();
+            bench.stripes().getFirst().get("c").join();
 
             BlobStats stats = new BlobAdmin(server.endpoint(), null).stats();
 
@@ -55,13 +56,14 @@ class BlobServerTest {
                 var other = connect(server, "node-1")) {
             var admin = new BlobAdmin(server.endpoint(), SECRET);
             admin.cut("node-0");
-            var unheard = cutOff.bucket().put("a", new byte[1]);
+            var unheard = cutOff.stripes().getFirst().put("a", new byte[1]);
 
             assertThatThrownBy(() -> unheard.get(1, TimeUnit.SECONDS)).isInstanceOf(TimeoutException.class);
-            assertThat(other.bucket().get("a").join()).isEmpty();
+            assertThat(other.stripes().getFirst().get("a").join()).isEmpty();
 
             admin.heal("node-0");
-            assertThat(cutOff.bucket().putIfAbsent("b", new byte[1]).join()).isTrue();
+            assertThat(cutOff.stripes().getFirst().putIfAbsent("b", new byte[1]).join())
+                    .isTrue();
         }
     }
 
@@ -71,7 +73,7 @@ class BlobServerTest {
                 var node = connect(server, "node-0");
                 var scheduler = new ThreadScheduler("store", Throwable::printStackTrace)) {
             new BlobAdmin(server.endpoint(), null).setProfile(Profile.S3_BAD);
-            var store = new RetryingStore(node.bucket(), scheduler);
+            var store = new RetryingStore(node.stripes().getFirst(), scheduler);
             List<Integer> sizes = IntStream.range(0, 600).boxed().toList();
 
             assertThat(all(sizes.stream()

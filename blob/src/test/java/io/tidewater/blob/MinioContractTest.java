@@ -76,7 +76,8 @@ class MinioContractTest extends StoreContract {
     @Test
     void aMissingBucketIsAFailureAndNeverAMissingObject() {
         try (var s3 = S3Store.open("s3://misspelt", endpoint.toString(), Fixtures.KEY_ID, Fixtures.SECRET)) {
-            assertThatThrownBy(() -> s3.bucket().get("cluster").join()).hasMessageContaining("bucket does not exist");
+            assertThatThrownBy(() -> s3.stripes().getFirst().get("cluster").join())
+                    .hasMessageContaining("bucket does not exist");
         }
     }
 }

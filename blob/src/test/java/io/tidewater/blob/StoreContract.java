@@ -38,7 +38,7 @@ abstract class StoreContract {
     @BeforeEach
     void connect() {
         s3 = S3Store.open("s3://" + BUCKET + "/" + UUID.randomUUID(), endpoint().toString(), KEY_ID, SECRET);
-        bucket = s3.bucket();
+        bucket = s3.stripes().getFirst();
         store = new RetryingStore(bucket, scheduler);
     }
 
@@ -124,7 +124,9 @@ abstract class StoreContract {
     @Test
     void aWrongSecretIsAFailureAndNeverAMissingObject() {
         try (var stranger = S3Store.open("s3://" + BUCKET, endpoint().toString(), KEY_ID, "wrong")) {
-            assertThatThrownBy(() -> stranger.bucket().get("cluster").join()).hasMessageContaining("403");
+            assertThatThrownBy(
+                            () -> stranger.stripes().getFirst().get("cluster").join())
+                    .hasMessageContaining("403");
         }
     }
 

@@ -34,7 +34,8 @@ final class StoreLoad {
         nodes = Stream.of("node-0", "node-1", "node-2")
                 .map(name -> new RetryingStore(
                         S3Store.open("s3://load/" + run, endpoint, name, Fixtures.SECRET)
-                                .bucket(),
+                                .stripes()
+                                .getFirst(),
                         new ThreadScheduler(name, Throwable::printStackTrace)))
                 .toList();
     }

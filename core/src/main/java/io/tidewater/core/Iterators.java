@@ -1,5 +1,6 @@
 package io.tidewater.core;
 
+import io.tidewater.api.time.Futures;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Iterator;

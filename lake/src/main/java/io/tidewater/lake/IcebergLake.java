@@ -7,7 +7,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.core.Futures;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.Iterators;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;

@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
+import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.formats.RowFormats;
@@ -84,7 +85,7 @@ public final class NodeServer implements AutoCloseable {
         address = exposure.address(listener.port());
         var cache = own(openCache(settings, address));
         var peers = own(new HttpTransport(exposure.towardsPeers(address)));
-        var store = new RetryingStore(s3.bucket(), threads.store());
+        var store = new RetryingStore(s3.bucket(ShardStriping.INSTANCE), threads.store());
         var lake = new IcebergLake(
                 store,
                 threads.commits(),

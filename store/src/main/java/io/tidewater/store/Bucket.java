@@ -38,6 +38,11 @@ public interface Bucket {
         return 0;
     }
 
+    /** A key to read only to learn whether the stripe answers. */
+    default String unusedKeyIn(int stripe) {
+        return "probe";
+    }
+
     /** A page with {@code more} after it is never empty. */
     record Page(List<String> keys, boolean more) {}
 }

@@ -142,7 +142,7 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> probe(int stripe) {
-        String key = StripedBucket.unusedKeyIn(stripe);
+        String key = bucket.unusedKeyIn(stripe);
         return run(new Plan<>(Purpose.PROBE, key, 0, () -> bucket.get(key))).thenAccept(_ -> {});
     }
 

@@ -7,23 +7,16 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
-/**
- * Spreads shards over several buckets, to multiply the store's rate limits. A key's stripe follows from its root shard
- * number, so a shard and all that splits from it share a bucket. Keys of no shard live in the first.
- */
+/** Spreads keys over several buckets, to multiply the store's rate limits. */
 public final class StripedBucket implements Bucket {
-    private static final Pattern SHARD_KEY = Pattern.compile("(?:shards|objects|trash)/(\\d{1,9})");
-    /** Prefixes that stop before a shard number is complete, and so can match keys of any stripe. */
-    private static final Pattern ACROSS_SHARDS = Pattern.compile("[^/]*|(?:shards|objects|trash)/\\d*");
-
     private final List<Bucket> stripes;
+    private final Striping striping;
 
     /** Every node must give the same buckets in the same order. */
-    public StripedBucket(List<? extends Bucket> stripes) {
+    public StripedBucket(List<? extends Bucket> stripes, Striping striping) {
         this.stripes = List.copyOf(stripes);
+        this.striping = striping;
     }
 
     @Override
@@ -46,10 +39,10 @@ public final class StripedBucket implements Bucket {
         return bucketOf(key).getRange(key, offset, length);
     }
 
-    /** A shard's listing is one request. Only an audit lists across shards, and that asks every stripe. */
+    /** A group's listing is one request. Only an audit lists across groups, and that asks every stripe. */
     @Override
     public CompletableFuture<Page> list(String prefix, String startAfter) {
-        if (!ACROSS_SHARDS.matcher(prefix).matches()) {
+        if (!striping.spansGroups(prefix)) {
             return bucketOf(prefix).list(prefix, startAfter);
         }
         var pages =
@@ -92,16 +85,12 @@ public final class StripedBucket implements Bucket {
 
     @Override
     public int stripeOf(String key) {
-        return stripeOf(key, stripes.size());
+        return striping.stripeOf(key, stripes.size());
     }
 
-    public static int stripeOf(String key, int stripes) {
-        Matcher shard = SHARD_KEY.matcher(key);
-        return shard.lookingAt() ? Integer.parseInt(shard.group(1)) % stripes : 0;
-    }
-
-    static String unusedKeyIn(int stripe) {
-        return "objects/" + stripe + "/probe";
+    @Override
+    public String unusedKeyIn(int stripe) {
+        return striping.unusedKeyIn(stripe);
     }
 
     private Bucket bucketOf(String key) {

@@ -1,6 +1,6 @@
 package io.tidewater.verify;
 
-import static io.tidewater.core.Futures.await;
+import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.core.claim.Replay;

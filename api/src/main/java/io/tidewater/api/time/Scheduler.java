@@ -33,6 +33,13 @@ public interface Scheduler extends Executor {
         return done;
     }
 
+    /** Gives back {@code request}, which is cancelled unless it ends in time. */
+    default <T> CompletableFuture<T> cancelAfter(Duration patience, CompletableFuture<T> request) {
+        Timer timeout = schedule(patience, () -> request.cancel(false));
+        request.whenComplete((value, failure) -> timeout.cancel());
+        return request;
+    }
+
     /** The same outcome, delivered on this scheduler. */
     default <T> CompletableFuture<T> resume(CompletableFuture<T> elsewhere) {
         return elsewhere.whenCompleteAsync((value, failure) -> {}, this);

@@ -36,7 +36,7 @@ public final class StoredObjects implements AutoCloseable {
     private synchronized ObjectStore bucket(String url) {
         return buckets.computeIfAbsent(url, _ -> {
             opened.add(opener.apply(url));
-            return new RetryingStore(opened.getLast().bucket(), timers);
+            return new RetryingStore(opened.getLast().stripes().getFirst(), timers);
         });
     }
 

@@ -2,6 +2,7 @@ package io.tidewater.cli.command;
 
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.s3.S3Store;
@@ -46,7 +47,7 @@ public final class StoreFlags {
         try (S3Store s3 = S3Store.open(url, host);
                 var scheduler = new ThreadScheduler("store", thrown -> terminal.note("error: " + thrown))) {
             s3.checkOrder();
-            return reader.apply(new RetryingStore(s3.bucket(), scheduler));
+            return reader.apply(new RetryingStore(s3.bucket(ShardStriping.INSTANCE), scheduler));
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.client.routing;
 
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import java.util.LinkedHashMap;
@@ -80,8 +81,7 @@ public final class Operation implements Caller {
     /** Every step's value, in order. The first failure ends the operation without waiting for the others. */
     public <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> steps) {
         steps.forEach(this::require);
-        return CompletableFuture.allOf(steps.toArray(CompletableFuture<?>[]::new))
-                .thenApply(done -> steps.stream().map(CompletableFuture::join).toList());
+        return Futures.all(steps);
     }
 
     private void cancelRunning() {

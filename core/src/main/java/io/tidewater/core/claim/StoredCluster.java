@@ -1,6 +1,6 @@
 package io.tidewater.core.claim;
 
-import static io.tidewater.core.Futures.await;
+import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableName;

@@ -80,8 +80,8 @@ public final class BucketWatch {
             return;
         }
         String peer = peers.get(doubt.turn % peers.size());
-        CompletableFuture<List<Reply>> asked = env.transport().send(peer, List.of(new Call.ProbeBucket(bucket)));
-        loop.schedule(timing.failureTimeout(), () -> asked.cancel(false));
+        CompletableFuture<List<Reply>> asked = loop.cancelAfter(
+                timing.failureTimeout(), env.transport().send(peer, List.of(new Call.ProbeBucket(bucket))));
         asked.whenCompleteAsync(
                 (replies, failure) -> {
                     if (failure != null || !(replies.getFirst() instanceof Reply.Done)) {

@@ -228,12 +228,10 @@ public final class Membership {
         peer.nextPingNanos = loop.nanoTime()
                 + (peer.dead ? timing.failureTimeout() : timing.pingInterval(peers.size())).toNanos()
                 - timing.tick().toNanos() / 2;
-        CompletableFuture<List<Reply>> sent =
-                env.transport().send(peer.address, List.of(new Call.Ping(ownStatus.get())));
-        Scheduler.Timer timeout = loop.schedule(timing.failureTimeout(), () -> sent.cancel(false));
+        CompletableFuture<List<Reply>> sent = loop.cancelAfter(
+                timing.failureTimeout(), env.transport().send(peer.address, List.of(new Call.Ping(ownStatus.get()))));
         sent.whenCompleteAsync(
                 (replies, failure) -> {
-                    timeout.cancel();
                     peer.pinging = false;
                     peer.ticksUnanswered = Math.max(1, peer.ticksUnanswered);
                     if (failure == null

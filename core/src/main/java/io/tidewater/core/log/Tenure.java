@@ -2,12 +2,12 @@ package io.tidewater.core.log;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
-import io.tidewater.core.Futures;
 import io.tidewater.core.Settings;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.manifest.Manifest;

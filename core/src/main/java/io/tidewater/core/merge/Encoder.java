@@ -4,7 +4,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
@@ -109,8 +108,7 @@ public final class Encoder {
 
     private CompletableFuture<Lake.Encoded> encodeAt(String helper, Call.EncodePass pass) {
         CompletableFuture<List<Reply>> sent = env.transport().send(helper, List.of(pass));
-        Scheduler.Timer timeout = env.loop().schedule(patience, () -> sent.cancel(false));
-        return sent.whenComplete((_, _) -> timeout.cancel()).thenApply(replies -> {
+        return env.loop().cancelAfter(patience, sent).thenApply(replies -> {
             if (!(replies.getFirst() instanceof Reply.Encoded encoded)) {
                 throw new TidewaterException(ErrorCode.BUSY, helper + " did not take the pass");
             }

@@ -1,7 +1,7 @@
 package io.tidewater.core.merge;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
-import io.tidewater.core.Futures;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.store.Urgency;

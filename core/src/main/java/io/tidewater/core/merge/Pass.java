@@ -2,8 +2,8 @@ package io.tidewater.core.merge;
 
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
-import io.tidewater.core.Futures;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;

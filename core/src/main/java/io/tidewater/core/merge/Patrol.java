@@ -1,6 +1,6 @@
 package io.tidewater.core.merge;
 
-import io.tidewater.core.Futures;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Generations;

@@ -2,8 +2,8 @@ package io.tidewater.core.merge;
 
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
-import io.tidewater.core.Futures;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;

@@ -2,7 +2,7 @@ package io.tidewater.core.merge;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.Futures;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.manifest.Tablet;
 import java.util.LinkedHashMap;

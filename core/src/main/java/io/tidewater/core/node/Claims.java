@@ -4,12 +4,12 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Counters;
-import io.tidewater.core.Futures;
 import io.tidewater.core.claim.Replay;
 import io.tidewater.core.claim.Takeover;
 import io.tidewater.core.cluster.Directory;
@@ -286,9 +286,9 @@ final class Claims {
         } else if (successor != null && !successor.equals(mine)) {
             node.counters().increment(Counters.Count.HANDOVERS);
             LOG.info("handed shard {} to {}", id, successor.address());
-            CompletableFuture<List<Reply>> told =
-                    peers.send(successor.address(), List.of(new Call.AdoptShard(id.name())));
-            loop.schedule(node.settings().failureTimeout(), () -> told.cancel(false));
+            CompletableFuture<List<Reply>> told = loop.cancelAfter(
+                    node.settings().failureTimeout(),
+                    peers.send(successor.address(), List.of(new Call.AdoptShard(id.name()))));
             told.whenCompleteAsync(
                     (replies, failure) -> {
                         if (failure == null && replies.getFirst() instanceof Reply.Pong pong) {

@@ -5,7 +5,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.core.Futures;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.store.ObjectStore;

@@ -1,9 +1,9 @@
 package io.tidewater.core.pack;
 
 import io.tidewater.api.table.Generation;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
-import io.tidewater.core.Futures;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.log.Trimmer;

@@ -1,7 +1,7 @@
 package io.tidewater.core.sweep;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
-import io.tidewater.core.Futures;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.log.Trimmer;

@@ -1,7 +1,7 @@
 package io.tidewater.core.sweep;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
-import io.tidewater.core.Futures;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;

@@ -2,7 +2,7 @@ package io.tidewater.lake.object;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.Futures;
+import io.tidewater.api.time.Futures;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;

@@ -9,6 +9,7 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.cluster.ClusterOptions;
 import io.tidewater.cluster.LocalCluster;
 import io.tidewater.cluster.Member;
+import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.s3.S3Store;
@@ -95,7 +96,7 @@ public final class Rig implements AutoCloseable {
 
     /** The cluster's store, past the gate. */
     public ObjectStore store() {
-        return new RetryingStore(s3.bucket(), timers);
+        return new RetryingStore(s3.bucket(ShardStriping.INSTANCE), timers);
     }
 
     /** The sum of {@code tidewater_NAME_total} over the nodes, which must all be up. */

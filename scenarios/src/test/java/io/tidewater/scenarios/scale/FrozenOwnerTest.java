@@ -1,6 +1,6 @@
 package io.tidewater.scenarios.scale;
 
-import static io.tidewater.core.Futures.await;
+import static io.tidewater.api.time.Futures.await;
 import static io.tidewater.scenarios.rig.Patience.join;
 import static io.tidewater.scenarios.rig.Patience.until;
 import static java.nio.charset.StandardCharsets.UTF_8;

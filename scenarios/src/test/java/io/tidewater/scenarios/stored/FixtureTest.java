@@ -1,6 +1,6 @@
 package io.tidewater.scenarios.stored;
 
-import static io.tidewater.core.Futures.await;
+import static io.tidewater.api.time.Futures.await;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,6 +1,6 @@
 package io.tidewater.scenarios.stored;
 
-import static io.tidewater.core.Futures.await;
+import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.cluster.Directories;
 import io.tidewater.core.layout.Envelope;

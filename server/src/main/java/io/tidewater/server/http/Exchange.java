@@ -2,8 +2,8 @@ package io.tidewater.server.http;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.Futures;
 import io.tidewater.server.access.Grant;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;

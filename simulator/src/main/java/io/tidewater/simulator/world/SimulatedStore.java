@@ -1,9 +1,9 @@
 package io.tidewater.simulator.world;
 
+import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.simulator.world.StoreRequest.Verb;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
-import io.tidewater.store.StripedBucket;
 import io.tidewater.store.ThrottledException;
 import java.io.IOException;
 import java.time.Duration;
@@ -102,7 +102,7 @@ public final class SimulatedStore {
     public Rule<StoreRequest, Fate> cutBucket(int stripe, List<String> hosts, Fate fate) {
         return when(
                 request -> hosts.contains(request.sender().name())
-                        && StripedBucket.stripeOf(request.key(), STRIPES) == stripe,
+                        && ShardStriping.INSTANCE.stripeOf(request.key(), STRIPES) == stripe,
                 fate);
     }
 
@@ -283,8 +283,13 @@ public final class SimulatedStore {
         }
 
         @Override
+        public String unusedKeyIn(int stripe) {
+            return ShardStriping.INSTANCE.unusedKeyIn(stripe);
+        }
+
+        @Override
         public int stripeOf(String key) {
-            return StripedBucket.stripeOf(key, STRIPES);
+            return ShardStriping.INSTANCE.stripeOf(key, STRIPES);
         }
     }
 }

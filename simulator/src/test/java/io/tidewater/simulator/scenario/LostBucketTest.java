@@ -8,11 +8,11 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;
-import io.tidewater.store.StripedBucket;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -93,7 +93,7 @@ class LostBucketTest {
     }
 
     private int bucketOf(TableName table) {
-        return StripedBucket.stripeOf(
+        return ShardStriping.INSTANCE.stripeOf(
                 Keys.logOf(
                         story.cluster.auditors().history().manifestOf(table, 0).shard()),
                 SimulatedStore.STRIPES);

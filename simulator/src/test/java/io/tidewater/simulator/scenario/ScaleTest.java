@@ -2,9 +2,9 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.Futures;
 import io.tidewater.core.Settings;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.simulator.cluster.Machine;

@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.StoreProbe;
 import io.tidewater.store.StripedBucket;
+import io.tidewater.store.Striping;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -87,8 +88,13 @@ public final class S3Store implements AutoCloseable {
         }
     }
 
-    public Bucket bucket() {
-        return stripes.size() == 1 ? stripes.getFirst() : new StripedBucket(stripes);
+    /** All the buckets as one. */
+    public Bucket bucket(Striping striping) {
+        return stripes.size() == 1 ? stripes.getFirst() : new StripedBucket(stripes, striping);
+    }
+
+    public List<Bucket> stripes() {
+        return List.copyOf(stripes);
     }
 
     /** The first bucket's endpoint, unless it is AWS's own. Outside readers need it, and the region. */

@@ -42,7 +42,7 @@ class S3AnswersTest {
         server.start();
         store = S3Store.open(
                 "s3://lake", "http://127.0.0.1:" + server.getAddress().getPort(), "id", "secret");
-        bucket = store.bucket();
+        bucket = store.stripes().getFirst();
     }
 
     @AfterEach

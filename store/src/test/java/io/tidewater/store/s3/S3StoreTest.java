@@ -54,7 +54,7 @@ class S3StoreTest {
     void cancellingClosesTheConnection() throws IOException {
         try (var silent = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
                 var store = S3Store.open("s3://lake", "http://127.0.0.1:" + silent.getLocalPort(), "id", "secret")) {
-            var reply = store.bucket().get("k");
+            var reply = store.stripes().getFirst().get("k");
             try (var connection = silent.accept()) {
                 assertThat(connection.getInputStream().readNBytes(11))
                         .asString()

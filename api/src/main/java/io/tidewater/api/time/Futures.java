@@ -1,4 +1,4 @@
-package io.tidewater.core;
+package io.tidewater.api.time;
 
 import io.tidewater.api.error.TidewaterException;
 import java.util.List;
@@ -12,7 +12,7 @@ public final class Futures {
     /** The values in order, once every future has ended. */
     public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
         return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
-                .thenApply(_ -> futures.stream().map(CompletableFuture::join).toList());
+                .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
     }
 
     /** Blocks, so it is not for a loop. A failure is thrown with the code that it had. */

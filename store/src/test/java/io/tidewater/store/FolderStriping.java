@@ -1,0 +1,19 @@
+package io.tidewater.store;
+
+/** For keys of the form {@code objects/GROUP/NAME}. */
+final class FolderStriping implements Striping {
+    @Override
+    public int groupOf(String key) {
+        return spansGroups(key) ? 0 : Integer.parseInt(key.split("/", -1)[1]);
+    }
+
+    @Override
+    public boolean spansGroups(String prefix) {
+        return prefix.split("/", -1).length < 3;
+    }
+
+    @Override
+    public String unusedKeyIn(int group) {
+        return "objects/" + group + "/unused";
+    }
+}
