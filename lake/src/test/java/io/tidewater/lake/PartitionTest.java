@@ -8,10 +8,15 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
 import java.util.Random;
+import org.apache.avro.file.DataFileStream;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -140,6 +145,35 @@ class PartitionTest {
                 .hasMessageContainingAll(transform, reason)
                 .isInstanceOfSatisfying(
                         TidewaterException.class, e -> assertThat(e.code()).isEqualTo(ErrorCode.BAD_REQUEST));
+    }
+
+    @ParameterizedTest
+    @CsvSource({"größe, gr_xF6_xDFe", "潮, _x6F6E", "1st place, _1st_x20place"})
+    void aManifestSpellsAPartitionFieldInTheCharactersThatAvroAllows(String column, String spelt) throws IOException {
+        var table = new TestTable('"' + column + "\" string", column);
+        RowBatch rows = Rows.of(table.schema(), 2, i -> List.of("v" + i));
+        table.append(rows);
+        table.append(rows);
+
+        table.finish(table.startRewrite());
+
+        String manifest = table.store.objects.keySet().stream()
+                .filter(key -> key.endsWith(".working.avro"))
+                .findFirst()
+                .orElseThrow();
+        var bytes = new ByteArrayInputStream(table.store.objects.get(manifest));
+        try (var entries = new DataFileStream<>(bytes, new GenericDatumReader<GenericRecord>())) {
+            var file = (GenericRecord) entries.next().get("data_file");
+            assertThat(((GenericRecord) file.get("partition")).get(spelt)).hasToString("v0");
+        }
+        assertThat(table.stock().files(Expressions.equal(column, "v1"))).hasSize(1);
+        assertThat(table.stock().rows()).containsExactlyInAnyOrderElementsOf(Rows.asText(rows, rows));
+    }
+
+    @Test
+    void partitionFieldsThatAvroWouldSpellAlikeAreRefusedBeforeTheTableTakesRows() {
+        assertThatThrownBy(() -> new TestTable("\"1st\" int, _1st int", "1st", "_1st"))
+                .hasMessageContaining("would name two fields _1st");
     }
 
     @Test

@@ -1,5 +1,7 @@
 package io.tidewater.lake.iceberg;
 
+import static java.util.stream.Collectors.joining;
+
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -49,6 +51,14 @@ final class AvroFormat {
         Schema schema = AvroSchemaUtil.convert(type, name);
         schemaJson = schema.toString();
         rowWriter = InternalWriter.create(schema);
+    }
+
+    /** Avro's names are ASCII. Iceberg's library escapes all else but letters and digits, which Avro's C reader refuses. */
+    static String validName(String name) {
+        return AvroSchemaUtil.makeCompatibleName(name)
+                .chars()
+                .mapToObj(c -> c < 0x80 ? Character.toString(c) : "_x%X".formatted(c))
+                .collect(joining());
     }
 
     static Row row(@Nullable Object... values) {

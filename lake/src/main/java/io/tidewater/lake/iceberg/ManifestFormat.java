@@ -23,11 +23,14 @@ final class ManifestFormat {
     private final Map<String, String> header;
 
     ManifestFormat(PartitionSpec spec) {
+        var partition = StructType.of(spec.partitionType().fields().stream()
+                .map(field -> optional(field.fieldId(), AvroFormat.validName(field.name()), field.type()))
+                .toList());
         var file = StructType.of(
                 DataFile.CONTENT.asRequired(),
                 DataFile.FILE_PATH,
                 DataFile.FILE_FORMAT,
-                required(DataFile.PARTITION_ID, DataFile.PARTITION_NAME, spec.partitionType()),
+                required(DataFile.PARTITION_ID, DataFile.PARTITION_NAME, partition),
                 DataFile.RECORD_COUNT,
                 DataFile.FILE_SIZE,
                 DataFile.COLUMN_SIZES,

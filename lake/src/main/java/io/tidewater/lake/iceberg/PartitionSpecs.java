@@ -8,10 +8,12 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.exceptions.ValidationException;
 
@@ -52,12 +54,23 @@ public final class PartitionSpecs {
                 // Columns are never renamed, and one that was added later must not change what a term means.
                 add(builder, shape.schemas.getFirst(), term.strip());
                 spec = builder.build();
+                requireDistinctInAvro(spec);
             } catch (IllegalArgumentException | ValidationException | TidewaterException e) {
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST, "cannot partition by " + term + ": " + e.getMessage(), e);
             }
         }
         return spec;
+    }
+
+    private static void requireDistinctInAvro(PartitionSpec spec) {
+        var names = new HashSet<String>();
+        for (PartitionField field : spec.fields()) {
+            String name = AvroFormat.validName(field.name());
+            if (!names.add(name)) {
+                throw new IllegalArgumentException("a manifest would name two fields " + name + "; rename a column");
+            }
+        }
     }
 
     private static void add(PartitionSpec.Builder spec, Schema schema, String term) {
