@@ -13,6 +13,10 @@ final class SchemaRules {
     /** Iceberg keeps the ids at the top of the range for its metadata columns. */
     private static final int MAX_ID = Integer.MAX_VALUE - 201;
 
+    /** Spark takes these for Iceberg's metadata columns, and fails on a table's own, which could never be renamed. */
+    private static final Set<String> RESERVED_NAMES =
+            Set.of("_file", "_pos", "_deleted", "_spec_id", "_partition", "_row_id", "_last_updated_sequence_number");
+
     private final Set<Integer> ids = new HashSet<>();
 
     /** Iceberg indexes fields by dotted path, and Spark ignores case, so paths must differ by more than that. */
@@ -71,6 +75,9 @@ final class SchemaRules {
         }
         if (name.isEmpty()) {
             throw refuse(path, "has an empty name");
+        }
+        if (RESERVED_NAMES.contains(path)) {
+            throw refuse(path, "has a name that Iceberg reserves, so Spark could not read it: choose another");
         }
         if (name.codePoints().anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
             throw refuse(path, "has a control character or invalid Unicode in its name");

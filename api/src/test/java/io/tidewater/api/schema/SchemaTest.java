@@ -48,6 +48,7 @@ class SchemaTest {
             "id long                      | never closed
             id long, ID int               | "ID" appears twice
             a struct<b int>, "a.b" int    | "a.b" appears twice
+            id long, _deleted boolean     | "_deleted" has a name that Iceberg reserves
             p decimal(39,0)               | the precision is 1 to 38
             m map<list<int>, int>         | keys must be of a primitive type
             """)
