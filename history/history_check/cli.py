@@ -8,7 +8,7 @@ from contextlib import closing
 from pathlib import Path
 
 from history_check.judge.report import report
-from history_check.load.client import Client
+from history_check.load.client import ROUTES, Client
 from history_check.load.wire import Wire
 from history_check.load.workload import OwnStore, Workload
 from history_check.record import Recorder, read_record
@@ -26,6 +26,7 @@ def main() -> int:
     parser.add_argument("--settle", type=float, default=120, help="seconds that work may take after the load (120)")
     parser.add_argument("--splits", type=int, default=4, help="shards to split, which cannot be undone (4)")
     parser.add_argument("--ballast", action="store_true", help="also write a few megabytes a second")
+    parser.add_argument("--merges-soon", action="store_true", help="merge-age is well below --settle, so wait for it")
     parser.add_argument("--clock-error", type=float, default=0.1, help="most seconds between any two clocks (0.1)")
     parser.add_argument("--store", help="s3://BUCKET/PREFIX of a cluster with no other tables: it must end up empty")
     parser.add_argument("--retention", type=float, default=3600, help="with --store, the nodes' in seconds (3600)")
@@ -50,9 +51,9 @@ def _record(options: argparse.Namespace) -> None:
     wire = Wire(nodes, token, options.ca_file)
     with closing(Recorder(options.record)) as recorder:
         client = Client(wire, recorder)
-        replies = (client.attempt({"op": "routes", "doubted": [], "wait_millis": 0}, at=node) for node in nodes)
+        replies = (client.attempt(ROUTES, at=node) for node in nodes)
         if not any((reply := each)["result"] == "routes" for each in replies):
             raise ValueError(f"no node serves this client: {reply.get('message')}")
         signal.signal(signal.SIGTERM, lambda *_: client.stopping.set())
-        workload = Workload(client, options.splits, store, options.ballast)
+        workload = Workload(client, options.splits, store, options.ballast, options.merges_soon)
         workload.run(options.seconds, options.settle, options.clock_error)

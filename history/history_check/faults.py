@@ -14,7 +14,6 @@ from urllib.parse import urlsplit
 
 from history_check.load.client import Client
 
-NODES = ["node-0", "node-1", "node-2"]
 QUICK = ["freeze", "kill", "cut", "stop", "wipe", "freeze", "kill the store", "cut", "freeze", "kill all"]
 # A shard's heir starts to follow it only once ownership has been still for some seconds.
 AFTER_A_CALM = ["stutter and kill", "outrun the heirs", "old disk", "stutter", "freeze", "torn disk", "cut", "stop"]
@@ -35,6 +34,7 @@ class Faults:
         self._longest_freeze = longest_freeze
         self._client = client
         self._folder = folder
+        self._nodes = [f"node-{index}" for index in range(len(client.wire.nodes))]
         self._thread: threading.Thread | None = None
 
     def start(self) -> None:
@@ -49,7 +49,7 @@ class Faults:
         for fault, calm in cycle([(each, 0) for each in QUICK] + [(each, CALM_SECONDS) for each in AFTER_A_CALM]):
             if not self._recover() or self._client.stopping.wait(calm):
                 return
-            node = random.choice(NODES)
+            node = random.choice(self._nodes)
             self._client.recorder.note("fault", fault=fault, node=node)
             with suppress(ProcessLookupError, FileNotFoundError):  # it is being started again
                 self._inflict(fault, node)
@@ -87,7 +87,7 @@ class Faults:
             case "kill the store":
                 os.kill(self._pid("blob"), signal.SIGKILL)
             case "kill all":
-                for each in NODES:
+                for each in self._nodes:
                     os.kill(self._pid(each), signal.SIGKILL)
             case "stutter":
                 self._stutter(node)
@@ -115,7 +115,7 @@ class Faults:
         with ExitStack() as heirs:
             with self._frozen(node, then=signal.SIGCONT):
                 self._client.stopping.wait(random.uniform(0.4, 1))
-                for other in (each for each in NODES if each != node):
+                for other in (each for each in self._nodes if each != node):
                     heirs.enter_context(self._frozen(other, then=signal.SIGCONT))
             self._client.stopping.wait(random.uniform(0.3, 3))
             self._inflict("kill", node)

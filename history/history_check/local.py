@@ -12,7 +12,7 @@ from collections.abc import Iterator
 from contextlib import closing, contextmanager
 from pathlib import Path
 
-from history_check.faults import NODES, Faults
+from history_check.faults import Faults
 from history_check.judge.report import report
 from history_check.load.client import Client
 from history_check.load.wire import Wire
@@ -28,6 +28,8 @@ FEW_WORKERS = "workers=3"  # so that checkpoints queue, and passes copy pages
 def main() -> int:
     parser = argparse.ArgumentParser(prog="history/check-local", description=__doc__)
     parser.add_argument("--seconds", type=float, default=60, help="length of the load (60)")
+    parser.add_argument("--nodes", type=int, default=3, help="default: %(default)s")
+    parser.add_argument("--splits", type=int, default=4, help="shards to split (4)")
     parser.add_argument("--port", default="0", help="as for tidewater dev; by default, free ports")
     parser.add_argument("--blob-profile", default="none", help="none, s3 or s3-bad")
     parser.add_argument("--longest-freeze", type=float, default=15, metavar="SECONDS", help="default: %(default)s")
@@ -43,14 +45,16 @@ def main() -> int:
     record = folder / "history.jsonl.gz"
     quick = [*QUICK_CLEAN_UP, f"retention={options.retention}s"]
     settings = ([] if options.default_settings else [*quick, FEW_WORKERS]) + options.set
-    flags = ["--port", options.port, "--blob-profile", options.blob_profile, *(f"--set={each}" for each in settings)]
+    flags = ["--nodes", str(options.nodes), "--port", options.port, "--blob-profile", options.blob_profile]
+    flags += [f"--set={each}" for each in settings]
     with _dev_cluster(folder, flags), closing(Recorder(record)) as recorder:
         client = Client(Wire(os.environ["TIDEWATER_URL"].split(","), None, None), recorder)
         faults = Faults(client, folder, options.longest_freeze)
         can_empty = not (options.default_settings or options.skip_deletion) and importlib.util.find_spec("pyiceberg")
         store = OwnStore(os.environ["TIDEWATER_STORE"], options.retention) if can_empty else None
+        workload = Workload(client, options.splits, store, options.ballast, not options.default_settings)
         try:
-            Workload(client, 4, store, options.ballast).run(options.seconds, SETTLE_SECONDS, 0.1, faults.start)
+            workload.run(options.seconds, SETTLE_SECONDS, 0.1, faults.start)
         finally:
             faults.stop()
     passed = report(read_record(record))
@@ -64,7 +68,7 @@ def main() -> int:
 @contextmanager
 def _dev_cluster(folder: Path, flags: list[str]) -> Iterator[None]:
     """Starts the cluster, and puts its variables in this process's environment."""
-    command = [TIDEWATER, "dev", "--dir", str(folder), "--nodes", str(len(NODES)), *flags]
+    command = [TIDEWATER, "dev", "--dir", str(folder), *flags]
     with (folder / "dev.log").open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as dev:
         try:
             while "ready at" not in (output := (folder / "dev.log").read_text()):

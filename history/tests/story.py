@@ -35,8 +35,12 @@ def version(location: str, snapshots: int) -> Json:
     }
 
 
-def _table(schemas: int) -> Json:
-    return {"result": "table", "definition": {"id": "clicks-id", "schemas": [{}] * schemas}}
+def schema(*names: str) -> Json:
+    return {"fields": [{"name": name} for name in names]}
+
+
+def table(*schemas: Json) -> Json:
+    return {"result": "table", "definition": {"id": "clicks-id", "schemas": list(schemas)}}
 
 
 class Story(dict[str, Event]):
@@ -55,13 +59,16 @@ class Story(dict[str, Event]):
         self._add("end", "end", {})
 
     def _write_and_checkpoint(self) -> None:
-        self._add("create", "create_table", TABLE, _table(1))
+        self._add("create", "create_table", TABLE, table(schema("id")))
         self._open("open", "old", token=1, next_offset=0)
-        self._append("first append", FIRST, 0, {"result": "appended"})
+        self._append("first append", FIRST, 0, {"result": "appended", "next_offset": 2})
         self._add("first checkpoint", "checkpoint", TABLE | {"resumed": False}, self._progress("v1", 1))
         self._add("first version", "version", receipt("v1", 1), rows(FIRST))
         self._add("first look-up", "lookup", {"table": "web.clicks", "fresh": False}, version("v1", 1))
-        self._append("second append", SECOND, 2, {"result": "appended"})
+        self._append("second append", SECOND, 2, {"result": "appended", "next_offset": 5})
+        for place, (name, batch, offset) in enumerate([("first copy", FIRST, 0), ("second copy", SECOND, 2)]):
+            reply = {"result": "appended", "next_offset": offset + batch[1]}
+            self._append(name, batch, offset, reply, together=1, place=place)
         self._scan("scan", FIRST, SECOND)
         self._scan("filtered scan", SECOND, first_batch=2, last_batch=2)
         self._add("count", "count", TABLE, {"result": "count", "count": 5})
@@ -75,6 +82,9 @@ class Story(dict[str, Event]):
         self._add("fresh look-up", "lookup", {"table": "web.clicks", "fresh": True}, version("v2", 2))
         self._add("checkpoint", "checkpoint", TABLE | {"resumed": False}, self._progress("v2", 3))
         self._add("version", "version", receipt("v2", 3), rows(FIRST, SECOND))
+        picked = {"picked": 2, "picked_batches": [SECOND]}
+        self._add("filtered version", "version", receipt("v2", 3), rows(FIRST, SECOND) | picked)
+        self._add("pinned", "pinned", receipt("v1", 1), version("v1", 1))
         self._add("version again", "version", receipt("v2", 3), rows(FIRST, SECOND))
         self._scan("base scan", FIRST, SECOND, base_only=True)
         self._add("resumed", "checkpoint", TABLE | {"resumed": True}, self._progress("v2", 3))
@@ -92,9 +102,18 @@ class Story(dict[str, Event]):
 
     def _change_owner_and_schema(self) -> None:
         for name, epoch, owner in [("owner", 1, "a"), ("new owner", 2, "b"), ("new owner again", 2, "b")]:
-            self._add(name, "read_tablet", TABLE, {"result": "tablet", "shard": "000", "epoch": epoch, "owner": owner})
-        self._add("alter", "alter_table", TABLE, _table(2))
-        self._add("describe", "describe_table", {"table": "web.clicks"}, _table(2))
+            self._ask_owner(name, "000", epoch, owner)
+        self._ask_owner("child", "000a", 1, "b")
+        self._ask_owner("child again", "000a", 1, "b")
+        routes = [{"start": 0, "end": 7}, {"start": 7, "end": 2**32}]
+        self._add("routes", "routes", {}, {"result": "routes", "routes": routes})
+        old, new = schema("id"), schema("id", "url")
+        self._add("alter", "alter_table", TABLE | {"from_schema_id": 0, "schema": new}, table(old, new))
+        self._add("describe", "describe_table", {"table": "web.clicks"}, table(old, new))
+
+    def _ask_owner(self, name: str, shard: str, epoch: int, owner: str) -> None:
+        reply = {"result": "tablet", "shard": shard, "epoch": epoch, "owner": owner}
+        self._add(name, "read_tablet", TABLE | {"tablet": 0}, reply)
 
     def _drop_a_table(self) -> None:
         self._add("second create", "create_table", DROPPED, {"result": "table"})
@@ -110,11 +129,11 @@ class Story(dict[str, Event]):
         self._add(name, "open_stream", request, {"result": "opened", "stream": stream})
         self._add(f"{name}'s session", "session", {"writer": writer, "stream": stream})
 
-    def _append(self, name: str, batch: list[int], offset: int, reply: Json, spoiled: bool = False) -> None:
+    def _append(self, name: str, batch: list[int], offset: int, reply: Json, **notes: Any) -> None:
         number, count, _, digest = batch
         place = {"stream": "s", "life": 0, "writer": "old", "token": 1, "offset": offset, "sequence": number}
-        contents = {"batch": number, "count": count, "digest": digest, "cursor": f"cursor-{number}", "spoiled": spoiled}
-        self._add(name, "append", TABLE | place | contents, reply)
+        contents = {"batch": number, "count": count, "digest": digest, "cursor": f"cursor-{number}", "spoiled": False}
+        self._add(name, "append", TABLE | place | contents | notes, reply)
 
     def _scan(self, name: str, *batches: list[int], **options: Any) -> None:
         self._add(name, "scan", {"table": "web.clicks", "base_only": False} | options, rows(*batches))

@@ -6,7 +6,7 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from story import FENCED, FIRST, REFUSED, SECOND, UNKNOWN, Story, error, receipt, rows, version
+from story import FENCED, FIRST, REFUSED, SECOND, UNKNOWN, Story, error, receipt, rows, schema, table, version
 
 from history_check.judge.facts import Facts
 from history_check.judge.report import Verdict, judge, report
@@ -58,6 +58,8 @@ LIES: list[tuple[str, str, Lie]] = [
     ("OffsetsAreExact", "a stored batch is not counted", reopens(next_offset=5, cursor="cursor-2")),
     ("OffsetsAreExact", "the cursor is stale", reopens(cursor="cursor-2")),
     ("OffsetsAreExact", "an old token is acknowledged", replies("fenced append", {"result": "appended"})),
+    ("RepliesMatchTheirCalls", "another call's reply", says("first copy", next_offset=5)),
+    ("OneRequestKeepsItsOrder", "a batch overtakes", replies("second copy", error("offset_gap"))),
     ("StreamsAreListedExactly", "a stream is left out", says("streams", streams=[])),
     ("StreamsAreListedExactly", "an old offset", says("streams", streams=[{"name": "s", "next_offset": 2}])),
     ("LowerEpochsAreFenced", "an earlier attempt takes over", says("outdated open", result="opened")),
@@ -67,6 +69,8 @@ LIES: list[tuple[str, str, Lie]] = [
     ("FreshLookUpsCoverEarlierWrites", "a stale version", replies("fresh look-up", version("v1", 1))),
     ("ReceiptsStayReadable", "a file goes early", replies("version again", {"result": "missing_file"})),
     ("StockReadersCanRead", "a file is damaged", replies("version again", {"result": "unreadable"})),
+    ("StockFiltersKeepTheirRows", "a file's bounds are wrong", says("filtered version", picked_batches=[])),
+    ("VersionsNeverChange", "a pinned name moves", replies("pinned", version("v3", 3))),
     ("VersionsNeverChange", "two reads differ", replies("version again", rows(FIRST))),
     ("BaseNeverGoesBack", "the catalog is behind", replies("look-up", version("v1", 1))),
     ("MergeCommitsAtMostOnce", "a generation is added again", snapshot(2, added="0:3-3")),
@@ -80,6 +84,8 @@ LIES: list[tuple[str, str, Lie]] = [
     ("LostClaimCommitsNothing", "the old owner answers", says("new owner again", epoch=1, owner="a")),
     ("LostClaimCommitsNothing", "an epoch has two owners", says("new owner again", owner="a")),
     ("LostClaimCommitsNothing", "the history forks", snapshot(1, id=999)),
+    ("SplitsStick", "the parent answers", says("child again", shard="000", epoch=2)),
+    ("RoutesCoverEveryPosition", "a half is left out", says("routes", routes=[{"start": 0, "end": 7}])),
     ("EverythingFinishes", "a writer hangs", lambda story: story["task"].request.update(finished=False)),
     ("EverythingFinishes", "the record is cut short", lambda story: story.pop("end")),
     ("FailuresAreExplicit", "a reply makes no sense", replies("describe", {"result": "malformed"})),
@@ -90,7 +96,14 @@ LIES: list[tuple[str, str, Lie]] = [
     ("DroppedTablesStayDropped", "a late copy revives a table", replies("late create", {"result": "table"})),
     ("ListingsAreComplete", "a table is left out", says("listing", names=[])),
     ("ListingsAreComplete", "a dropped table is listed", says("listing", names=["web.clicks", "web.gone"])),
-    ("SchemaChangesStick", "a column vanishes", says("describe", definition={"id": "clicks-id", "schemas": [{}]})),
+    ("SchemaChangesStick", "a column vanishes", replies("describe", table(schema("id")))),
+    ("SchemaChangesStick", "a schema is replaced", replies("describe", table(schema("id"), schema("id", "at")))),
+    ("SchemaChangesStick", "a change is not made", replies("alter", table(schema("id")))),
+    (
+        "SchemaChangesStick",
+        "a rival's change is made",
+        lambda story: story["alter"].request.update(schema=schema("at")),
+    ),
     ("OnlyLiveDataRemains", "an orphan stays", says("leftovers", keys=["objects/000/1/1-rows.pack"])),
 ]
 
@@ -132,7 +145,7 @@ def test_an_overtaken_empty_batch_may_be_lost_only_if_unacknowledged(outcome: st
     overtaking = story["unknown append"]
     overtaking.request["cursor"] = None
     empty = overtaking.request | {"batch": 9, "count": 0, "sequence": 2, "cursor": "cursor-9"}
-    story["empty append"] = replace(overtaking, request=empty, reply={"result": outcome})
+    story["empty append"] = replace(overtaking, request=empty, reply={"result": outcome, "next_offset": 5})
     reopens(cursor="cursor-2")(story)
     assert failed(story) == failures
 

@@ -57,7 +57,19 @@ def stock_readers_can_read(facts: Facts) -> Cases:
             yield f"{event} got {event.reply}" if event.outcome == UNREADABLE else None
 
 
+def stock_filters_keep_their_rows(facts: Facts) -> Cases:
+    """A reader that skips files by their bounds and partitions finds what it finds by reading them all."""
+    for event in facts.of("version", "rows"):
+        if "picked" in event.reply:
+            wanted = [entry for entry in event.reply["batches"] if entry[0] == event.reply["picked"]]
+            found = event.reply["picked_batches"]
+            yield None if found == wanted else f"{event} gave {found} with a filter, and {wanted} without"
+
+
 def versions_never_change(facts: Facts) -> Cases:
+    for event in facts.of("pinned", "version"):
+        location = event.reply["metadata_location"]
+        yield None if location == event.request["metadata_location"] else f"{event} gave another version, {location}"
     counts = _row_counts(facts)
     for table in facts.tables.values():
         reads = [(read.event.request["metadata_location"], read) for read in table.versions]

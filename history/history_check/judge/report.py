@@ -22,6 +22,8 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         writes.no_invented_rows,
         writes.reads_never_go_back,
         writes.offsets_are_exact,
+        writes.replies_match_their_calls,
+        writes.one_request_keeps_its_order,
         writes.streams_are_listed_exactly,
         writes.lower_epochs_are_fenced,
         writes.jobs_resume_where_they_stopped,
@@ -31,6 +33,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         checkpoints.fresh_look_ups_cover_earlier_writes,
         checkpoints.receipts_stay_readable,
         checkpoints.stock_readers_can_read,
+        checkpoints.stock_filters_keep_their_rows,
         checkpoints.versions_never_change,
         checkpoints.base_never_goes_back,
     ],
@@ -41,10 +44,11 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         checkpoints.no_checkpoint_state,
         checkpoints.false_tickets_fail,
     ],
-    "4. A node that has lost its claim commits nothing": [service.lost_claim_commits_nothing],
+    "4. A node that has lost its claim commits nothing": [service.lost_claim_commits_nothing, service.splits_stick],
     "5. Everything finishes, and nothing is silently dropped": [
         service.everything_finishes,
         service.failures_are_explicit,
+        service.routes_cover_every_position,
         service.tables_exist_until_dropped,
         service.dropped_tables_stay_dropped,
         service.listings_are_complete,
@@ -104,6 +108,7 @@ def _coverage(facts: Facts) -> list[str]:
     tables = facts.tables.values()
     appends = facts.of("append")
     acknowledged = {event.request["batch"]: event.request["count"] for event in facts.of("append", "appended")}
+    gathered = [event.request for event in facts.of("append", "appended") if "together" in event.request]
     claims = {(event.reply["shard"], event.reply["epoch"]) for event in facts.of("read_tablet", "tablet")}
     snapshots = {snapshot["id"]: snapshot for _, _, snapshot in checkpoints.snapshots_seen(facts)}
     unknown = Counter(event.outcome for event in facts.events if event.outcome in UNKNOWN_OUTCOMES)
@@ -113,8 +118,9 @@ def _coverage(facts: Facts) -> list[str]:
         schemas[event.reply["definition"]["id"]].append(len(event.reply["definition"]["schemas"]))
     counts = {
         "seconds": round(facts.events[-1].done),
-        "requests": sum(1 for event in facts.events if event.node),
+        "calls": sum(1 for event in facts.events if event.node),
         "batches acknowledged": len(acknowledged),
+        "of them beside other calls": len({each["batch"] for each in gathered}),
         "rows": sum(acknowledged.values()),
         "appends fenced": sum(1 for event in appends if event.outcome == "stream_fenced"),
         "opens": len(facts.of("session")),

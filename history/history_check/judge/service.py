@@ -1,9 +1,11 @@
 """Promises 4 and 5, and what the manual says of tables: fencing, progress and honest answers."""
 
+import json
+
 from history_check.judge.cases import Cases, never_differs, never_falls
 from history_check.judge.checkpoints import snapshots_seen
 from history_check.judge.facts import Facts
-from history_check.record import MALFORMED, UNKNOWN_OUTCOMES, Event
+from history_check.record import MALFORMED, UNKNOWN_OUTCOMES, Event, Json
 
 # What a well-formed request of this load may be answered, besides an unknown outcome.
 ANSWERS = {
@@ -42,6 +44,22 @@ def lost_claim_commits_nothing(facts: Facts) -> Cases:
     # Two owners that both published would fork the table's history.
     snapshots = {(table_id, each["sequence"], each["id"]): event for table_id, event, each in snapshots_seen(facts)}
     yield from never_differs("the snapshot", ((key[:2], event, key[2]) for key, event in snapshots.items()))
+
+
+def splits_stick(facts: Facts) -> Cases:
+    """A split adds a letter to the shard's name, so a shorter name is a parent that answers beside its children."""
+    answers = facts.of("read_tablet", "tablet")
+    yield from never_falls(
+        "a shard name of length",
+        (((each.request["table_id"], each.request["tablet"]), each, len(each.reply["shard"])) for each in answers),
+    )
+
+
+def routes_cover_every_position(facts: Facts) -> Cases:
+    for event in facts.of("routes", "routes"):
+        spans = sorted((route["start"], route["end"]) for route in event.reply["routes"])
+        tiled = [start for start, _ in spans] + [2**32] == [0] + [end for _, end in spans]
+        yield None if tiled else f"{event} gave {spans}"
 
 
 def everything_finishes(facts: Facts) -> Cases:
@@ -114,3 +132,17 @@ def schema_changes_stick(facts: Facts) -> Cases:
         "a schema count of",
         ((each.reply["definition"]["id"], each, len(each.reply["definition"]["schemas"])) for each in replies),
     )
+    schemas = [
+        ((event.reply["definition"]["id"], index), event, _columns(schema))
+        for event in replies
+        for index, schema in enumerate(event.reply["definition"]["schemas"])
+    ]
+    for event in facts.of("alter_table", "table"):
+        index = event.request["from_schema_id"] + 1
+        schemas.append(((event.request["table_id"], index), event, _columns(event.request["schema"])))
+        yield None if index < len(event.reply["definition"]["schemas"]) else f"{event} succeeded without its schema"
+    yield from never_differs("the schema", schemas)
+
+
+def _columns(schema: Json) -> str:
+    return json.dumps(schema["fields"], sort_keys=True).replace(" ", "")

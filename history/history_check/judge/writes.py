@@ -142,6 +142,25 @@ def offsets_are_exact(facts: Facts) -> Cases:
             yield table.lacks(read.event, read.held, stored.before(read.event.sent))
 
 
+def replies_match_their_calls(facts: Facts) -> Cases:
+    for event in facts.of("append", "appended"):
+        if "writer" in event.request:
+            end = event.request["offset"] + event.request["count"]
+            yield None if event.reply.get("next_offset") == end else f"{event} got {event.reply}, but ends at {end}"
+
+
+def one_request_keeps_its_order(facts: Facts) -> Cases:
+    """A batch that directly follows an acknowledged one of the same request cannot have met a gap."""
+    gathered = [event for event in facts.of("append") if "together" in event.request]
+    ends: set[tuple[int, str, int]] = set()
+    for event in sorted(gathered, key=lambda each: (each.request["together"], each.request["place"])):
+        request, writer, offset = (event.request[key] for key in ("together", "writer", "offset"))
+        if (request, writer, offset) in ends:
+            yield f"{event} overtook the batch before it, at offset {offset}" if event.outcome == "offset_gap" else None
+        if event.outcome == "appended":
+            ends.add((request, writer, offset + event.request["count"]))
+
+
 def streams_are_listed_exactly(facts: Facts) -> Cases:
     for event in facts.of("listed_stream", "streams"):
         listed = [each["next_offset"] for each in event.reply["streams"] if each["name"] == event.request["stream"]]

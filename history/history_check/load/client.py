@@ -1,20 +1,24 @@
 """A deliberately awkward client: it picks stale owners, sends copies, and never hangs up on a slow request."""
 
+import itertools
 import json
 import queue
 import random
 import threading
 import time
 import traceback
+from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
 
+from history_check.load.carpool import Call, Carpool
 from history_check.load.wire import Wire
 from history_check.record import UNKNOWN_OUTCOMES, Json, Recorder, outcome
 
 PATIENCE_SECONDS = 1.5
 READ_PATIENCE_SECONDS = 4.0
+ROUTES = {"op": "routes", "doubted": [], "wait_millis": 0}
 
 
 class Client:
@@ -22,7 +26,9 @@ class Client:
         self.wire = wire
         self.recorder = recorder
         self.stopping = threading.Event()
-        self._owners: dict[tuple[str, int], list[str]] = {}
+        self.carpool = Carpool(self._send_gathered)
+        self._owners: dict[tuple[str, int], list[str]] = defaultdict(list)
+        self._requests = itertools.count(1)
 
     def pause(self, most_seconds: float) -> bool:
         """Waits a random while, and says whether the load goes on."""
@@ -60,16 +66,33 @@ class Client:
 
     def attempt(self, request: Json, note: Json | None = None, at: str | None = None) -> Json:
         """Sends one copy: direct to `at`, or else by a route drawn at random."""
-        owners = self._owners.setdefault((request.get("table", ""), request.get("tablet", 0)), [])
-        node, direct = (at, True) if at else self._draw_route(owners)
+        calls = [(request, note or {})]
+        if at:
+            return self._send(calls, at, direct=True)[0]
+        if request["op"] == "append" and random.random() < 0.3:
+            return self.carpool.ride(calls)[0]
+        return self._send(calls, *self._draw_route(self._owners_of(request)))[0]
+
+    def _send_gathered(self, calls: list[Call]) -> list[Json]:
+        together = {"together": next(self._requests)}
+        placed = [(request, note | together | {"place": place}) for place, (request, note) in enumerate(calls)]
+        return self._send(placed, random.choice(self.wire.nodes), direct=random.random() < 0.2)
+
+    def _send(self, calls: list[Call], node: str, direct: bool) -> list[Json]:
         sent = self.recorder.now()
-        reply = self.wire.send(node, "/v1/calls", {"calls": [request]}, _only_reply, direct)
-        recorded = {key: value for key, value in request.items() if key != "rows"} | (note or {})
-        self.recorder.add(request["op"], sent, recorded, reply, node, direct)
-        owner = (reply.get("route") or {}).get("address") or reply.get("owner")
-        if owner in self.wire.nodes and owners[-1:] != [owner]:
-            owners.append(owner)
-        return reply
+        body = {"calls": [request for request, _ in calls]}
+        answer = self.wire.send(node, "/v1/calls", body, partial(_replies, len(calls)), direct)
+        replies: list[Json] = answer.get("replies") or [answer] * len(calls)
+        for (request, note), reply in zip(calls, replies, strict=True):
+            recorded = {key: value for key, value in request.items() if key != "rows"} | note
+            self.recorder.add(request["op"], sent, recorded, reply, node, direct)
+            owner, owners = (reply.get("route") or {}).get("address") or reply.get("owner"), self._owners_of(request)
+            if owner in self.wire.nodes and owners[-1:] != [owner]:
+                owners.append(owner)
+        return replies
+
+    def _owners_of(self, request: Json) -> list[str]:
+        return self._owners[request.get("table", ""), request.get("tablet", 0)]
 
     def _draw_route(self, owners: list[str]) -> tuple[str, bool]:
         draw = random.random()
@@ -85,14 +108,14 @@ class Client:
         self.recorder.add(kind, sent, request, reply, node)
         return reply
 
-    def insist(self, read: Callable[[], Json]) -> None:
+    def insist(self, read: Callable[[], Json]) -> Json:
         """Repeats a read until it has a definite outcome, without sitting out a node that is gone."""
         replies: queue.SimpleQueue[Json] = queue.SimpleQueue()
         while True:
             self.spawn(lambda: replies.put(read()))
             with suppress(queue.Empty):
-                if outcome(replies.get(timeout=READ_PATIENCE_SECONDS)) not in UNKNOWN_OUTCOMES:
-                    return
+                if outcome(reply := replies.get(timeout=READ_PATIENCE_SECONDS)) not in UNKNOWN_OUTCOMES:
+                    return reply
                 time.sleep(0.2)
 
     def impatiently(self, read: Callable[..., object], *arguments: object) -> None:
@@ -100,6 +123,8 @@ class Client:
         self.spawn(partial(read, self, *arguments)).join(READ_PATIENCE_SECONDS)
 
 
-def _only_reply(content: bytes) -> Json:
-    (reply,) = json.loads(content)["replies"]
-    return dict(reply)
+def _replies(calls: int, content: bytes) -> Json:
+    replies = [dict(reply) for reply in json.loads(content)["replies"]]
+    if len(replies) != calls:
+        raise ValueError(f"{len(replies)} replies to {calls} calls")
+    return {"replies": replies}

@@ -116,6 +116,11 @@ def draw_value(column: Json) -> object:
     return KINDS[column["name"].partition("_")[0]].draw(column["type"])
 
 
+def with_bytes(row: Json) -> Json:
+    """For the Python client, which takes text in a binary column as its UTF-8 and not as Base64."""
+    return {name: plain_value(name, value) if name.startswith("bytes_") else value for name, value in row.items()}
+
+
 def plain_value(name: str, value: object) -> object:
     kind = KINDS.get(name.partition("_")[0])
     return kind.plain(value) if kind else value

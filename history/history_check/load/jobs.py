@@ -6,6 +6,7 @@ import random
 import signal
 import threading
 from collections.abc import Callable
+from contextlib import ExitStack
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import TYPE_CHECKING, Any
@@ -33,18 +34,20 @@ class Job:
     def __init__(self, client: "tidewater.Client") -> None:
         self._client = client
 
-    def write(self, table: str, stream: str, pages: dict[int, list[Json]], end: int) -> Json:
-        """Resumes from the stream's cursor. One from before `pages` is a violation, which the judge reports."""
-        with self._client.stream(table, stream) as writer:
-            resumed_at = int(writer.cursor or 0)
-            if resumed_at < min(pages):
-                return {"result": "resumed", "resumed_at": resumed_at}
-            for page in range(resumed_at, end):
-                if pages[page]:
-                    writer.append(pages[page], cursor=str(page + 1))
-                else:
-                    writer.append(cursor=str(page + 1))
-        return {"result": "appended", "resumed_at": resumed_at}
+    def write(self, tables: list[str], stream: str, pages: dict[int, list[list[Json]]], end: int) -> Json:
+        """A page has rows for each table. A cursor from before `pages` is a violation, which the judge reports."""
+        with ExitStack() as stack:
+            writers = [stack.enter_context(self._client.stream(table, stream)) for table in tables]
+            cursors = [int(writer.cursor or 0) for writer in writers]
+            if min(cursors) < min(pages):
+                return {"result": "resumed", "resumed_at": min(cursors)}
+            for page in range(min(cursors), end):
+                for writer, cursor, rows in zip(writers, cursors, pages[page], strict=True):
+                    if page >= cursor and rows:
+                        writer.append(rows, cursor=str(page + 1))
+                    elif page >= cursor:
+                        writer.append(cursor=str(page + 1))
+        return {"result": "appended", "resumed_at": min(cursors)}
 
     def checkpoint(self, table: str) -> Json:
         self._receipt = self._client.checkpoint(table)

@@ -3,10 +3,12 @@
 import importlib.util
 import random
 import threading
+from dataclasses import dataclass
 
 from history_check.load.client import Client
+from history_check.load.columns import with_bytes
 from history_check.load.jobs import Access, Job, JobProcess
-from history_check.load.rows import FIRST_FIELDS, describe_batch, make_rows, next_batch_id
+from history_check.load.rows import describe_batch, make_rows, next_batch_id
 from history_check.load.tables import Table
 from history_check.record import NO_REPLY, PYTHON_CLIENT, Json, outcome
 
@@ -19,13 +21,21 @@ def _new_process(client: Client) -> JobProcess:
     return JobProcess(Access(",".join(client.wire.nodes), client.wire.token, client.wire.ca_file))
 
 
-class Feed:
-    """A source of numbered pages. Rival jobs copy it into one stream, each resuming from the stream's cursor."""
+@dataclass
+class Part:
+    """One table's share of a page, and the append that stands for it in the record."""
 
-    def __init__(self, client: Client, table: Table) -> None:
+    rows: list[Json]
+    append: Json
+
+
+class Feed:
+    """A source of numbered pages. Rival jobs copy it into a stream of each table, and resume from the cursors."""
+
+    def __init__(self, client: Client, tables: list[Table]) -> None:
         self._client = client
-        self._table = table
-        self._pages: list[tuple[list[Json], Json]] = []
+        self._tables = tables
+        self._pages: list[list[Part]] = []
         self._acknowledged = 0
         self._lock = threading.Lock()
 
@@ -38,25 +48,25 @@ class Feed:
         recorder = self._client.recorder
         with self._lock:
             for _ in range(random.randint(1, 6)):
-                self._add_page()
+                self._pages.append([self._next_part(index) for index in range(len(self._tables))])
             first, end = self._acknowledged, len(self._pages)
-        pages = {page: self._pages[page][0] for page in range(first, end)}
+        pages = {page: [part.rows for part in self._pages[page]] for page in range(first, end)}
         sent = recorder.now()
-        reply = process.run(Job.write, self._table.name, "feed", pages, end)
-        recorder.add("job", sent, self._table.request("job", end=end), reply, PYTHON_CLIENT)
+        reply = process.run(Job.write, [table.name for table in self._tables], "feed", pages, end)
+        recorder.add("job", sent, self._tables[0].request("job", end=end), reply, PYTHON_CLIENT)
         stored = outcome(reply) == "appended"
-        for page in pages:
-            recorder.add("append", sent, self._pages[page][1], {"result": "appended" if stored else NO_REPLY})
+        for part in (part for page in pages for part in self._pages[page]):
+            recorder.add("append", sent, part.append, {"result": "appended" if stored else NO_REPLY})
         if stored:
             with self._lock:
                 self._acknowledged = max(self._acknowledged, end)
 
-    def _add_page(self) -> None:
-        batch = next_batch_id()
-        rows = make_rows(batch, random.choice([0, 1, 2, 5]), {"fields": FIRST_FIELDS})
-        last = self._pages[-1][1] if self._pages else {"offset": 0, "count": 0}
+    def _next_part(self, index: int) -> Part:
+        batch, table = next_batch_id(), self._tables[index]
+        rows = make_rows(batch, random.choice([0, 1, 2, 5]), table.schemas[-1])
+        last = self._pages[-1][index].append if self._pages else {"offset": 0, "count": 0}
         place = {"stream": "feed", "life": 0, "token": None, "offset": last["offset"] + last["count"]}
-        self._pages.append((rows, self._table.request("append", **place, **describe_batch(batch, rows))))
+        return Part([with_bytes(row) for row in rows], table.request("append", **place, **describe_batch(batch, rows)))
 
 
 def checkpoint_and_read(client: Client, tables: list[Table]) -> None:

@@ -3,6 +3,7 @@
 import importlib.metadata
 import importlib.util
 import multiprocessing
+import random
 from concurrent.futures import ProcessPoolExecutor
 
 from history_check.load import bucket
@@ -43,10 +44,13 @@ def _rows(location: str, properties: dict[str, str]) -> Json:
     from pyiceberg.table import StaticTable
 
     try:
-        rows = StaticTable.from_metadata(location, properties).scan().to_arrow().to_pylist()
+        table = StaticTable.from_metadata(location, properties)
+        rows = table.scan().to_arrow().to_pylist()
+        batch = random.choice(rows)["batch"] if rows else 0
+        picked = table.scan(f"batch = {batch}").to_arrow().to_pylist()
     except Exception as failure:  # noqa: BLE001 - recorded, and judged by its kind
         return {"result": _kind_of(failure), "message": repr(failure)[:300]}
-    return {"result": "rows", "batches": summarize(rows)}
+    return {"result": "rows", "batches": summarize(rows), "picked": batch, "picked_batches": summarize(picked)}
 
 
 def _kind_of(failure: Exception) -> str:

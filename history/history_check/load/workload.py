@@ -12,7 +12,7 @@ from functools import partial
 
 from history_check.load import checkpoints, library, reads, tables
 from history_check.load.checkpoints import Ticket
-from history_check.load.client import Client
+from history_check.load.client import ROUTES, Client
 from history_check.load.rows import next_batch_id
 from history_check.load.tables import Table
 from history_check.load.versions import VersionReader
@@ -35,8 +35,10 @@ class OwnStore:
 
 
 class Workload:
-    def __init__(self, client: Client, splits: int, store: OwnStore | None, ballast: bool) -> None:
+    def __init__(self, client: Client, splits: int, store: OwnStore | None, ballast: bool, merges_soon: bool) -> None:
+        """`merges_soon` says that the nodes' `merge-age` is short enough to wait for."""
         self._ballast = ballast
+        self._merges_soon = merges_soon
         self._store = store
         self._client = client
         self._splits = splits
@@ -48,6 +50,7 @@ class Workload:
             self._table("single", 1),
             self._table("other", 1),
             self._table("pair", 2, ["part"]),
+            self._table("hashed", 1, ["bucket(2, batch)", "truncate(32, place)"]),
             self._table("wide", 5),
         ]
         # Never checkpointed under load, so its rows live in the log, in packs and in background merges.
@@ -82,7 +85,7 @@ class Workload:
             self._start(f"creating {table.name}", partial(tables.create, client, table))
         if not self._settle(settle_seconds):
             return
-        self._start_actors()
+        self._start_actors(seconds)
         print("The load has begun.", file=sys.stderr)
         loaded()
         client.stopping.wait(seconds)
@@ -134,7 +137,7 @@ class Workload:
             finished &= not thread.is_alive()
         return finished
 
-    def _start_actors(self) -> None:
+    def _start_actors(self, seconds: float) -> None:
         for table in self._heavily_written():
             self._start_writers(table)
         for table in self._crowd:
@@ -150,7 +153,8 @@ class Workload:
         self._repeat("asking every node who owns a tablet", 1, 0.2, self._ask_owners)
         self._repeat("schema changes", 1, 2, lambda: tables.change_schema(self._client, self._draw_any()))
         self._repeat("dropping and creating", 1, 10, self._recycle)
-        self._repeat("splits", 1, 20, self._split)
+        self._repeat("splits", 1, 1.5 * seconds / (self._splits + 1), self._split)
+        self._repeat("asking for the routes", 1, 0.5, partial(self._client.impatiently, Client.attempt, ROUTES))
         self._repeat("reading receipts", 2, 0.3, self._read_receipt)
         self._repeat("checkpoints in one request", 1, 1, self._checkpoint_in_one_request)
         self._repeat("listings", 1, 0.5, partial(self._client.impatiently, reads.list_tables, self._namespace))
@@ -158,7 +162,7 @@ class Workload:
         if self._ballast:
             self._repeat("ballast", 1, 0, self._carry_ballast)
         if library.is_installed():
-            feed = library.Feed(self._client, self._busy[-1])
+            feed = library.Feed(self._client, [self._busy[-1], *self._crowd[:3]])
             self._start("a job that writes with the Python client", partial(feed.copy, 0.2))
             self._start("its rival", partial(feed.copy, 4))
             self._start(
@@ -273,13 +277,15 @@ class Workload:
             self._splits -= 1
             table = random.choice([*self._busy, self._unhurried])
             shard = self._client.call(table.request("read_tablet", tablet=random.randrange(table.tablets)))["shard"]
-            for route in self._client.call({"op": "routes", "doubted": [], "wait_millis": 0})["routes"]:
+            for route in self._client.call(ROUTES)["routes"]:
                 if route["shard"] == shard:
                     self._client.call({"op": "split_shard", "position": route["start"], "shard": shard})
 
     def _conclude(self, table: Table) -> None:
         client = self._client
         client.insist(partial(reads.scan, client, table.name, False))
+        if table is self._unhurried and self._merges_soon:
+            self._await_background_merges(table)
         ticket = checkpoints.seal(client, table)
         receipt = ticket and checkpoints.finish(client, ticket)
         if not receipt:
@@ -289,6 +295,12 @@ class Workload:
         client.insist(partial(reads.look_up, client, table.name, False))
         if self._versions.available:
             client.insist(partial(self._versions.read, receipt))
+
+    def _await_background_merges(self, table: Table) -> None:
+        """Nothing ever seals this table, and its rows must reach the base table all the same."""
+        stored = self._client.insist(partial(reads.count, self._client, table))["count"]
+        while _rows_in(self._client.insist(partial(reads.scan, self._client, table.name, True))) < stored:
+            time.sleep(1)
 
     def _walk_away(self) -> None:
         """Seals and never watches: the merge must be published all the same."""
@@ -315,3 +327,7 @@ class Workload:
         while (keys := self._versions.list_objects(store.url)) and time.monotonic() < deadline:
             time.sleep(1)
         self._client.recorder.add("leftovers", sent, {}, {"result": "keys", "keys": keys})
+
+
+def _rows_in(scan: Json) -> int:
+    return sum(rows for _, rows, _, _ in scan["batches"])

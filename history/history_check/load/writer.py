@@ -9,12 +9,11 @@ import uuid
 from dataclasses import dataclass
 from functools import partial
 
-from history_check.load.client import Client
+from history_check.load.carpool import Call
+from history_check.load.client import PATIENCE_SECONDS, Client
 from history_check.load.rows import describe_batch, make_rows, next_batch_id
 from history_check.load.tables import Table
 from history_check.record import Json, outcome
-
-Append = tuple[Json, Json]  # the request, and the note that is recorded with it
 
 
 @dataclass
@@ -37,7 +36,7 @@ class Writer:
         self._counts_epochs = random.random() < 0.5
         self._epochs = itertools.count(1) if self._counts_epochs else itertools.repeat(0)
         self._life = 0
-        self._sent: list[Append] = []
+        self._sent: list[Call] = []
 
     def run(self) -> None:
         """Writes until the load stops or the table is dropped, then settles the stream with a last open."""
@@ -69,18 +68,25 @@ class Writer:
         return session
 
     def _write(self, session: Session) -> bool:
-        """Sends up to three batches at once, so that they overtake each other."""
+        """Sends up to three batches at once: in one request, or apart so that they overtake each other."""
         outcomes: list[str] = []
         appends = [self._next(session, _draw_size()) for _ in range(random.choice([1, 1, 2, 3]))]
+        if len(appends) > 1 and random.random() < 0.5 and self._write_together(appends):
+            return True
 
-        def deliver(append: Append) -> None:
+        def deliver(append: Call) -> None:
             outcomes.append(self._deliver(append))
 
         for thread in [self._client.spawn(partial(deliver, append)) for append in appends]:
             thread.join()
         return set(outcomes) == {"appended"}
 
-    def _deliver(self, append: Append) -> str:
+    def _write_together(self, appends: list[Call]) -> bool:
+        replies: list[Json] = []
+        self._client.spawn(lambda: replies.extend(self._client.carpool.ride(appends))).join(PATIENCE_SECONDS)
+        return {outcome(reply) for reply in replies} == {"appended"}
+
+    def _deliver(self, append: Call) -> str:
         # A gap closes once the earlier batch, which another thread is sending, is stored.
         while (result := outcome(self._client.call(*append))) == "offset_gap":
             time.sleep(0.1)
@@ -137,17 +143,17 @@ class Writer:
             if outcome(reply) != "stream_fenced":
                 return None
 
-    def _next(self, session: Session, count: int) -> Append:
+    def _next(self, session: Session, count: int) -> Call:
         append = self._append(session, count, spoil=False)
         session.offset += count
         session.sequence += 1
         self._sent = [*self._sent[-20:], append]
         return append
 
-    def _spoiled(self, session: Session) -> Append:
+    def _spoiled(self, session: Session) -> Call:
         return self._append(session, 3, spoil=True)
 
-    def _append(self, session: Session, count: int, spoil: bool) -> Append:
+    def _append(self, session: Session, count: int, spoil: bool) -> Call:
         batch = next_batch_id()
         schemas = self._table.schemas
         schema_id = random.choice([len(schemas) - 1, random.randrange(len(schemas))])
