@@ -15,6 +15,7 @@ import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.Trash;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -84,12 +85,21 @@ class FormatDocumentTest {
         }
         String name = raw.getSimpleName().replaceAll("(?<=.)([A-Z])", "-$1").toLowerCase(Locale.ROOT);
         rules.put(name, raw.isRecord() ? fieldsOf(type) : choicesOf(raw));
-        return name;
+        return tagged(raw, name);
+    }
+
+    /** A member of a sealed type is stored with its tag, even in a field that can hold no other. */
+    private static String tagged(Class<?> type, String name) {
+        return Arrays.stream(LogRecord.class.getAnnotation(JsonSubTypes.class).value())
+                .filter(choice -> choice.value() == type)
+                .map(choice -> "[\"%s\", %s]".formatted(choice.name(), name))
+                .findFirst()
+                .orElse(name);
     }
 
     private String choicesOf(Class<?> sealed) {
         return Arrays.stream(sealed.getAnnotation(JsonSubTypes.class).value())
-                .map(choice -> "[\"%s\", %s]".formatted(choice.name(), nameOf(Wire.CBOR.constructType(choice.value()))))
+                .map(choice -> nameOf(Wire.CBOR.constructType(choice.value())))
                 .collect(joining(" / "));
     }
 
