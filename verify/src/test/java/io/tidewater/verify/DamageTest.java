@@ -71,9 +71,9 @@ class DamageTest {
 
         assertThat(findings.faults()).isEmpty();
         assertThat(findings.changed()).isFalse();
-        assertThat(findings.tables()).isEqualTo(4);
+        assertThat(findings.tables()).isEqualTo(6);
         assertThat(findings.baseRows()).isEqualTo(32);
-        assertThat(findings.unpublishedRows()).isEqualTo(17);
+        assertThat(findings.unpublishedRows()).isEqualTo(31);
         assertThat(findings.trash()).isNotEmpty();
         assertThat(findings.orphans()).isNotEmpty();
         assertThat(findings.strays()).isEmpty();

@@ -1,6 +1,7 @@
 package io.tidewater.scenarios.stored;
 
 import static io.tidewater.api.time.Futures.await;
+import static io.tidewater.scenarios.rig.Patience.until;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -32,7 +33,9 @@ import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.iceberg.BaseTable;
+import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StaticTableOperations;
+import org.apache.iceberg.Table;
 import org.apache.iceberg.data.IcebergGenerics;
 import org.apache.iceberg.data.Record;
 import org.apache.iceberg.inmemory.InMemoryFileIO;
@@ -44,6 +47,8 @@ import org.junit.jupiter.params.provider.MethodSource;
 class FixtureTest {
     static final Path FIXTURES = Path.of("../fixtures");
 
+    private static final int COMMITS_FOR_A_ROUND = 16;
+
     static List<Path> fixtures() throws IOException {
         try (Stream<Path> entries = Files.list(FIXTURES)) {
             return entries.filter(Files::isDirectory).sorted().toList();
@@ -53,13 +58,14 @@ class FixtureTest {
     @ParameterizedTest
     @MethodSource("fixtures")
     void opensWhole(Path fixture, @TempDir Path dir) throws IOException {
-        var options = Rig.brief(dir).withNodes(1).withNodeSettings(Map.of("store", Sample.STORE));
+        var options =
+                Rig.brief(dir).withNodes(1).withNodeSettings(Map.of("store", Sample.STORE, "merge-age", "10000d"));
         try (var rig = new Rig(options)) {
             rig.cluster().startStore();
             ObjectStore store = rig.store();
             upload(fixture, store);
 
-            // Before a node runs, since one would merge the rows and empty the trash, which are both long overdue.
+            // Before a node runs, since one would finish the sealed generations and empty the trash.
             Findings stored = Verifier.verify(store, _ -> {});
             assertThat(stored.faults()).isEmpty();
             assertThat(stored.strays()).isEmpty();
@@ -70,7 +76,9 @@ class FixtureTest {
             assertThat(bases).hasSameSizeAs(Sample.TABLES);
             for (int i = 0; i < bases.size(); i++) {
                 Sample.Table table = Sample.TABLES.get(i);
-                assertRows(readWithIceberg(store, bases.get(i).receipt().metadataLocation()), table, table.baseRows());
+                Table base = openWithIceberg(store, bases.get(i).receipt().metadataLocation());
+                assertRows(rowsOf(IcebergGenerics.read(base)), table, table.baseRows());
+                assertEverySnapshotReads(base);
             }
 
             rig.cluster().startNodes();
@@ -82,13 +90,40 @@ class FixtureTest {
                 assertRows(
                         client.scan(table.name(), ScanRequest.all()).readAll().rows(), table, table.rows());
                 assertRows(
-                        readWithIceberg(store, client.checkpoint(table.name()).metadataLocation()),
+                        rowsOf(IcebergGenerics.read(openWithIceberg(
+                                store, client.checkpoint(table.name()).metadataLocation()))),
                         table,
                         table.rows());
                 assertStreamsResume(client, table);
             }
+            assertMaintenanceGoesOn(rig);
             rig.killAndVerify();
         }
+    }
+
+    private static void assertEverySnapshotReads(Table base) throws IOException {
+        for (Snapshot snapshot : base.snapshots()) {
+            long rows = Long.parseLong(snapshot.summary().get("total-records"));
+            assertThat(rowsOf(IcebergGenerics.read(base).useSnapshot(snapshot.snapshotId())))
+                    .map(row -> row.getField("id"))
+                    .doesNotHaveDuplicates()
+                    .hasSize((int) rows);
+        }
+    }
+
+    /** A round folds the stored manifests and compacts the stored files, and commits expire the stored snapshots. */
+    private static void assertMaintenanceGoesOn(Rig rig) {
+        Tidewater client = rig.client();
+        long rows = client.count(Sample.COMPACTED, ScanRequest.all());
+        try (TableWriter writer = client.stream(Sample.COMPACTED, "later")) {
+            for (int commit = 0; commit < COMMITS_FOR_A_ROUND; commit++) {
+                writer.append(List.of(Map.of("id", -1))).join();
+                client.checkpoint(Sample.COMPACTED);
+            }
+        }
+        until("maintenance has run", () -> rig.counter("rewrites") > 0);
+        assertThat(client.scan(Sample.COMPACTED, ScanRequest.all()).readAll().rows())
+                .hasSize((int) rows + COMMITS_FOR_A_ROUND);
     }
 
     /** A writer that never noticed the outage goes on under its old token, and a new one finds the cursor. */
@@ -151,20 +186,23 @@ class FixtureTest {
         return fields;
     }
 
-    private static List<Record> readWithIceberg(ObjectStore store, String metadataLocation) throws IOException {
+    private static Table openWithIceberg(ObjectStore store, String metadataLocation) {
         var io = new InMemoryFileIO();
         for (String key : await(store.list(Keys.UPLOADS))) {
             await(store.find(key)).ifPresent(bytes -> io.addFile(store.locationOf(key), bytes));
         }
-        var table = new BaseTable(new StaticTableOperations(metadataLocation, io), "sample", _ -> {});
+        return new BaseTable(new StaticTableOperations(metadataLocation, io), "sample", _ -> {});
+    }
+
+    private static List<Record> rowsOf(IcebergGenerics.ScanBuilder scan) throws IOException {
         var rows = new ArrayList<Record>();
-        try (var reader = IcebergGenerics.read(table).build()) {
+        try (var reader = scan.build()) {
             reader.forEach(rows::add);
         }
         return rows;
     }
 
-    private static void upload(Path fixture, ObjectStore store) throws IOException {
+    static void upload(Path fixture, ObjectStore store) throws IOException {
         try (Stream<Path> files = Files.walk(fixture)) {
             for (Path file : files.filter(Files::isRegularFile).toList()) {
                 await(store.upload(fixture.relativize(file).toString(), Files.readAllBytes(file)));

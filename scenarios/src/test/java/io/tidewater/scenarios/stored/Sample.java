@@ -19,11 +19,20 @@ final class Sample {
     static final String COMPACTED = "sample.compacted";
     static final String EMPTY = "sample.empty";
 
+    // These names put the second tablet of one, and the home of the other, in the two halves of the shard 001aa.
+    static final String HASHED = "sample.hashed";
+    static final String CONFLICTS = "sample.conflicts";
+
     /** Each table's rows are numbered from 0, and the first {@code baseRows} are in its base table. */
     record Table(String name, int rows, int baseRows) {}
 
     static final List<Table> TABLES = List.of(
-            new Table(COMPACTED, 18, 18), new Table(EMPTY, 0, 0), new Table(SPREAD, 16, 8), new Table(TYPES, 15, 6));
+            new Table(COMPACTED, 18, 18),
+            new Table(CONFLICTS, 6, 0),
+            new Table(EMPTY, 0, 0),
+            new Table(HASHED, 8, 0),
+            new Table(SPREAD, 16, 8),
+            new Table(TYPES, 15, 6));
 
     static final String TYPES_COLUMNS = """
             id long not null, flag boolean, widened int, ratio float, mean double, price decimal(9,2),
@@ -40,6 +49,9 @@ final class Sample {
         var row = new HashMap<String, Object>(Map.of("id", id));
         if (table.equals(SPREAD)) {
             row.put("region", id % 2 == 0 ? "north" : "south");
+        } else if (table.equals(HASHED) && id % 3 != 1) {
+            row.put("sent", Instant.parse("1969-12-31T23:00:00Z").plusSeconds(1800 * id));
+            row.put("name", "naïve " + id);
         } else if (table.equals(TYPES) && id % 3 != 1) {
             row.put("flag", id % 2 == 0);
             row.put("widened", -id);

@@ -1,23 +1,37 @@
 package io.tidewater.scenarios.stored;
 
+import static io.tidewater.api.time.Futures.await;
 import static io.tidewater.scenarios.rig.Patience.until;
 import static io.tidewater.scenarios.stored.Sample.COMPACTED;
+import static io.tidewater.scenarios.stored.Sample.CONFLICTS;
 import static io.tidewater.scenarios.stored.Sample.EMPTY;
+import static io.tidewater.scenarios.stored.Sample.HASHED;
 import static io.tidewater.scenarios.stored.Sample.SPREAD;
 import static io.tidewater.scenarios.stored.Sample.TYPES;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.cluster.Route;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
 import io.tidewater.cluster.Member;
+import io.tidewater.core.claim.StoredCluster;
+import io.tidewater.core.manifest.Estate;
 import io.tidewater.scenarios.rig.Rig;
 import io.tidewater.scenarios.rig.StoreGate;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +52,7 @@ final class SampleWriter implements AutoCloseable {
             "gather", "5ms",
             "merge-age", "10000d",
             "pack-interval", "300ms",
+            "pack-fan-in", "1000000",
             "pack-retention", "300ms",
             "sweep-interval", "300ms");
 
@@ -63,12 +78,22 @@ final class SampleWriter implements AutoCloseable {
     void write() {
         rig.start();
         writeHistory();
-        node.kill();
-        node.set("retention", "2s").start();
-        rig.cluster().awaitSettled();
+        restartWith(Map.of("retention", "2s", "pack-fan-in", "2"));
+        settleASplit();
+        losePuts("/snapshots/");
+        writeConflicts();
+        restartWith(Map.of("pack-fan-in", SETTINGS.get("pack-fan-in")));
         writeUntrimmedLog();
         writeUnfinishedWork();
+        interruptASplit();
         node.kill();
+    }
+
+    private void restartWith(Map<String, String> settings) {
+        node.kill();
+        settings.forEach(node::set);
+        node.start();
+        rig.cluster().awaitSettled();
     }
 
     /** Versions, compaction, a drop, trash, one split that is settled and one whose packs are still in use. */
@@ -84,43 +109,114 @@ final class SampleWriter implements AutoCloseable {
         createAndDrop("sample.dropped");
 
         client.createTable(SPREAD, Schema.parse("id long not null, region string"), 2, List.of("region"));
-        appendToBothTablets();
+        appendToBothTablets(SPREAD);
         client.checkpoint(SPREAD);
+        client.createTable(
+                HASHED,
+                Schema.parse("id long not null, sent timestamptz, name string"),
+                2,
+                List.of("bucket(2, id)", "day(sent)", "truncate(3, name)"));
 
         client.createTable(TYPES, Sample.TYPES_COLUMNS);
         for (int commit = 0; commit < 2; commit++) {
             append(TYPES, "loader", 3);
             client.checkpoint(TYPES);
         }
-        appendAndPack();
+        appendAndPack(TYPES);
         splitHomeOf(TYPES);
+    }
+
+    private void settleASplit() {
+        String parent = splitHomeOf(COMPACTED);
+        until("the split is settled", () -> {
+            var estates = new ArrayList<Estate>();
+            new StoredCluster(rig.store()).forEachManifest(manifest -> estates.addAll(manifest.estates()));
+            return estates.stream().noneMatch(estate -> estate.ancestor().name().equals(parent));
+        });
+    }
+
+    /** Packs that are packed again, records that a replay must pass over, and cursors that arrive out of order. */
+    private void writeConflicts() {
+        String id = client.createTable(CONFLICTS, "id long not null").id();
+        TableName table = TableName.parse(CONFLICTS);
+        appendAndPack(CONFLICTS);
+        appendAndPack(CONFLICTS);
+        until(
+                "the packs are one",
+                () -> tablet(CONFLICTS, 0).generations().getFirst().packed().size() == 1);
+
+        StreamState old = call(new Call.OpenStream(table, id, 0, "loader", "old", 0)).stream();
+        call(batch(id, old, 0, 9, 0, "so long that CBOR writes it in parts ".repeat(200)));
+        StreamState open = call(new Call.OpenStream(table, id, 0, "loader", "new", 0)).stream();
+        call(new Call.OpenStream(table, id, 0, "loader", "new", 0));
+        call(batch(id, open, 0, 2, 0, Sample.cursor("loader", open.nextOffset())));
+        call(batch(id, open, 0, 1, 0, "overtaken"));
+        call(batch(id, open, -1, 3, 1, "repeated"));
+        refused(batch(id, open, -1, 4, 2, "overlapping"), ErrorCode.OFFSET_OVERLAP);
+        refused(batch(id, open, 1, 5, 1, "early"), ErrorCode.OFFSET_GAP);
+        refused(batch(id, old, 0, 10, 1, "fenced"), ErrorCode.STREAM_FENCED);
+        refused(new Call.DeleteStream(table, id, 0, "loader", old.token()), ErrorCode.STREAM_FENCED);
+    }
+
+    /** Rows that must never be read, so many rows from the stream's end. */
+    private static Call.Append batch(
+            String tableId, StreamState stream, int fromEnd, int sequence, int rows, String cursor) {
+        return new Call.Append(
+                TableName.parse(CONFLICTS),
+                tableId,
+                0,
+                stream.name(),
+                stream.token(),
+                stream.nextOffset() + fromEnd,
+                sequence,
+                0,
+                cursor,
+                RowFormat.JSONL,
+                "{\"id\": -1}\n".repeat(rows).getBytes(UTF_8));
+    }
+
+    private void refused(Call.Routed<?> call, ErrorCode code) {
+        assertThatThrownBy(() -> call(call))
+                .isInstanceOfSatisfying(
+                        TidewaterException.class, e -> assertThat(e.code()).isEqualTo(code));
     }
 
     /** With no more snapshots, the log keeps its records of each kind. */
     private void writeUntrimmedLog() {
-        losePuts("/snapshots/");
         client.addColumn(TYPES, "added", Type.parse("string"));
         client.widenColumn(TYPES, "widened", Type.parse("long"));
-        appendAndPack();
+        appendAndPack(TYPES);
         client.stream(EMPTY, "deleted").close();
         client.deleteStream(EMPTY, "deleted");
         createAndDrop("sample.dropped");
-        appendToBothTablets();
+        appendToBothTablets(SPREAD);
         client.checkpoint(SPREAD);
     }
 
     /** A sealed generation, a merge that is not published, an orphan, and rows that are only in the log. */
     private void writeUnfinishedWork() {
         losePuts(".metadata.json");
-        appendToBothTablets();
-        client.seal(SPREAD);
-        client.compact(SPREAD);
-        until(
-                "the second tablet has merged",
-                () -> tablet(SPREAD, 1).generations().isEmpty());
+        for (String table : List.of(SPREAD, HASHED)) {
+            appendToBothTablets(table);
+            client.seal(table);
+            client.compact(table);
+            until(
+                    "the second tablet has merged",
+                    () -> tablet(table, 1).generations().isEmpty());
+        }
         losePuts(".pack");
-        appendToBothTablets();
+        appendToBothTablets(SPREAD);
+        appendToBothTablets(HASHED);
         append(TYPES, "second", 3);
+    }
+
+    /** One child's first snapshot holds a merge and logged rows, and the other child has none. */
+    private void interruptASplit() {
+        Route parent = homeOf(CONFLICTS);
+        String saved = "shards/" + parent.shard() + "a/snapshots/";
+        rig.gate().hold(lost.and(request -> !request.puts(saved)));
+        client.async().router().call(new Call.SplitShard(parent.start(), parent.shard()));
+        until("one child has a snapshot", () -> !await(rig.store().list(saved)).isEmpty());
     }
 
     private void losePuts(String part) {
@@ -135,22 +231,22 @@ final class SampleWriter implements AutoCloseable {
         client.dropTable(table);
     }
 
-    private void appendAndPack() {
-        append(TYPES, "loader", 3);
-        var read = new Call.ReadTablet(TableName.parse(TYPES), null, 0, true);
+    private void appendAndPack(String table) {
+        append(table, "loader", 3);
+        var read = new Call.ReadTablet(TableName.parse(table), null, 0, true);
         until(
                 "the rows are in a pack",
                 () -> call(read).generations().getLast().logged().isEmpty());
     }
 
-    private void appendToBothTablets() {
+    private void appendToBothTablets(String table) {
         for (int tablet : List.of(0, 1)) {
             String stream = IntStream.iterate(0, i -> i + 1)
                     .mapToObj(i -> "job-" + i)
                     .filter(name -> HashSpace.tabletOf(name, 2) == tablet)
                     .findFirst()
                     .orElseThrow();
-            append(SPREAD, stream, 2);
+            append(table, stream, 2);
         }
     }
 
@@ -165,15 +261,20 @@ final class SampleWriter implements AutoCloseable {
         }
     }
 
-    private void splitHomeOf(String table) {
+    /** Gives the name of the shard that split. */
+    private String splitHomeOf(String table) {
+        Route parent = homeOf(table);
+        call(new Call.SplitShard(parent.start(), parent.shard()));
+        rig.cluster().awaitSettled();
+        return parent.shard();
+    }
+
+    private Route homeOf(String table) {
         long position = HashSpace.positionOf(TableName.parse(table), 0);
-        String shard = client.status().routes().stream()
+        return client.status().routes().stream()
                 .filter(route -> route.start() <= position && position < route.end())
                 .findFirst()
-                .orElseThrow()
-                .shard();
-        call(new Call.SplitShard(position, shard));
-        rig.cluster().awaitSettled();
+                .orElseThrow();
     }
 
     private Reply.TabletView tablet(String table, int index) {

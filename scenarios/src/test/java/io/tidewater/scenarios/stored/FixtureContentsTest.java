@@ -1,0 +1,118 @@
+package io.tidewater.scenarios.stored;
+
+import static io.tidewater.api.time.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.api.time.ThreadScheduler;
+import io.tidewater.api.wire.Wire;
+import io.tidewater.core.claim.StoredCluster;
+import io.tidewater.core.layout.Envelope;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.record.LogRecord;
+import io.tidewater.store.MemoryBucket;
+import io.tidewater.store.ObjectStore;
+import io.tidewater.store.RetryingStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Locale;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A real node writes the fixture, at its own pace, so this checks that it was caught in every state that was meant. */
+class FixtureContentsTest {
+    private final ThreadScheduler timers = new ThreadScheduler("store", Throwable::printStackTrace);
+    private final ObjectStore store = new RetryingStore(new MemoryBucket(Sample.STORE), timers);
+    private final List<Manifest> manifests = new ArrayList<>();
+
+    /** What opening the bucket reads: each shard's newest snapshot, and the records after it. */
+    private final List<JsonNode> snapshots = new ArrayList<>();
+
+    private final List<JsonNode> records = new ArrayList<>();
+
+    @BeforeEach
+    void read() throws IOException {
+        FixtureTest.upload(FixtureTest.FIXTURES.resolve("format-" + Envelope.FORMAT_VERSION), store);
+        new StoredCluster(store).forEachManifest(manifests::add);
+        for (String key : await(store.list(Keys.SHARDS))) {
+            String shard = key.substring(0, key.indexOf('/', Keys.SHARDS.length()));
+            String newest = await(store.list(shard + "/snapshots/")).getLast();
+            if (key.equals(newest)) {
+                snapshots.add(Envelope.SNAPSHOT.read(key, await(store.get(key)), JsonNode.class));
+            } else if (Keys.numberIn(key) > Keys.numberIn(newest)) {
+                Envelope.LOG
+                        .read(key, await(store.get(key)), JsonNode.class)
+                        .get("records")
+                        .forEach(records::add);
+            }
+        }
+    }
+
+    @AfterEach
+    void stop() {
+        timers.close();
+    }
+
+    @Test
+    void itsLogsHoldEveryKindOfRecord() {
+        assertThat(records)
+                .map(record -> record.get(0).asText())
+                .containsAll(Arrays.stream(Wire.recordsIn(LogRecord.class))
+                        .map(kind -> kind.getSimpleName().toLowerCase(Locale.ROOT))
+                        .toList());
+        assertEachIsFilled(records, "replaces", "obsolete", "schema", "details");
+    }
+
+    @Test
+    void itsSnapshotsHoldStreamsSplitsAndRowsAtEachStage() {
+        assertEachIsFilled(
+                snapshots,
+                "claim",
+                "streams",
+                "cursor",
+                "logged",
+                "packed",
+                "merges",
+                "details",
+                "manifest_list_key",
+                "estates",
+                "tombstones",
+                "ended_at_millis");
+    }
+
+    @Test
+    void aChildReadsItsAncestorsPackAndAnotherHasNoSnapshot() {
+        assertThat(manifests)
+                .anyMatch(child ->
+                        !await(store.list(Keys.snapshotsOf(child.shard()))).isEmpty()
+                                && child.holdings().packs().stream()
+                                        .anyMatch(pack -> !pack.key().startsWith(Keys.uploadsOf(child.shard()))))
+                .anyMatch(child ->
+                        await(store.list(Keys.snapshotsOf(child.shard()))).isEmpty()
+                                && child.holdings().unmergedBytes() > 0);
+    }
+
+    @Test
+    void itsBaseTablesHaveHistory() throws IOException {
+        var operations = new ArrayList<String>();
+        for (var table : new StoredCluster(store).tables()) {
+            operations.addAll(Wire.JSON
+                    .readTree(await(store.get(table.base().metadataKey())))
+                    .findValuesAsText("operation"));
+        }
+        assertThat(operations).contains("append", "replace").hasSizeGreaterThan(Sample.TABLES.size());
+    }
+
+    private static void assertEachIsFilled(List<JsonNode> trees, String... fields) {
+        for (String field : fields) {
+            assertThat(trees)
+                    .as(field)
+                    .flatMap(tree -> tree.findValues(field))
+                    .anyMatch(value -> value.isValueNode() || !value.isEmpty());
+        }
+    }
+}
