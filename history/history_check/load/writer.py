@@ -63,7 +63,7 @@ class Writer:
             self._list(session)
         elif 0.22 <= draw < 0.24 and self._counts_epochs:
             self._open_as_an_earlier_attempt()
-        elif not self._write(session):
+        elif not (self._write_or_give_up(session) if draw > 0.75 else self._write(session)):
             return self._open(self._life)
         return session
 
@@ -81,6 +81,13 @@ class Writer:
             thread.join()
         return set(outcomes) == {"appended"}
 
+    def _write_or_give_up(self, session: Session) -> bool:
+        """Sends one copy and no other, so that a refusal, however late it comes, must mean that nothing was stored."""
+        replies: list[Json] = []
+        append = self._next(session, _draw_size())
+        self._client.spawn(lambda: replies.append(self._client.attempt(*append))).join(random.uniform(0.3, 1))
+        return [outcome(reply) for reply in replies] == ["appended"]
+
     def _write_together(self, appends: list[Call]) -> bool:
         replies: list[Json] = []
         self._client.spawn(lambda: replies.extend(self._client.carpool.ride(appends))).join(PATIENCE_SECONDS)
@@ -96,7 +103,7 @@ class Writer:
         """Opens the stream while the old writer has batches in flight, and lets that writer carry on as a zombie."""
         for _ in range(random.randrange(3)):
             self._client.spawn(partial(self._client.attempt, *self._next(old, _draw_size())))
-        time.sleep(random.uniform(0, 0.03))
+        time.sleep(random.uniform(0, random.choice([0.03, 0.2])))
         new = self._open(self._life)
         if new:
             self._haunt(old, new)
