@@ -3,7 +3,8 @@
 `lake` encodes Parquet pages and Iceberg metadata itself, `formats` parses Arrow itself, and `store` builds its own S3
 requests. Their tests compare them with one Java library each, which shows that two programs agree and not that either
 is right. So a reader who had written none of it went through it beside the texts. A second reader did the same on the
-finished code, and looked at these notes only afterwards.
+finished code, and looked at these notes only afterwards. A third began from them and went elsewhere: to names, nesting,
+Spark's other read paths, and our own format's page.
 
 | text | version | compared with |
 | --- | --- | --- |
@@ -58,6 +59,35 @@ snapshot added a file, and the library's reader gives only sequence numbers. So 
 number of the version that was read, as Iceberg's own compaction does, and inherits its file sequence number. Where the
 two differ, a round added it.
 
+## What the third reading found, all fixed
+
+| where | what was wrong | test |
+| --- | --- | --- |
+| Avro | Names are ASCII, but Iceberg's library lets other letters through. Avro's C reader, 1.11, **refused every manifest** of a table partitioned by `größe`. They are now escaped; readers match by id. | `PartitionTest` |
+| Avro | Partition fields such as `1st` and `_1st` escape to one name. **The table took rows and could never commit them.** It is refused. | `PartitionTest` |
+| Iceberg | A column could be named `_deleted`, `_partition` or like another metadata column. Spark then failed on `select *`, and no column can be renamed. Those seven names are refused. | `SchemaTest` |
+| format page | A snapshot's `claim` is stored as `["claim", {…}]`, and the page said `{…}`. Its test derived the same mistake from the types. | `FormatDocumentTest` |
+| format page | It left out that text can be of indefinite length, that `open` resets `saved_at`, what `drop` and one tablet do to two counters, and how snapshot ids are derived. | `FixtureTest`, for the first two |
+| fixture | It had no refused append, no repacked pack, no `released` record, and no snapshot with a merge or logged rows. Nothing checked its contents, though one writing in seven would by chance have repacked its ancestor's pack away. | `FixtureContentsTest` |
+
+### Checking the format's page
+
+Comparing the page with the types shows the fields, and not the bytes or the rules. So a reader of about 230 lines of Python
+was written to follow the page, with switches for what only the code said. It is not kept. Two nodes ran for 70 s on a
+versioned MinIO bucket, which keeps trimmed objects, with kills, a split, drops, schema changes and misplaced appends. The
+reader replayed each log from one snapshot to the next, and compared the states.
+
+| of 352 snapshots | differ, by the old page | by the new |
+| --- | --- | --- |
+| the claim's shape, after each new claim | 9 | 0 |
+| a stream's `saved_at` | at least 56 | 0 |
+| **a stream's cursor** | 3 | 0 |
+| `installed_schemas`, `retired_through` | 12, 1 | 0 |
+
+The logs held all 18 kinds of record, 992 refused or repeated appends and packs to level 5. The reader's rows, from base
+tables, merges, packs and logs, were those that `scan` gave. Storing the claim without its tag would have been neater, but
+saves a few bytes a snapshot and changes a format that running clusters hold, so the page changed instead.
+
 ## Checked and right
 
 - The SDK retries nothing beneath our retries: one request for each call on a 503, 429, 500, 409, 400 or hang-up. A 409
@@ -83,6 +113,16 @@ None of Arrow's 135 fuzz cases raised anything but our own errors.
   infinity. And it does not wrap
   `truncate` at the lowest integers as Iceberg's Java library, and so Tidewater, does.
 
+- Spark's vectorized reader, which tables with nested columns never reach, read 1.3 million rows of 13 types whose pages go
+  from dictionaries to nulls to plain, before and after widening. So did PyIceberg. Spark's streaming read followed 40
+  commits and their compactions, and gave each row once.
+- 66 random nestings, required at any level and with fields named `element`, `key`, `list` and `array`, read the same in
+  Spark, Polars, pyarrow and our own Arrow output. So did twelve column names with dots, quotes, spaces and emoji in Spark,
+  Polars and PyIceberg, as plain columns and as partitions.
+- Of 100 boto3 calls with awkward keys, ranges, pages and multipart uploads, the blob service and MinIO differed on six. On
+  two, MinIO's paging repeats itself. Three are a reversed range, which HTTP lets a server ignore, and suffixes of an empty
+  object. The sixth is below.
+
 ## Left as it is
 
 | departure | why |
@@ -95,10 +135,12 @@ None of Arrow's 135 fuzz cases raised anything but our own errors.
 | `current-snapshot-id` is -1 for none | The specification's notes allow it, and Java writes it. |
 | Parquet's Brotli and old LZ4; Arrow's list views, run ends and nested dictionaries | Refused by name. |
 | The blob service checks no `x-amz-checksum-*` value | Nodes send none, and their objects carry checksums of their own. |
+| The blob service's reply to a bulk delete gives a key's carriage return unescaped | The key is deleted, and none of Tidewater's has one. |
+| A zero bound takes in both signs, so Spark's `min`, taken from manifests, gives -0.0 for 0.0 | They are equal in SQL, and an exact bound would let Java's order skip a file. |
 | Signatures are not corrected for a wrong clock | A node over 15 minutes out is cut off from the store, which is safe. |
 
 PyIceberg 0.11 also fails, with an error, on three things that the specifications allow: a filter on a widened column,
 whose old bounds are four bytes; a filter on a name with a dot; and two decimal partition fields of one type, the second
-of which Avro names by reference. [The catalog's page](../docs/catalog.md#tested-readers) lists them.
+of which Avro names by reference. Polars shares the first and the last. [The catalog's page](../docs/catalog.md#tested-readers) lists them.
 
 Nothing here ran against AWS itself.
