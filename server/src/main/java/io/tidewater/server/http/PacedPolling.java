@@ -6,6 +6,8 @@ import io.netty.channel.IoHandlerContext;
 import io.netty.channel.IoRegistration;
 import java.util.concurrent.locks.LockSupport;
 import java.util.function.IntSupplier;
+import java.util.function.LongConsumer;
+import java.util.function.LongSupplier;
 
 /**
  * Has an event loop of a crowded node look at its sockets at intervals, and not be woken for each request. Waking costs
@@ -19,25 +21,33 @@ final class PacedPolling implements IoHandler {
 
     private final IoHandler sockets;
     private final IntSupplier requestsUnderWay;
+    private final LongSupplier nanoTime;
+    private final LongConsumer parkNanos;
     private long polledNanos;
 
     PacedPolling(IoHandler sockets, IntSupplier requestsUnderWay) {
+        this(sockets, requestsUnderWay, System::nanoTime, LockSupport::parkNanos);
+    }
+
+    PacedPolling(IoHandler sockets, IntSupplier requestsUnderWay, LongSupplier nanoTime, LongConsumer parkNanos) {
         this.sockets = sockets;
         this.requestsUnderWay = requestsUnderWay;
+        this.nanoTime = nanoTime;
+        this.parkNanos = parkNanos;
     }
 
     @Override
     public int run(IoHandlerContext context) {
         if (context.canBlock() && requestsUnderWay.getAsInt() >= CROWD) {
-            LockSupport.parkNanos(polledNanos + INTERVAL_NANOS - System.nanoTime());
+            parkNanos.accept(polledNanos + INTERVAL_NANOS - nanoTime.getAsLong());
         }
-        polledNanos = System.nanoTime();
+        polledNanos = nanoTime.getAsLong();
         return sockets.run(context);
     }
 
     @Override
     public void initialize() {
-        polledNanos = System.nanoTime();
+        polledNanos = nanoTime.getAsLong();
         sockets.initialize();
     }
 

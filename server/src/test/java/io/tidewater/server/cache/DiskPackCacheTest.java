@@ -8,6 +8,9 @@ import java.nio.file.Path;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -30,6 +33,26 @@ class DiskPackCacheTest {
             cache.evict("objects/1");
             assertThat(packFiles()).hasSize(1);
             assertThat(cache.sizeBytes()).isEqualTo(1_000_000);
+        }
+    }
+
+    @Test
+    void aPackIsFlushedToDiskButNotOnItsWritersThread() throws Exception {
+        var flusher = new CompletableFuture<Long>();
+        try (var cache = new DiskPackCache(dir, 1000);
+                var recording = new RecordingStream()) {
+            recording.enable("jdk.FileForce").withoutThreshold();
+            recording.onEvent(force -> {
+                if (Path.of(force.getString("path")).startsWith(dir)) {
+                    flusher.complete(force.getThread().getJavaThreadId());
+                }
+            });
+            recording.startAsync();
+
+            cache.put("pack", pack(0, 100));
+
+            assertThat(flusher.get(1, TimeUnit.MINUTES))
+                    .isNotEqualTo(Thread.currentThread().threadId());
         }
     }
 

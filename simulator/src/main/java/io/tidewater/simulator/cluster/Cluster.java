@@ -26,6 +26,8 @@ public final class Cluster {
     private final Auditors auditors;
     private final List<Machine> machines = new ArrayList<>();
     private final Set<TableName> unencodable = new HashSet<>();
+    private final List<Runnable> starvedChores = new ArrayList<>();
+    private boolean choresStarve;
     private double slowestTaskMillis = QUICK_TASK_MILLIS;
 
     public Cluster(World world, Settings settings) {
@@ -86,6 +88,19 @@ public final class Cluster {
         return world.dice().millis(0.01, slowestTaskMillis);
     }
 
+    /** Leaves no processor time for any node's chores, as a flood of appends does. */
+    public void starveChores() {
+        choresStarve = true;
+    }
+
+    void whenChoresRun(Runnable start) {
+        if (choresStarve) {
+            starvedChores.add(start);
+        } else {
+            start.run();
+        }
+    }
+
     /** Makes every pass over this table fail. */
     public void breakEncodingOf(TableName table) {
         unencodable.add(table);
@@ -102,6 +117,9 @@ public final class Cluster {
         network.heal();
         unencodable.clear();
         slowestTaskMillis = QUICK_TASK_MILLIS;
+        choresStarve = false;
+        starvedChores.forEach(Runnable::run);
+        starvedChores.clear();
         machines.forEach(Machine::wake);
     }
 }

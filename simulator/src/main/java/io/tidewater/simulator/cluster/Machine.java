@@ -66,7 +66,7 @@ public final class Machine {
         var environment = new Environment(
                 process,
                 threads,
-                threads,
+                chore -> cluster.whenChoresRun(() -> threads.execute(chore)),
                 threads,
                 () -> 0,
                 store,

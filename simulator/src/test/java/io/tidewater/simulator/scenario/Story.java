@@ -96,6 +96,15 @@ final class Story implements AutoCloseable {
         await(other.open(ORDERS, other.host().name()).thenCompose(writer -> writer.append(rows)));
     }
 
+    void writeTo(int tablet, int rows) {
+        String stream = IntStream.iterate(0, i -> i + 1)
+                .mapToObj(i -> "filler-" + i)
+                .filter(name -> HashSpace.tabletOf(name, tablet(0).definition().tablets()) == tablet)
+                .findFirst()
+                .orElseThrow();
+        await(newClient().open(ORDERS, stream).thenCompose(writer -> writer.append(rows)));
+    }
+
     void checkpoint() {
         await(newClient().checkpoint(ORDERS));
     }
@@ -174,13 +183,7 @@ final class Story implements AutoCloseable {
     /** Writes one more row, and runs until the log is trimmed past its present end and everything that can be deleted has been. */
     void cleanUp() {
         long end = manifest().position();
-        String intoTheHome = IntStream.iterate(0, i -> i + 1)
-                .mapToObj(i -> "filler-" + i)
-                .filter(stream ->
-                        HashSpace.tabletOf(stream, tablet(0).definition().tablets()) == 0)
-                .findFirst()
-                .orElseThrow();
-        await(newClient().open(ORDERS, intoTheHome).thenCompose(writer -> writer.append(1)));
+        writeTo(0, 1);
         until(() -> cluster.auditors()
                         .history()
                         .newestSnapshotOf(manifest().shard())
