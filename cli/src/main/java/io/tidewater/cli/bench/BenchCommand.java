@@ -6,8 +6,8 @@ import io.tidewater.bench.BenchOptions;
 import io.tidewater.bench.load.Part;
 import io.tidewater.bench.report.Report;
 import io.tidewater.cli.command.Action;
+import io.tidewater.cli.command.ClusterFlags;
 import io.tidewater.cli.command.Exit;
-import io.tidewater.cli.command.Secrets;
 import io.tidewater.cli.serve.NodeFlags;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.store.s3.S3Store;
@@ -78,10 +78,16 @@ public final class BenchCommand extends Action {
             description = "With one --endpoint for each bucket of a striped cluster: its buckets, in that order.")
     private @Nullable String store;
 
-    @Option(names = "--token-file", paramLabel = "FILE", description = "With --url. Or set TIDEWATER_TOKEN.")
+    @Option(
+            names = "--token-file",
+            paramLabel = "FILE",
+            description = "With --url. Or set TIDEWATER_TOKEN_FILE or TIDEWATER_TOKEN.")
     private @Nullable Path tokenFile;
 
-    @Option(names = "--ca-file", paramLabel = "FILE", description = "With --url: PEM certificates to trust.")
+    @Option(
+            names = "--ca-file",
+            paramLabel = "FILE",
+            description = "With --url: PEM certificates to trust. Or set TIDEWATER_CA_FILE.")
     private @Nullable Path caFile;
 
     @Option(
@@ -143,8 +149,8 @@ public final class BenchCommand extends Action {
                 .nodeSettings(settings)
                 .nodeJvmFlags(nodeJvmFlags)
                 .url(url)
-                .token(url == null ? null : Secrets.read(tokenFile, "TIDEWATER_TOKEN", terminal))
-                .caFile(caFile)
+                .token(url == null ? null : ClusterFlags.token(tokenFile, terminal))
+                .caFile(url == null ? null : ClusterFlags.caFile(caFile, terminal))
                 .stores(bucket -> S3Store.open(
                         bucket,
                         store == null || endpoint == null ? endpoint : S3Store.endpointOf(bucket, store, endpoint)))

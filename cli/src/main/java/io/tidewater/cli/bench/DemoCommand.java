@@ -57,9 +57,7 @@ public final class DemoCommand extends Action {
                 .row(
                         "lost, doubled, wrong",
                         report.rowsLost() + ", " + report.rowsDuplicated() + ", " + report.rowsWrong())
-                .row(
-                        "checkpoints",
-                        report.checkpointMs().count() + " finished, " + report.falseCheckpoints() + " false")
+                .row("checkpoints", checkpoints(report))
                 .row(
                         "checkpoint wait",
                         spread(
@@ -73,6 +71,12 @@ public final class DemoCommand extends Action {
                         + "For a cluster of your own, run `tidewater dev`."
                 : "THE DEMO FAILED\n" + String.join("\n", report.problems());
         return "\n" + facts + "\n\n" + verdict;
+    }
+
+    private static String checkpoints(Report report) {
+        long retried = report.replacementMs().count();
+        return "%d finished, %d of them after their first client vanished; %d false"
+                .formatted(report.checkpointMs().count() + retried, retried, report.falseCheckpoints());
     }
 
     private static String spread(double medianMillis, double p99Millis) {

@@ -34,12 +34,21 @@ public final class ClusterFlags {
 
     @Nullable
     String token(Terminal terminal) {
-        return Secrets.read(path(tokenFile, "TIDEWATER_TOKEN_FILE", terminal), "TIDEWATER_TOKEN", terminal);
+        return token(tokenFile, terminal);
+    }
+
+    /** The flag's token, or else the variables'. */
+    public static @Nullable String token(@Nullable Path flag, Terminal terminal) {
+        return Secrets.read(path(flag, "TIDEWATER_TOKEN_FILE", terminal), "TIDEWATER_TOKEN", terminal);
     }
 
     @Nullable
     Path caFile(Terminal terminal) {
-        return path(caFile, "TIDEWATER_CA_FILE", terminal);
+        return caFile(caFile, terminal);
+    }
+
+    public static @Nullable Path caFile(@Nullable Path flag, Terminal terminal) {
+        return path(flag, "TIDEWATER_CA_FILE", terminal);
     }
 
     /** A command that reaches this same cluster when it is pasted into the shell that ran this one. */

@@ -45,5 +45,8 @@ final class LoadRehearsal {
         if (!report.passed()) {
             throw new IllegalStateException(report.summary());
         }
+        if (cluster.node(1).isAlive()) {
+            throw new IllegalStateException("the bench told of too few bursts, so no takeover was rehearsed");
+        }
     }
 }
