@@ -30,7 +30,7 @@ to shards, so 900 shards are one for each table only on average.
 The last row, the pure textbook case, never ran: the bench gave up waiting for the nodes to share the shards out. Shards
 move one at a time, which also explains the start-up times above it, but that run's logs were not read.
 
-A log for each table costs $22 an hour for 900 tables, nine times the default. Quarrybank's 30,000 appends a second would
+A log for each table costs $22 an hour for 900 tables, nine times the default. The full load's 30,000 appends a second would
 cost $540 an hour at one PUT each, and a bucket takes only 3,500.
 
 ## The full load
