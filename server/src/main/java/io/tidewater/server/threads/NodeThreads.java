@@ -39,6 +39,7 @@ public final class NodeThreads implements AutoCloseable {
     public NodeThreads(int scanThreads) {
         scans = scanPool("scan", scanThreads);
         Priority.lowerOptimizingCompiler();
+        Arenas.keepSmall();
     }
 
     /**
