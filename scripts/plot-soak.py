@@ -20,6 +20,7 @@ ByMinute = dict[int, float]
 Summary = Callable[[list[float]], float]
 
 HISTOGRAM_LINE = re.compile(r"^ *\d+: +\d+ +(\d+) +(\S+)", re.MULTILINE)
+LIVE_HEAP = "live heap"
 
 
 def by_minute(
@@ -32,24 +33,51 @@ def by_minute(
     return {minute: summary(values) for minute, values in sorted(minutes.items())}
 
 
-def live_heap(folder: Path) -> ByMinute:
-    """Without the collector's own filler, which a histogram counts as live."""
-    return by_minute(
-        (
-            (
-                int(file.stem.removeprefix("memory-")),
-                sum(
-                    int(size)
-                    for size, name in HISTOGRAM_LINE.findall(file.read_text())
-                    if "Filler" not in name
-                )
-                / 1e6
-                or None,
-            )
-            for file in folder.glob("memory-*.txt")
-        ),
-        max,
+def uses_of_memory(account: str) -> dict[str, int]:
+    """Bytes, from one of the files that scripts/soak saves. All but the live heap add up to resident memory less the heap."""
+
+    def last(pattern: str) -> int:
+        return int(re.findall(pattern, account)[-1])
+
+    def jvm(category: str) -> int:
+        return 1024 * last(rf"{category} ?\(?reserved=\d+KB, committed=(\d+)KB")
+
+    def malloc(tag: str) -> int:
+        return last(rf'<{tag}"(?: count="\d+")? size="(\d+)"')
+
+    code = jvm(" Code") + jvm(" Metaspace") + jvm(" Class")
+    allocated = (
+        malloc('system type="current')
+        + malloc('total type="mmap')
+        - malloc('total type="fast')
+        - malloc('total type="rest')
     )
+    libraries = allocated - 1024 * last(r"malloc: (\d+)KB")
+    resident = 1024 * sum(map(int, re.findall(r"\nRss: +(\d+)", account)))
+    return {
+        # A histogram counts the collector's own filler as live.
+        LIVE_HEAP: sum(
+            int(size)
+            for size, name in HISTOGRAM_LINE.findall(account)
+            if "Filler" not in name
+        ),
+        "compiled code and classes": code,
+        "direct buffers": jvm(" Other"),
+        "the rest of the JVM": jvm("Total:") - jvm("Java Heap") - code - jvm(" Other"),
+        "allocated by libraries": libraries,
+        "freed, and program files": resident - jvm("Total:") - libraries,
+    }
+
+
+def memory(folder: Path) -> dict[str, ByMinute]:
+    points = defaultdict(list)
+    for file in folder.glob("memory-*.txt"):
+        account = file.read_text()
+        # The node may have stopped while the last one was written.
+        if "\nRss:" in account:
+            for use, size in uses_of_memory(account).items():
+                points[use].append((int(file.stem.removeprefix("memory-")), size / 1e6))
+    return {use: by_minute(sizes, max) for use, sizes in points.items()}
 
 
 def panels(timeline: list[Second], folder: Path) -> dict[str, dict[str, ByMinute]]:
@@ -65,11 +93,13 @@ def panels(timeline: list[Second], folder: Path) -> dict[str, dict[str, ByMinute
             summary,
         )
 
+    uses = memory(folder)
     return {
         "Resident memory of the node that stays up, MB": {
             "resident": line("cost", lambda cost: cost["node_rss_mb"][0], max)
         },
-        "Its live heap, MB": {"live": live_heap(folder)},
+        "Its live heap, MB": {LIVE_HEAP: uses.pop(LIVE_HEAP)},
+        "Its memory outside the heap, MB": uses,
         "Objects in the bucket": {
             "objects": line("cost", lambda cost: cost["objects"])
         },
@@ -109,7 +139,7 @@ def main(folder: Path, picture: Path) -> None:
     }
 
     figure, grid = pyplot.subplots(
-        4, 2, figsize=(12, 11), sharex=True, layout="constrained"
+        3, 3, figsize=(15, 11), sharex=True, layout="constrained"
     )
     for axes, (title, lines) in zip(grid.flat, shown.items()):
         for name, points in lines.items():
