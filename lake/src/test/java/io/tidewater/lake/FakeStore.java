@@ -65,6 +65,11 @@ final class FakeStore implements ObjectStore {
     }
 
     @Override
+    public Duration unreachableFor() {
+        return Duration.ZERO;
+    }
+
+    @Override
     public CompletableFuture<Void> probe(int stripe) {
         throw refusal();
     }

@@ -38,9 +38,9 @@ public interface Bucket {
         return 0;
     }
 
-    /** A key to read only to learn whether the stripe answers. */
-    default String unusedKeyIn(int stripe) {
-        return "probe";
+    /** A key to write and read only to learn whether the stripe works. */
+    default String probeKeyIn(int stripe) {
+        return "probes/0";
     }
 
     /** A page with {@code more} after it is never empty. */

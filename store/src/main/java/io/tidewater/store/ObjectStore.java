@@ -2,7 +2,6 @@ package io.tidewater.store;
 
 import io.tidewater.api.error.TidewaterException;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -51,15 +50,13 @@ public interface ObjectStore {
     /** The URL under which outside readers find the key. */
     String locationOf(String key);
 
-    /** For each bucket, in order: how long its requests have failed or waited without one success, or zero. */
+    /** For each bucket, in order: how long its writes, or its reads, have failed or waited without one success. */
     List<Duration> silences();
 
-    /** How long every bucket has been silent. */
-    default Duration unreachableFor() {
-        return Collections.min(silences());
-    }
+    /** How long every bucket has been silent to requests of every kind. */
+    Duration unreachableFor();
 
-    /** Succeeds if that bucket answers one read. */
+    /** Succeeds if that bucket takes one write and answers one read. */
     CompletableFuture<Void> probe(int stripe);
 
     /** Whether the store has told a request to slow down in the last few seconds. */

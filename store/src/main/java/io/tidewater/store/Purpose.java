@@ -4,11 +4,11 @@ package io.tidewater.store;
 enum Purpose {
     /** A log write. It skips the queue, and its caller settles failures by reading (rule R1). */
     CREATE(Verb.PUT, 0.95),
-    /** A heartbeat. It skips the queue and is sent once, since a second copy could land on top of newer bytes. */
+    /** A heartbeat or a probe. It skips the queue and is sent once, since a second copy could land on top of newer bytes. */
     OVERWRITE(Verb.PUT, Purpose.NEVER),
     /** The read that settles a log write. It skips the queue. */
     SETTLE(Verb.GET, 0.95),
-    /** Asks whether a bucket answers at all. It skips the queue and is sent once. */
+    /** Asks whether a bucket can be read. It skips the queue and is sent once. */
     PROBE(Verb.GET, Purpose.NEVER),
     LIST(Verb.LIST, 0.97),
     GET(Verb.GET, 0.95),

@@ -32,7 +32,7 @@ final class Request<T> {
     private final Predicate<T> conclusive;
     private final Lane lane;
     private final Hedging hedging;
-    private final Silence silence;
+    private final Responsiveness responsiveness;
     private final long number;
     private final long dueNanos;
 
@@ -73,8 +73,8 @@ final class Request<T> {
         this.lane = traffic.lane(purpose, plan.key());
         this.hedging = traffic.hedging(purpose, sizeBytes);
         this.number = traffic.begin();
-        this.silence = traffic.silenceAt(key);
-        silence.begin();
+        this.responsiveness = traffic.responsivenessAt(key);
+        responsiveness.begin(purpose.verb);
         this.dueNanos = scheduler.nanoTime() + urgency.slack.toNanos();
         this.result = result;
     }
@@ -173,7 +173,7 @@ final class Request<T> {
 
     private boolean outOfPatience() {
         return scheduler.nanoTime() - firstSentNanos > PATIENCE.toNanos()
-                || (purpose.queues() && silence.length().compareTo(PATIENCE.multipliedBy(2)) > 0);
+                || (purpose.queues() && responsiveness.totalSilence().compareTo(PATIENCE.multipliedBy(2)) > 0);
     }
 
     private void succeed(T value) {
@@ -195,7 +195,7 @@ final class Request<T> {
             return false;
         }
         finished = true;
-        silence.end(answered);
+        responsiveness.end(purpose.verb, answered);
         for (Attempt loser : List.copyOf(racing)) {
             retire(loser);
             lane.release();

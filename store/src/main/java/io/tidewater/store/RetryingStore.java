@@ -141,9 +141,15 @@ public final class RetryingStore implements ObjectStore {
     }
 
     @Override
+    public Duration unreachableFor() {
+        return traffic.unreachableFor();
+    }
+
+    @Override
     public CompletableFuture<Void> probe(int stripe) {
-        String key = bucket.unusedKeyIn(stripe);
-        return run(new Plan<>(Purpose.PROBE, key, 0, () -> bucket.get(key))).thenAccept(_ -> {});
+        String key = bucket.probeKeyIn(stripe);
+        return CompletableFuture.allOf(
+                overwrite(key, new byte[0]), run(new Plan<>(Purpose.PROBE, key, 0, () -> bucket.get(key))));
     }
 
     @Override

@@ -89,8 +89,8 @@ public final class StripedBucket implements Bucket {
     }
 
     @Override
-    public String unusedKeyIn(int stripe) {
-        return striping.unusedKeyIn(stripe);
+    public String probeKeyIn(int stripe) {
+        return striping.probeKeyIn(stripe);
     }
 
     private Bucket bucketOf(String key) {

@@ -8,8 +8,8 @@ public interface Striping {
     /** Whether keys of several groups can start with the prefix. */
     boolean spansGroups(String prefix);
 
-    /** A key of the group under which nothing is ever stored. */
-    String unusedKeyIn(int group);
+    /** A key of the group that is used only to learn whether its bucket works. */
+    String probeKeyIn(int group);
 
     default int stripeOf(String key, int stripes) {
         return groupOf(key) % stripes;

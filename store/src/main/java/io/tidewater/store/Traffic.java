@@ -25,7 +25,7 @@ final class Traffic {
     private final Bucket bucket;
     private final Map<Limit, Lane> lanes = new HashMap<>();
     private final Map<Kind, Hedging> hedging = new HashMap<>();
-    private final List<Silence> silences;
+    private final List<Responsiveness> stripes;
     private long begun;
     private volatile long throttledUntilNanos;
 
@@ -37,7 +37,7 @@ final class Traffic {
         this.scheduler = scheduler;
         this.throttledUntilNanos = scheduler.nanoTime();
         this.bucket = bucket;
-        this.silences = Stream.generate(() -> new Silence(scheduler))
+        this.stripes = Stream.generate(() -> new Responsiveness(scheduler))
                 .limit(bucket.stripes())
                 .toList();
     }
@@ -58,12 +58,19 @@ final class Traffic {
         return begun++;
     }
 
-    Silence silenceAt(String key) {
-        return silences.get(bucket.stripeOf(key));
+    Responsiveness responsivenessAt(String key) {
+        return stripes.get(bucket.stripeOf(key));
     }
 
     List<Duration> silences() {
-        return silences.stream().map(Silence::length).toList();
+        return stripes.stream().map(Responsiveness::longestSilence).toList();
+    }
+
+    Duration unreachableFor() {
+        return stripes.stream()
+                .map(Responsiveness::totalSilence)
+                .min(Duration::compareTo)
+                .orElseThrow();
     }
 
     /** The wait before the next try: almost none after one failure, and up to a second after many. */

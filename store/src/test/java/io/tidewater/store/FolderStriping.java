@@ -13,7 +13,7 @@ final class FolderStriping implements Striping {
     }
 
     @Override
-    public String unusedKeyIn(int group) {
+    public String probeKeyIn(int group) {
         return "objects/" + group + "/unused";
     }
 }

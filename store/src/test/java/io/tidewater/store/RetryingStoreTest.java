@@ -167,6 +167,21 @@ class RetryingStoreTest {
     }
 
     @Test
+    void readsThatSucceedDoNotHideWritesThatFail() {
+        network.usually(_ -> Fate.LOST);
+        var _ = store.overwrite("nodes/a", OURS);
+        time.advance(Duration.ofSeconds(10));
+
+        network.usually(_ -> Fate.answered(40));
+        time.await(store.find("cluster"));
+        assertThat(store.unreachableFor()).isZero();
+        assertThat(store.silences().getFirst()).isGreaterThan(Duration.ofSeconds(10));
+
+        time.await(store.probe(0));
+        assertThat(store.silences()).containsExactly(Duration.ZERO);
+    }
+
+    @Test
     void aCreateAgainstASilentStoreEnds() {
         network.usually(_ -> Fate.LOST);
 

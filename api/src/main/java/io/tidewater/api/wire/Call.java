@@ -184,7 +184,7 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("adopt_shard")
     record AdoptShard(String shard) implements Call<Reply.Pong>, BetweenNodes {}
 
-    /** Asks whether a node reaches the bucket with this number in a striped store. */
+    /** Asks whether a node can write to and read the bucket with this number. */
     @JsonTypeName("probe_bucket")
     record ProbeBucket(int bucket) implements Call<Reply.Done>, BetweenNodes {}
 

@@ -1,6 +1,7 @@
 package io.tidewater.core.cluster;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -10,18 +11,20 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Whether this node has lost a bucket of a striped store that a peer still reaches. Silence alone is not enough: if a
- * bucket is down for everybody, every node must go on serving the shards of the others. Runs on the loop.
+ * Whether this node cannot write to a bucket, or cannot read it, while a peer can do both. Silence alone is not enough:
+ * if everybody has the same trouble, moving shards helps nobody, and every node must go on serving what it can. Runs on
+ * the loop.
  */
 public final class BucketWatch {
     private static final Logger LOG = LoggerFactory.getLogger(BucketWatch.class);
 
-    /** A bucket that is not answering this node. */
+    /** A bucket that is failing this node. */
     private static final class Doubt {
         boolean witnessed;
         long witnessedNanos;
@@ -52,9 +55,7 @@ public final class BucketWatch {
         List<Duration> silences = env.store().silences();
         doubts.keySet().removeIf(bucket -> silences.get(bucket).compareTo(timing.storeTimeout()) < 0);
         long now = loop.nanoTime();
-        if (silences.size() == 1
-                || Collections.max(silences).compareTo(timing.failureTimeout()) < 0
-                || now - nextLookNanos < 0) {
+        if (Collections.max(silences).compareTo(timing.failureTimeout()) < 0 || now - nextLookNanos < 0) {
             return;
         }
         nextLookNanos = now + timing.failureTimeout().toNanos();
@@ -86,14 +87,33 @@ public final class BucketWatch {
                 (replies, failure) -> {
                     if (failure != null || !(replies.getFirst() instanceof Reply.Done)) {
                         doubt.turn++;
-                        return;
+                    } else if (doubt.witnessed) {
+                        doubt.witnessedNanos = loop.nanoTime();
+                    } else {
+                        confirm(bucket, doubt, peer);
                     }
-                    if (!doubt.witnessed) {
-                        LOG.warn("bucket number {} answers {} but not this node, which gives way", bucket, peer);
-                    }
-                    doubt.witnessed = true;
-                    doubt.witnessedNanos = loop.nanoTime();
                 },
                 loop);
+    }
+
+    /** The peer may only have been the first to see an outage end, so this node must fail once more after it. */
+    private void confirm(int bucket, Doubt doubt, String peer) {
+        loop.cancelAfter(timing.failureTimeout(), env.store().probe(bucket))
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            if (failure != null && !doubt.witnessed && doubt.equals(doubts.get(bucket))) {
+                                LOG.warn(
+                                        "bucket number {} works for {} but not for this node, which gives way: {}",
+                                        bucket,
+                                        peer,
+                                        failure instanceof CancellationException
+                                                ? "no answer"
+                                                : TidewaterException.from(failure)
+                                                        .getMessage());
+                                doubt.witnessed = true;
+                                doubt.witnessedNanos = loop.nanoTime();
+                            }
+                        },
+                        loop);
     }
 }

@@ -11,7 +11,8 @@ import java.util.regex.Pattern;
 public final class ShardStriping implements Striping {
     public static final Striping INSTANCE = new ShardStriping();
 
-    private static final String BY_SHARD = "(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH) + ")";
+    private static final String BY_SHARD =
+            "(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH, Keys.PROBES) + ")";
     private static final Pattern SHARD_KEY = Pattern.compile(BY_SHARD + "(\\d{1,9})");
     /** Prefixes that stop before a shard number is complete. */
     private static final Pattern ACROSS_SHARDS = Pattern.compile("[^/]*|" + BY_SHARD + "\\d*");
@@ -30,7 +31,7 @@ public final class ShardStriping implements Striping {
     }
 
     @Override
-    public String unusedKeyIn(int group) {
-        return Keys.UPLOADS + group + "/probe";
+    public String probeKeyIn(int group) {
+        return Keys.PROBES + group;
     }
 }

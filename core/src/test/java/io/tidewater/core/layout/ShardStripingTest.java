@@ -28,7 +28,7 @@ class ShardStripingTest {
 
     @Test
     void eachBucketHasAKeyToProbeItBy() {
-        assertThat(striped.stripeOf(striped.unusedKeyIn(0))).isZero();
-        assertThat(striped.stripeOf(striped.unusedKeyIn(1))).isOne();
+        assertThat(striped.stripeOf(striped.probeKeyIn(0))).isZero();
+        assertThat(striped.stripeOf(striped.probeKeyIn(1))).isOne();
     }
 }

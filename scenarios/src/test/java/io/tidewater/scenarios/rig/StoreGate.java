@@ -10,6 +10,7 @@ import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
@@ -19,11 +20,13 @@ import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Predicate;
 
-/** Stands between nodes and the store, and holds back chosen requests, so that a test can stop at a step. */
+/** Stands between nodes and the store, and holds back chosen requests, so that a test can stop at a step, or refuses them. */
 public final class StoreGate implements AutoCloseable {
     private static final Set<String> DROPPED_HEADERS =
             Set.of("host", "connection", "content-length", "expect", "transfer-encoding", "date", "authorization");
     private static final int BACKLOG = 4096;
+    private static final byte[] ACCESS_DENIED =
+            "<Error><Code>AccessDenied</Code><Message>Access Denied</Message></Error>".getBytes(StandardCharsets.UTF_8);
 
     static {
         System.setProperty("sun.net.httpserver.nodelay", "true");
@@ -56,6 +59,7 @@ public final class StoreGate implements AutoCloseable {
     private final AtomicInteger held = new AtomicInteger();
     private final List<Write> writes = new ArrayList<>();
     private Predicate<Request> holds = _ -> false;
+    private volatile Predicate<Request> refuses = _ -> false;
     private volatile boolean recording;
 
     StoreGate(String store) {
@@ -80,7 +84,13 @@ public final class StoreGate implements AutoCloseable {
         notifyAll();
     }
 
+    /** From now on answers exactly these requests as S3 answers a key without the permission. */
+    public void refuse(Predicate<Request> which) {
+        refuses = which;
+    }
+
     public void open() {
+        refuse(_ -> false);
         hold(_ -> false);
     }
 
@@ -107,6 +117,11 @@ public final class StoreGate implements AutoCloseable {
                     exchange.getRequestURI().getPath(),
                     exchange.getRequestBody().readAllBytes());
             awaitPassage(request);
+            if (refuses.test(request)) {
+                exchange.sendResponseHeaders(403, ACCESS_DENIED.length);
+                exchange.getResponseBody().write(ACCESS_DENIED);
+                return;
+            }
             HttpResponse<byte[]> response = recording && !request.method().equals("GET")
                     ? forwardAndRecord(exchange, request)
                     : forward(exchange, request);

@@ -218,7 +218,10 @@ final class Nemesis implements SimulatedStore.Observer {
 
     private void cutFromBucket(List<String> hosts, Duration length) {
         int stripe = dice.between(0, SimulatedStore.STRIPES - 1);
-        later(length, cluster.store().cutBucket(stripe, hosts, dice.pick(List.of(Fate.VANISHES, Fate.FAILS)))::lift);
+        var cut = dice.pick(List.of(SimulatedStore.Cut.values()));
+        later(
+                length,
+                cluster.store().cutBucket(stripe, cut, hosts, dice.pick(List.of(Fate.VANISHES, Fate.FAILS)))::lift);
     }
 
     private void cutBothWays(String one, String other, Duration length) {

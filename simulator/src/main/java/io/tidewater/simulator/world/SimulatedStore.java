@@ -53,6 +53,21 @@ public final class SimulatedStore {
         public static final Weather CALM = new Weather(20, 0, List.of(), 1000);
     }
 
+    /** The requests that a bucket refuses. */
+    public enum Cut {
+        EVERYTHING,
+        PUTS,
+        GETS;
+
+        boolean covers(StoreRequest request) {
+            return switch (this) {
+                case EVERYTHING -> true;
+                case PUTS -> request.puts();
+                case GETS -> request.verb() == Verb.GET;
+            };
+        }
+    }
+
     public SimulatedStore(World world) {
         this.world = world;
     }
@@ -98,10 +113,11 @@ public final class SimulatedStore {
         cutOff.remove(host);
     }
 
-    /** One bucket stops answering those hosts, or all their requests to it fail. */
-    public Rule<StoreRequest, Fate> cutBucket(int stripe, List<String> hosts, Fate fate) {
+    /** One bucket stops answering those requests of those hosts, or fails them. */
+    public Rule<StoreRequest, Fate> cutBucket(int stripe, Cut cut, List<String> hosts, Fate fate) {
         return when(
                 request -> hosts.contains(request.sender().name())
+                        && cut.covers(request)
                         && ShardStriping.INSTANCE.stripeOf(request.key(), STRIPES) == stripe,
                 fate);
     }
@@ -283,8 +299,8 @@ public final class SimulatedStore {
         }
 
         @Override
-        public String unusedKeyIn(int stripe) {
-            return ShardStriping.INSTANCE.unusedKeyIn(stripe);
+        public String probeKeyIn(int stripe) {
+            return ShardStriping.INSTANCE.probeKeyIn(stripe);
         }
 
         @Override

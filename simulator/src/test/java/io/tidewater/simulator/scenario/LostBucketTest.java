@@ -13,30 +13,42 @@ import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;
+import io.tidewater.simulator.world.SimulatedStore.Cut;
+import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.Arguments;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junit.jupiter.params.provider.MethodSource;
 
-/** One bucket of a striped store stops answering, while the other goes on. */
+/** A bucket stops answering, or refuses only writes or only reads, while the other goes on. */
 class LostBucketTest {
     @AutoClose
     private final Story story = new Story(Story.hasty().shards(12), 1);
 
     private int tables;
 
+    static Stream<Arguments> cuts() {
+        return Stream.of(0, 1)
+                .flatMap(bucket -> Stream.of(Cut.EVERYTHING, Cut.PUTS)
+                        .flatMap(cut ->
+                                Stream.of(Fate.VANISHES, Fate.FAILS).map(fate -> Arguments.of(bucket, cut, fate))));
+    }
+
     @ParameterizedTest
-    @CsvSource({"0, VANISHES", "0, FAILS", "1, VANISHES", "1, FAILS"})
-    void aNodeThatAloneLosesABucketGivesWayUntilItIsBack(int bucket, Fate fate) {
+    @MethodSource("cuts")
+    void aNodeThatAloneLosesABucketGivesWayUntilItIsBack(int bucket, Cut refused, Fate fate) {
         TableName table = createIn(bucket, this::usesBothBuckets);
         Machine cut = ownerOf(table);
         keepWriting(createIn(1 - bucket, cut::equals));
 
-        var outage = story.cluster.store().cutBucket(bucket, List.of(cut.address()), fate);
+        var outage = story.cluster.store().cutBucket(bucket, refused, List.of(cut.address()), fate);
         assertThat(story.world.runUntil(write(table)::isDone, Duration.ofSeconds(10)))
                 .isTrue();
         assertThat(ownerOf(table)).isNotEqualTo(cut);
@@ -53,13 +65,13 @@ class LostBucketTest {
     }
 
     @ParameterizedTest
-    @CsvSource({"0, VANISHES", "0, FAILS", "1, VANISHES", "1, FAILS"})
-    void whenEveryNodeLosesABucketTheOtherIsStillServed(int bucket, Fate fate) {
+    @MethodSource("cuts")
+    void whenEveryNodeLosesABucketTheOtherIsStillServed(int bucket, Cut refused, Fate fate) {
         TableName spared = createIn(1 - bucket, _ -> true);
         TableName stuck = createIn(bucket, _ -> true);
         long takeovers = story.count(Counters.Count.TAKEOVERS);
 
-        var outage = story.cluster.store().cutBucket(bucket, story.cluster.addresses(), fate);
+        var outage = story.cluster.store().cutBucket(bucket, refused, story.cluster.addresses(), fate);
         var waiting = write(stuck);
         story.pass(60);
         story.await(write(spared));
@@ -70,6 +82,53 @@ class LostBucketTest {
 
         outage.lift();
         story.await(waiting);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void aNodeThatCannotReadGivesWay(Fate fate) {
+        Machine cut = story.owner();
+        story.cluster.store().cutBucket(bucketOf(Story.ORDERS), Cut.GETS, List.of(cut.address()), fate);
+        story.write(1);
+
+        story.until(() -> statusOf(cut).shards().isEmpty());
+        story.checkpoint();
+        assertThat(story.rowsInBase()).isEqualTo(1);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void theOneNodeThatCanWriteTakesEveryShard(Fate fate) {
+        Machine able = story.cluster.machines().stream()
+                .filter(machine -> !machine.equals(story.owner()))
+                .findFirst()
+                .orElseThrow();
+        story.cluster
+                .store()
+                .when(request -> request.puts() && !request.sender().equals(able.host()), fate);
+
+        story.write(1);
+        story.until(() -> statusOf(able).shards().size() == 12);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void noShardMovesWhileNobodyCanWriteOrWhenThatEnds(Fate fate) {
+        long takeovers = story.count(Counters.Count.TAKEOVERS);
+
+        // Each outage ends at another point between two looks at the bucket.
+        for (int outage = 0; outage < 60; outage++) {
+            var refusal = story.cluster.store().when(StoreRequest::puts, fate);
+            var waiting = write(Story.ORDERS);
+            story.world.runFor(Duration.ofMillis(8_000 + 20L * outage));
+            assertThat(waiting).isNotDone();
+            refusal.lift();
+            story.await(waiting);
+            story.pass(6);
+        }
+
+        assertThat(story.count(Counters.Count.TAKEOVERS)).isEqualTo(takeovers);
+        assertThat(story.rows()).isEqualTo(60);
     }
 
     private TableName createIn(int bucket, Predicate<Machine> owner) {
