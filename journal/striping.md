@@ -22,5 +22,5 @@ A node had one throttle window for all its uploads, so one bucket's 503s slowed 
 ## What it costs
 
 Twelve first shards mean twelve buckets at most, and an even spread only over 1, 2, 3, 4, 6 or 12. That is the first
-wall at a hundred times the load: see [Scaling](../docs/scaling.md). A node counts the store as reachable while any
-bucket answers, so one that alone loses a single bucket keeps that bucket's shards.
+wall at a hundred times the load: see [Scaling](../docs/scaling.md). A node can also lose one bucket and keep the others,
+which [took two fixes](losing-a-bucket.md).
