@@ -23,9 +23,12 @@ final class BarePort implements AutoCloseable {
     private final List<Socket> sockets = new ArrayList<>();
 
     BarePort(int loops, Connections connections, Endpoint... endpoints) {
+        this(loops, connections, Gate.forLoopback("http://localhost"), endpoints);
+    }
+
+    BarePort(int loops, Connections connections, Gate gate, Endpoint... endpoints) {
         listener = new HttpListener(new InetSocketAddress(LOOPBACK, 0), null, loops, connections);
-        listener.serve(
-                new Dispatch(List.of(endpoints), Gate.forLoopback("http://localhost"), new Admission(1 << 20, 100)));
+        listener.serve(new Dispatch(List.of(endpoints), gate, new Admission(1 << 20, 100)));
     }
 
     Socket connect() throws IOException {

@@ -2,8 +2,11 @@ package io.tidewater.server;
 
 import static io.tidewater.server.BarePort.send;
 import static io.tidewater.server.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.server.access.Gate;
+import io.tidewater.server.access.Grant;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Endpoint;
@@ -65,6 +68,28 @@ class IdleConnectionsTest {
         use(port.connect());
 
         assertClosed(longestIdle);
+    }
+
+    @Test
+    void onlyANodesTokenMakesAConnectionAPeers() throws IOException {
+        Gate gate = request -> request.headers().contains("Authorization") ? Grant.EVERYTHING : Grant.NOTHING;
+        try (var guarded = new BarePort(1, new Connections(2), gate)) {
+            Socket peer = claimToBeANode(guarded.connect(), "Authorization: Bearer node\r\n");
+            Socket pretender = claimToBeANode(guarded.connect(), "");
+
+            Socket newcomer = guarded.connect();
+
+            assertClosed(pretender);
+            claimToBeANode(peer, "");
+            claimToBeANode(newcomer, "");
+        }
+    }
+
+    private static Socket claimToBeANode(Socket socket, String moreHeaders) throws IOException {
+        String request = "HEAD / HTTP/1.1\r\nHost: localhost\r\nTidewater-Node: any\r\n" + moreHeaders + "\r\n";
+        socket.getOutputStream().write(request.getBytes(UTF_8));
+        assertThat(Http.statusOn(socket)).isEqualTo(404);
+        return socket;
     }
 
     private Socket holdARequest() throws IOException {

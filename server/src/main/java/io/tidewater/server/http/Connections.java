@@ -6,7 +6,6 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.vertx.core.http.HttpConnection;
-import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.lang.management.ManagementFactory;
 import java.util.HashSet;
@@ -26,8 +25,6 @@ public final class Connections {
     private static final int RESERVED_DESCRIPTORS = 4000;
 
     private static final int MOST_OVER_LIMIT = 64;
-
-    private static final CharSequence PEER = HttpHeaders.createOptimized("tidewater-node");
 
     private final int limit;
     private final AtomicInteger open = new AtomicInteger();
@@ -107,10 +104,10 @@ public final class Connections {
         }
 
         /** A peer's connection never counts as idle, so that a flood of clients cannot make a node look dead. */
-        void used(HttpServerRequest request) {
+        void used(HttpServerRequest request, boolean byPeer) {
             HttpConnection connection = request.connection();
             idle.remove(connection);
-            if (!request.headers().contains(PEER)) {
+            if (!byPeer) {
                 if (busy.add(connection)) {
                     inUse.incrementAndGet();
                 }

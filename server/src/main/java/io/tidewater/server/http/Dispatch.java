@@ -1,9 +1,12 @@
 package io.tidewater.server.http;
 
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.access.Grant;
+import io.tidewater.server.access.Role;
+import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.HashMap;
 import java.util.List;
@@ -12,6 +15,8 @@ import java.util.Optional;
 
 /** The way in for every request: find its endpoint, admit its sender, read its body, and hand it over. */
 public final class Dispatch {
+    private static final CharSequence PEER = HttpHeaders.createOptimized("tidewater-node");
+
     private record Template(Endpoint endpoint, List<String> segments) {
         /** The still encoded values of the segments in braces. */
         Optional<Map<String, String>> match(String[] actual) {
@@ -41,6 +46,15 @@ public final class Dispatch {
                 .toList();
         this.gate = gate;
         this.admission = admission;
+    }
+
+    /** Whether the sender says that it is a node, and may say so. */
+    boolean isFromPeer(HttpServerRequest request) {
+        try {
+            return request.headers().contains(PEER) && gate.admit(request).allows(Role.NODE, Grant.EVERYWHERE);
+        } catch (TidewaterException refused) {
+            return false;
+        }
     }
 
     void accept(HttpServerRequest request) {

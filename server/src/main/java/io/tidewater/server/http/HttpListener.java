@@ -99,7 +99,8 @@ public final class HttpListener implements AutoCloseable {
     private HttpServer newServer(HttpServerOptions options, Connections.OfLoop connections) {
         HttpServer server = vertx.createHttpServer(options)
                 .requestHandler(request -> {
-                    connections.used(request);
+                    Dispatch ready = dispatch;
+                    connections.used(request, ready != null && ready.isFromPeer(request));
                     accept(request);
                 })
                 .exceptionHandler(failure -> LOG.debug("A connection failed", failure))
