@@ -10,11 +10,12 @@ from typing import Self
 
 from ._errors import ErrorCode, TidewaterError
 from ._protocol import Message, tablet_of
+from ._requests import MAX_STREAM_BYTES
 from ._router import Router
 from ._tables import Table, Tables
 from ._timing import DOUBT_AFTER, now
 
-_WINDOW_BYTES = 8 << 20
+_LARGE_BATCH_BYTES = 1 << 20
 _WINDOW_BATCHES = 5000
 
 
@@ -96,15 +97,15 @@ class Pipeline:
             slot.on_outcome(self._failure)
 
     def _fill_window(self) -> None:
-        # New batches wait behind a late one, rather than each open another connection to a node that is slow already.
-        if self._window and (self._last_was_late or self._window[0].late):
-            return
-        while self._unsent and not self._reordered:
-            if self._window_bytes >= _WINDOW_BYTES or len(self._window) >= _WINDOW_BATCHES:
+        # Small batches wait behind a late one, rather than each open another connection to a node that is slow already.
+        slow = bool(self._window) and (self._last_was_late or self._window[0].late)
+        while self._unsent and not self._reordered and len(self._window) < _WINDOW_BATCHES:
+            size = len(self._unsent[0].call["rows"])
+            if (slow and size < _LARGE_BATCH_BYTES) or (self._window and self._window_bytes + size > MAX_STREAM_BYTES):
                 return
             slot = self._unsent.popleft()
             self._window.append(slot)
-            self._window_bytes += len(slot.call["rows"])
+            self._window_bytes += size
             self._send(slot)
 
     def _send(self, slot: _Slot) -> None:

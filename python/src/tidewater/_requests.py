@@ -11,6 +11,9 @@ from ._protocol import Message
 _MAX_CALLS = 5000
 _MAX_ROW_BYTES = 4 << 20
 
+# A stream's batches are parted unwillingly, since one that overtakes another has to be sent again.
+MAX_STREAM_BYTES = 32 << 20
+
 
 @dataclass(eq=False)
 class Pending:
@@ -68,10 +71,15 @@ def divide(calls: list[Pending]) -> Iterator[list[Pending]]:
         request: list[Pending] = []
         total = 0
         for pending in lane:
-            size = len(pending.call.get("rows", b""))
-            if request and (len(request) == _MAX_CALLS or total + size > _MAX_ROW_BYTES):
+            size = len(pending.call.get("rows", b"")) + len(pending.call.get("cursor") or "")
+            if request and (len(request) == _MAX_CALLS or total + size > _most_bytes(request[-1].call, pending.call)):
                 yield request
                 request, total = [], 0
             request.append(pending)
             total += size
         yield request
+
+
+def _most_bytes(before: Message, call: Message) -> int:
+    one_stream = all(before.get(key) == call.get(key) for key in ("op", "table", "stream"))
+    return MAX_STREAM_BYTES if one_stream else _MAX_ROW_BYTES

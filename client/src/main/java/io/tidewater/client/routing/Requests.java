@@ -1,5 +1,6 @@
 package io.tidewater.client.routing;
 
+import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
@@ -49,8 +50,10 @@ final class Requests {
             int start = 0;
             long bytes = 0;
             for (int i = 0; i < lane.size(); i++) {
-                int size = lane.get(i).call instanceof Call.Append append ? append.rows().length : 0;
-                if (i > start && (i - start == MAX_CALLS || bytes + size > MAX_ROW_BYTES)) {
+                int size = lane.get(i).call instanceof Call.Append append ? sizeOf(append) : 0;
+                if (i > start
+                        && (i - start == MAX_CALLS
+                                || bytes + size > mostBytes(lane.get(i - 1).call, lane.get(i).call))) {
                     requests.add(lane.subList(start, i));
                     start = i;
                     bytes = 0;
@@ -60,6 +63,21 @@ final class Requests {
             requests.add(lane.subList(start, lane.size()));
         }
         return requests;
+    }
+
+    private static int sizeOf(Call.Append append) {
+        return append.rows().length
+                + (append.cursor() == null ? 0 : append.cursor().length());
+    }
+
+    /** A stream's batches are parted unwillingly, since one that overtakes another has to be sent again. */
+    private static int mostBytes(Call<?> before, Call<?> call) {
+        return before instanceof Call.Append first
+                        && call instanceof Call.Append second
+                        && first.stream().equals(second.stream())
+                        && first.table().equals(second.table())
+                ? Limits.MAX_BATCH_BYTES
+                : MAX_ROW_BYTES;
     }
 
     private static Lane laneOf(Call<?> call) {

@@ -1,5 +1,6 @@
 package io.tidewater.client.stream;
 
+import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
@@ -20,14 +21,17 @@ import org.jspecify.annotations.Nullable;
  * sent, and the first final failure fails every batch behind it, for good. Its state lives on the scheduler.
  */
 final class Pipeline {
-    /** About 80 MB/s at a 100 ms acknowledgement, and the most that one reordering can make a writer send twice. */
-    private static final long WINDOW_BYTES = 8 << 20;
+    /** As much as one request takes of a stream, so that a backlog arrives in order. */
+    private static final long WINDOW_BYTES = Limits.MAX_BATCH_BYTES;
+
+    /** This much is worth a connection of its own, even to a slow node. */
+    private static final long LARGE_BATCH_BYTES = 1 << 20;
 
     /** As many as one request takes, so that they stay in order. About 30,000 one-row batches a second. */
     private static final int WINDOW_BATCHES = 5_000;
 
     /**
-     * New batches wait behind one that is this late, or that follows such a one. Each would otherwise
+     * Small batches wait behind one that is this late, or that follows such a one. Each would otherwise
      * open a connection of its own, and thousands of writers would use up a slow node's descriptors in seconds.
      */
     private static final Duration OVERDUE = RouterOptions.defaults().doubtAfter();
@@ -109,13 +113,15 @@ final class Pipeline {
 
     private void fillWindow() {
         Slot oldest = window.peek();
-        if (oldest != null && (lastWasLate || isLate(oldest))) {
-            return;
-        }
-        while (overtakers == 0 && !unsent.isEmpty() && windowBytes < WINDOW_BYTES && window.size() < WINDOW_BATCHES) {
+        boolean slow = oldest != null && (lastWasLate || isLate(oldest));
+        while (overtakers == 0 && !unsent.isEmpty() && window.size() < WINDOW_BATCHES) {
+            int bytes = unsent.element().call.rows().length;
+            if ((slow && bytes < LARGE_BATCH_BYTES) || (!window.isEmpty() && windowBytes + bytes > WINDOW_BYTES)) {
+                return;
+            }
             Slot slot = unsent.remove();
             window.add(slot);
-            windowBytes += slot.call.rows().length;
+            windowBytes += bytes;
             send(slot);
         }
     }

@@ -2,6 +2,7 @@ package io.tidewater.client.routing;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.Limits;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
@@ -25,7 +26,11 @@ class RouterTest {
             new Router(List.of("a"), nodes, clock, RouterOptions.defaults().withAppendLinger(Duration.ofMillis(2)));
 
     private static Call.Append append(long offset, int bytes) {
-        return new Call.Append(CLICKS, "t1", 0, "job", 1, offset, offset, 0, null, RowFormat.NATIVE, new byte[bytes]);
+        return append("job", offset, bytes);
+    }
+
+    private static Call.Append append(String stream, long offset, int bytes) {
+        return new Call.Append(CLICKS, "t1", 0, stream, 1, offset, offset, 0, null, RowFormat.NATIVE, new byte[bytes]);
     }
 
     private void run(long millis) {
@@ -48,12 +53,22 @@ class RouterTest {
     void longPollsTravelApartFromQuickCallsAndRequestsAreBounded() {
         router.call(new Call.Watch(CLICKS, "t1", 0, List.of(1L), 10_000));
         for (int i = 0; i < 3; i++) {
-            router.call(append(i, Requests.MAX_ROW_BYTES / 2));
+            router.call(append("job-" + i, 0, Requests.MAX_ROW_BYTES / 2));
         }
         run(5);
 
         assertThat(nodes.requests).extracting(request -> request.calls().size()).containsExactly(2, 1, 1);
         assertThat(nodes.last().calls().get(0)).isInstanceOf(Call.Watch.class);
+    }
+
+    @Test
+    void oneStreamsBacklogSharesARequestUpToTheSizeOfTheLargestBatch() {
+        for (int i = 0; i < 5; i++) {
+            router.call(append(i, Limits.MAX_BATCH_BYTES / 4));
+        }
+        run(5);
+
+        assertThat(nodes.requests).extracting(request -> request.calls().size()).containsExactly(4, 1);
     }
 
     @Test

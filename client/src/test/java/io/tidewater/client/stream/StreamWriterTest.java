@@ -70,6 +70,21 @@ class StreamWriterTest {
     }
 
     @Test
+    void largeBatchesDoNotWaitBehindALateOneUntilTheWindowIsFull() {
+        StreamWriter writer = open(StreamOptions.defaults());
+        nodes.requests.clear();
+        for (int second = 0; second < 3; second++) {
+            writer.append(row("x".repeat(12 << 20)));
+            clock.runFor(Duration.ofSeconds(1));
+        }
+        assertThat(nodes.requests).hasSize(2);
+
+        nodes.requests.get(0).answer(new Reply.Appended(1));
+        clock.runFor(Duration.ZERO);
+        assertThat(nodes.requests).hasSize(3);
+    }
+
+    @Test
     void aBatchThatIsRefusedHereLeavesTheOffsetWhereItWas() {
         StreamWriter writer = open(StreamOptions.defaults());
 
