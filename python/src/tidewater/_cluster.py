@@ -15,10 +15,18 @@ from ._timing import DOUBT_AFTER, REQUEST_TIMEOUT, RETRY, Patience, now
 class RouteTable:
     def __init__(self) -> None:
         self.routes: list[Message] = []
+        self.used_starts: set[int] = set()
+
+    def used(self) -> list[Message]:
+        """The routes that `owner_of` has given an answer from: a handful for a job, however large the cluster."""
+        return [route for route in self.routes if route["start"] in self.used_starts]
 
     def owner_of(self, position: int) -> str | None:
         index = bisect_right(self.routes, position, key=lambda route: route["start"]) - 1
-        return self.routes[index].get("address") if index >= 0 else None
+        if index < 0:
+            return None
+        self.used_starts.add(self.routes[index]["start"])
+        return self.routes[index].get("address")
 
     def learn_all(self, routes: list[Message]) -> bool:
         """Takes in a node's whole view, unless it has holes. Returns whether anything changed."""

@@ -38,13 +38,15 @@ class RouteFinder:
         self._polling: asyncio.Task[None] | None = None
         self._trusted: str | None = None
         self._suspicion: asyncio.TimerHandle | None = None
+        self._listed: int | None = None
         self._quick_polls = 0
         self._fruitless_polls = 0
         self._last_start = -math.inf
 
     def look(self) -> None:
-        """Makes sure that a poll is open, and not at a node that has come into doubt since it was opened."""
-        if self._trusted is not None and self._listener.in_doubt(self._trusted):
+        """Makes sure that a poll is open, for every route in doubt, and not at a node that is in doubt itself."""
+        too_narrow = self._listed not in (None, len(self._table.used_starts)) and self._listener.in_doubt()
+        if too_narrow or (self._trusted is not None and self._listener.in_doubt(self._trusted)):
             self.stop()
         if (self._polling is None or self._polling.done()) and self._listener.in_doubt():
             self._polling = asyncio.create_task(self._poll_while_in_doubt())
@@ -52,7 +54,7 @@ class RouteFinder:
     def stop(self) -> None:
         if self._polling is not None:
             self._polling.cancel()
-        self._polling = self._trusted = None
+        self._polling = self._trusted = self._listed = None
 
     async def _poll_while_in_doubt(self) -> None:
         while self._listener.in_doubt():
@@ -68,10 +70,10 @@ class RouteFinder:
         try:
             reply = await self._nodes.inquire(self._call_for)
         except TidewaterError as refusal:
-            self._trusted = None
+            self._trusted = self._listed = None
             self._listener.routes_refused(refusal)
             return
-        self._trusted = None
+        self._trusted = self._listed = None
         self._nodes.live = reply["nodes"]
         changed = self._table.learn_all(reply["routes"])
         self._fruitless_polls = self._fruitless_polls + 1 if not changed and self._listener.in_doubt() else 0
@@ -98,4 +100,6 @@ class RouteFinder:
         # A node that answered and knew of no change is slow rather than frozen, and more polls would slow it further.
         wary_wait = int(stretch(_WARY_WAIT_MILLIS << min(self._fruitless_polls, 4)))
         wait = min(wary_wait, _WAIT_MILLIS) if wary else _WAIT_MILLIS
-        return {"op": "routes", "doubted": self._table.routes, "wait_millis": wait if self._table.routes else 0}
+        used = self._table.used()
+        self._listed = len(self._table.used_starts)
+        return {"op": "routes", "doubted": used, "wait_millis": wait if used else 0}

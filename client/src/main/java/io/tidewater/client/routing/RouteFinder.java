@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * While any call is in doubt, keeps one long poll open at another node, which answers the moment it knows of a new
- * owner. The poll lists every known route, so that it need not be replaced when the doubt spreads.
+ * owner. The poll lists every route that the router has used, so that it seldom needs replacing when the doubt spreads.
  */
 final class RouteFinder {
     /** Outlasts a takeover or a burst's queue. */
@@ -48,6 +48,7 @@ final class RouteFinder {
     private Scheduler.@Nullable Timer suspicion;
     private boolean pollIsWary;
     private boolean pausing;
+    private int listedWidth;
     private int quickPolls;
     private int fruitlessPolls;
     private long lastStartNanos;
@@ -58,8 +59,11 @@ final class RouteFinder {
         this.listener = listener;
     }
 
-    /** Makes sure that a poll is open, and not at a node that has come into doubt since it was opened. */
+    /** Makes sure that a poll is open, for every route in doubt, and not at a node that has come into doubt itself. */
     void look() {
+        if (poll != null && poll.address() != null && listedWidth != table.timesWidened() && listener.inDoubt()) {
+            stop();
+        }
         if (poll != null) {
             String asked = poll.address();
             if (asked != null && !pollIsWary && context.doubted().test(asked)) {
@@ -100,7 +104,8 @@ final class RouteFinder {
         if (!listener.inDoubt()) {
             context.scheduler().execute(this::stopUnlessInDoubt);
         }
-        List<Route> known = table.routes();
+        List<Route> known = table.used();
+        listedWidth = table.timesWidened();
         pollIsWary = context.doubted().test(address) || context.nodes().shaky(address);
         cancelSuspicion();
         suspicion = pollIsWary

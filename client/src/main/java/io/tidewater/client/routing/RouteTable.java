@@ -2,23 +2,37 @@ package io.tidewater.client.routing;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.Route;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a router believes about who owns each position. A wrong belief costs a round trip, never a wrong answer. */
 final class RouteTable {
     private final TreeMap<Long, Route> byStart = new TreeMap<>();
+    private final Set<Long> usedStarts = new LinkedHashSet<>();
 
-    List<Route> routes() {
-        return List.copyOf(byStart.values());
+    /** The routes that {@link #ownerOf} has given an answer from: a handful for a job, however large the cluster. */
+    List<Route> used() {
+        return usedStarts.stream().map(byStart::get).filter(Objects::nonNull).toList();
+    }
+
+    /** Rises whenever another route is used. */
+    int timesWidened() {
+        return usedStarts.size();
     }
 
     @Nullable
     String ownerOf(long position) {
         Route route = routeAt(position);
-        return route == null ? null : route.address();
+        if (route == null) {
+            return null;
+        }
+        usedStarts.add(route.start());
+        return route.address();
     }
 
     private @Nullable Route routeAt(long position) {

@@ -9,7 +9,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Nodes "a" and "b", of which "a" owns everything. They give out routes at once and leave the rest to the test. */
+/** Nodes, by default "a" and "b", of which "a" owns everything. They give out routes at once and leave the rest to the test. */
 public final class FakeNodes implements Transport {
     public record Request(String address, List<Call<?>> calls, CompletableFuture<List<Reply>> response) {
         public void answer(Reply... replies) {
@@ -19,6 +19,16 @@ public final class FakeNodes implements Transport {
 
     public final List<Request> requests = new ArrayList<>();
     public final List<Request> polls = new ArrayList<>();
+
+    private final Reply.Routes first;
+
+    public FakeNodes() {
+        this(allOn("a"));
+    }
+
+    public FakeNodes(Reply.Routes first) {
+        this.first = first;
+    }
 
     public static Reply.Routes allOn(String owner) {
         return new Reply.Routes(List.of(new Route("all", 0, HashSpace.SIZE, owner)), List.of("a", "b"));
@@ -30,7 +40,7 @@ public final class FakeNodes implements Transport {
         if (!(calls.get(0) instanceof Call.GetRoutes routes)) {
             requests.add(request);
         } else if (routes.doubted().isEmpty()) {
-            request.answer(allOn("a"));
+            request.answer(first);
         } else {
             polls.add(request);
         }

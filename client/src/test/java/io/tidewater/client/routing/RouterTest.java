@@ -15,6 +15,7 @@ import io.tidewater.client.fake.FakeNodes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
 class RouterTest {
@@ -109,6 +110,26 @@ class RouterTest {
         router.call(append(2, 10));
         run(710);
         assertThat(nodes.polls).hasSize(1);
+    }
+
+    @Test
+    void aPollListsOnlyTheRoutesInUseAndIsReplacedWhenAnotherComesIntoDoubt() {
+        long width = HashSpace.SIZE / 64;
+        List<Route> routes = LongStream.range(0, 64)
+                .mapToObj(i -> new Route("s" + i, i * width, (i + 1) * width, "a"))
+                .toList();
+        var many = new FakeNodes(new Reply.Routes(routes, List.of("a", "b")));
+        var job = new Router(List.of("a"), many, clock);
+
+        job.call(new Call.SplitShard(3 * width, "s3"));
+        run(710);
+        job.call(new Call.SplitShard(9 * width, "s9"));
+        run(710);
+
+        assertThat(many.polls)
+                .extracting(poll -> ((Call.GetRoutes) poll.calls().get(0)).doubted())
+                .containsExactly(List.of(routes.get(3)), List.of(routes.get(3), routes.get(9)));
+        assertThat(many.polls.get(0).response()).isCancelled();
     }
 
     @Test
