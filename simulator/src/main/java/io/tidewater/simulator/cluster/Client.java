@@ -13,6 +13,7 @@ import io.tidewater.client.checkpoint.CheckpointListener;
 import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.client.routing.Router;
+import io.tidewater.client.routing.RouterOptions;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
 import io.tidewater.client.stream.Streams;
@@ -61,7 +62,9 @@ public final class Client {
         world = cluster.world();
         auditors = cluster.auditors();
         host = new Host(world, name);
-        router = new Router(cluster.addresses(), cluster.network().seenFrom(host), host);
+        // Simulated clusters are too small for the usual threshold.
+        RouterOptions options = RouterOptions.defaults().withBundleOwners(2);
+        router = new Router(cluster.addresses(), cluster.network().seenFrom(host), host, options);
         tables = new Tables(router, host);
         checkpoints = new Checkpoints(router, host);
         store = new RetryingStore(cluster.store().seenFrom(host), host);
