@@ -9,7 +9,6 @@ public final class Counters {
         APPENDS("Batches acknowledged, repeats included"),
         ROWS("Rows stored in the log"),
         APPENDS_REFUSED("Batches told to wait because of the backlog"),
-        APPENDS_FORWARDED("Batches that jobs gave this node to take to their owners"),
         LOG_OBJECTS("Log objects written"),
         SEALS("Seal calls"),
         TRIGGERS("Triggers, repeats included"),

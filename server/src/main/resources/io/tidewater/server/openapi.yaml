@@ -290,7 +290,6 @@ components:
         - $ref: '#/components/schemas/ListTablesCall'
         - $ref: '#/components/schemas/OpenStreamCall'
         - $ref: '#/components/schemas/AppendCall'
-        - $ref: '#/components/schemas/ForwardCall'
         - $ref: '#/components/schemas/ListStreamsCall'
         - $ref: '#/components/schemas/DeleteStreamCall'
         - $ref: '#/components/schemas/SealCall'
@@ -374,13 +373,6 @@ components:
         cursor: {type: string}
         format: {enum: [native, arrow, jsonl]}
         rows: {type: string, contentEncoding: base64}
-    ForwardCall:
-      type: object
-      description: An append that any node takes to its owner, together with those of other senders.
-      required: [op, append]
-      properties:
-        op: {const: forward}
-        append: {$ref: '#/components/schemas/AppendCall'}
     ListStreamsCall:
       type: object
       required: [op, table, table_id, tablet]

@@ -21,7 +21,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -66,21 +65,6 @@ class CallsTest {
                     .isEqualTo(IntStream.rangeClosed(1, 20).mapToObj(i -> i * 3).toList());
         }
         assertThat(http.count(table)).isEqualTo(60);
-    }
-
-    @Test
-    void aForwardReachesItsOwnerFromADirectRequestAndIsCheckedLikeAnAppend() {
-        String table = shared.nameOnSecond("bundled");
-        String stream = openStream(table);
-        String[] forwards = Stream.of("'offset': 0,", "'offset': 0,", "'offset': 7,", "'offset': -1,", "")
-                .map(offset -> "{'op': 'forward', 'append': " + append(stream, offset, Http.rows(0, 3)) + "}")
-                .toArray(String[]::new);
-
-        assertThat(http.with("Tidewater-Routing", "direct").calls(forwards))
-                .extracting(
-                        reply -> reply.path("code").asText(reply.path("result").asText()))
-                .containsExactly("appended", "appended", "offset_gap", "bad_request", "bad_request");
-        assertThat(http.count(table)).isEqualTo(3);
     }
 
     @Test

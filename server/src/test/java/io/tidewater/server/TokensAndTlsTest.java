@@ -147,21 +147,6 @@ class TokensAndTlsTest {
     }
 
     @Test
-    void aForwardNeedsTheRoleOfItsAppend() {
-        String forward = "{'op': 'forward', 'append': {'op': 'append', 'table': '%s', 'table_id': 'x', 'tablet': 0,"
-                + " 'stream': 's', 'token': 1, 'offset': 0, 'sequence': 1, 'schema_id': 0, 'format': 'jsonl', 'rows': ''}}";
-
-        assertThat(stranger.as(WEB_WRITER).calls(forward.formatted("ads.secret"), forward.formatted("web.clicks")))
-                .extracting(reply -> reply.path("code").asText())
-                .containsExactly("forbidden", "no_such_table");
-        assertThat(reader.calls(forward.formatted("web.clicks"))
-                        .getFirst()
-                        .path("code")
-                        .asText())
-                .isEqualTo("forbidden");
-    }
-
-    @Test
     void callsBetweenNodesNeedTheNodeToken() {
         String relay = "{'op': 'relay', 'address': '" + peer + "', 'call': {'op': 'status'}}";
 

@@ -108,10 +108,6 @@ public sealed interface Call<R extends Reply> {
             byte[] rows)
             implements ToTablet<Reply.Appended> {}
 
-    /** Asks any node to take an append to its owner, in one request with those of other senders. */
-    @JsonTypeName("forward")
-    record Forward(Append append) implements Call<Reply.Appended> {}
-
     /**
      * Seals the tablet's open generation, unless it is empty.
      *

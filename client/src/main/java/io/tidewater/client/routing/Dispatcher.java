@@ -26,14 +26,10 @@ final class Dispatcher implements RouteFinder.Listener {
     /** A hand-over takes one hint, or two if this router is far behind. More suggest nodes that disagree. */
     private static final int HINTS_FOLLOWED_AT_ONCE = 2;
 
-    /** Outlasts a takeover. After it a bundle's calls go apart, so that a stalled shard holds up no other's. */
-    private static final Duration BUNDLE_TIMEOUT = Duration.ofSeconds(2);
-
     private final Inquiry.Context context;
     private final Scheduler scheduler;
     private final RouteTable table = new RouteTable();
     private final RouteFinder finder;
-    private final Bundles bundles;
     private final Set<Group> groups = new LinkedHashSet<>();
     private final Set<Group> inDoubt = new LinkedHashSet<>();
 
@@ -45,19 +41,13 @@ final class Dispatcher implements RouteFinder.Listener {
                 transport, scheduler, options, nodes, new Patience(scheduler, options.doubtAfter()), this::doubts);
         this.scheduler = scheduler;
         this.finder = new RouteFinder(context, table, this);
-        this.bundles = new Bundles(scheduler, options.bundleOwners());
     }
 
     Inquiry.Context context() {
         return context;
     }
 
-    void dispatchNew(List<Pending> calls) {
-        bundles.consider(calls);
-        dispatch(calls);
-    }
-
-    private void dispatch(List<Pending> calls) {
+    void dispatch(List<Pending> calls) {
         var ordered = new ArrayList<>(calls);
         ordered.sort(Comparator.comparingLong(pending -> pending.order));
         Map<String, List<Pending>> byOwner = new LinkedHashMap<>();
@@ -72,22 +62,16 @@ final class Dispatcher implements RouteFinder.Listener {
                 byOwner.computeIfAbsent(owner, any -> new ArrayList<>()).add(pending);
             }
         }
-        List<Pending> bundle = bundles.take(byOwner);
-        if (!bundle.isEmpty()) {
-            Pending anchor = Bundles.anchorOf(bundle);
-            send(Objects.requireNonNull(table.ownerOf(anchor.position)), bundle).anchor = anchor;
-        }
         byOwner.forEach((owner, owned) -> Requests.divide(owned).forEach(request -> send(owner, request)));
         finder.look();
     }
 
-    private Group send(String address, List<Pending> members) {
+    private void send(String address, List<Pending> members) {
         Group group = open(address);
         List<Call<?>> calls = new ArrayList<>(members.size());
         for (Pending pending : members) {
             group.add(pending);
-            boolean elsewhere = pending.forwardable && !address.equals(table.ownerOf(pending.position));
-            calls.add(elsewhere ? new Call.Forward((Call.Append) pending.call) : pending.call);
+            calls.add(pending.call);
         }
         var request = Requests.send(context.transport(), address, calls);
         long sentNanos = scheduler.nanoTime();
@@ -107,7 +91,6 @@ final class Dispatcher implements RouteFinder.Listener {
                     }
                 },
                 scheduler);
-        return group;
     }
 
     /** The owner may be slow or frozen, and only the other nodes can tell. The request stays open meanwhile. */
@@ -120,17 +103,13 @@ final class Dispatcher implements RouteFinder.Listener {
         }
         // The limit grows, so that a large request on a slow link gets through in the end, and a slow node is not sent
         // everything twice.
-        Duration usual = group.anchor == null ? context.options().requestTimeout() : BUNDLE_TIMEOUT;
+        Duration usual = context.options().requestTimeout();
         Duration limit = Collections.max(List.of(
                 usual.multipliedBy(1L << Math.min(timeouts, 3)),
                 context.patience().stretch(usual)));
         group.timer = scheduler.schedule(limit.plusMillis(waitMillis), () -> {
             group.calls.forEach(pending -> pending.timeouts++);
-            if (group.anchor == null) {
-                failed(group, address, new TidewaterException(ErrorCode.UNAVAILABLE, address + " did not answer"));
-            } else {
-                dispatch(close(group));
-            }
+            failed(group, address, new TidewaterException(ErrorCode.UNAVAILABLE, address + " did not answer"));
         });
         doubt(group);
         finder.look();
@@ -192,8 +171,7 @@ final class Dispatcher implements RouteFinder.Listener {
         for (var entry : refusals.entrySet()) {
             Pending pending = entry.getKey();
             Reply.Failure refusal = entry.getValue();
-            // A forwarded refusal comes from the owner, though by way of another node.
-            boolean moved = refusal.code() != ErrorCode.BUSY && !address.equals(table.ownerOf(pending.position));
+            boolean moved = !address.equals(table.ownerOf(pending.position));
             if (++pending.refusals <= HINTS_FOLLOWED_AT_ONCE && moved) {
                 now.add(pending);
                 continue;
@@ -231,8 +209,7 @@ final class Dispatcher implements RouteFinder.Listener {
         List<Pending> misplaced = new ArrayList<>();
         for (Group group : groups) {
             for (Pending pending : group.calls) {
-                long position = Objects.requireNonNullElse(group.anchor, pending).position;
-                if (!Objects.equals(group.address, table.ownerOf(position))) {
+                if (!Objects.equals(group.address, table.ownerOf(pending.position))) {
                     misplaced.add(pending);
                     if (group.address != null) {
                         report(pending, new TidewaterException(ErrorCode.MOVED, "the shard has left " + group.address));

@@ -14,10 +14,6 @@ final class Group {
 
     final Set<Pending> calls = new LinkedHashSet<>();
 
-    /** For a bundle, the call whose owner it went to. */
-    @Nullable
-    Pending anchor;
-
     @Nullable
     Future<?> request;
 

@@ -17,7 +17,6 @@ final class Pending {
     /** Calls that are sent together go in the order in which they were made, retries included. */
     long order;
 
-    boolean forwardable;
     int refusals;
     int timeouts;
 

@@ -103,7 +103,7 @@ public final class Router implements Caller, AutoCloseable {
     private void flush(AtomicBoolean due) {
         due.set(false);
         if (!inbox.isEmpty() && admit()) {
-            dispatcher.dispatchNew(drainInbox());
+            dispatcher.dispatch(drainInbox());
         }
     }
 

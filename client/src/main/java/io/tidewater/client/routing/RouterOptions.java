@@ -10,37 +10,22 @@ import org.jspecify.annotations.Nullable;
  * @param requestTimeout how long a request may go unanswered, beyond any wait that it asks for, before it is sent again
  * @param appendLinger how long an append waits for others to share its request
  * @param connectTimeout fails calls when no node has ever answered for this long; absent to keep trying
- * @param bundleOwners small appends to at least this many owners go to one of them, which forwards the rest
  */
 public record RouterOptions(
         Duration doubtAfter,
         Duration requestTimeout,
         Duration appendLinger,
-        @Nullable Duration connectTimeout,
-        int bundleOwners) {
+        @Nullable Duration connectTimeout) {
     /** Doubt begins well past a healthy append's p99, and before the other nodes can have replaced a frozen owner. */
     public static RouterOptions defaults() {
-        return new RouterOptions(
-                Duration.ofMillis(700),
-                Duration.ofSeconds(10),
-                Duration.ZERO,
-                null,
-                Boolean.getBoolean("tidewater.noBundles") ? Integer.MAX_VALUE : 4);
+        return new RouterOptions(Duration.ofMillis(700), Duration.ofSeconds(10), Duration.ZERO, null);
     }
 
     public RouterOptions withAppendLinger(Duration linger) {
-        return new RouterOptions(doubtAfter, requestTimeout, linger, connectTimeout, bundleOwners);
+        return new RouterOptions(doubtAfter, requestTimeout, linger, connectTimeout);
     }
 
     public RouterOptions withConnectTimeout(@Nullable Duration timeout) {
-        return new RouterOptions(doubtAfter, requestTimeout, appendLinger, timeout, bundleOwners);
-    }
-
-    public RouterOptions withBundleOwners(int owners) {
-        return new RouterOptions(doubtAfter, requestTimeout, appendLinger, connectTimeout, owners);
-    }
-
-    public RouterOptions withoutBundles() {
-        return withBundleOwners(Integer.MAX_VALUE);
+        return new RouterOptions(doubtAfter, requestTimeout, appendLinger, timeout);
     }
 }

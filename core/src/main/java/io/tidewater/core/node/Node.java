@@ -8,7 +8,6 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.client.routing.Router;
-import io.tidewater.client.routing.RouterOptions;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
@@ -45,7 +44,6 @@ public final class Node {
     private final Membership membership;
     private final PeerTransport peers;
     private final Router router;
-    private final Forwarder forwarder;
     private final NodeResources resources;
     private @Nullable Steward steward;
     private boolean started;
@@ -60,9 +58,7 @@ public final class Node {
         this.membership =
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
         this.peers = new PeerTransport(address, env, membership, this::handle);
-        this.router = new Router(
-                List.of(address), peers, env.loop(), RouterOptions.defaults().withoutBundles());
-        this.forwarder = new Forwarder(address, peers, env.loop(), counters);
+        this.router = new Router(List.of(address), peers, env.loop());
         var reader = new GenerationReader(env.store(), env.cache(), env.lake().blocks(), env.background());
         var pool = new WorkerPool(settings, env.loop());
         this.resources = new NodeResources(
@@ -109,7 +105,7 @@ public final class Node {
         guard(reply, () -> {
             LogRecord.Append checked = call instanceof Call.Append append ? checker.checkIfKnown(append) : null;
             Runnable task = () -> guard(reply, () -> dispatch(call, checked, reply));
-            if (call instanceof Call.Append || call instanceof Call.Forward) {
+            if (call instanceof Call.Append) {
                 inbox.runSoon(task);
             } else {
                 inbox.runNow(task);
@@ -140,7 +136,6 @@ public final class Node {
         }
         switch (call) {
             case Call.Routed<?> routed -> steward().reroute(new Request(routed, checked, reply));
-            case Call.Forward forward -> forwarder.forward(forward.append(), reply);
             case Call.GetRoutes routes -> steward().directory().answer(routes, reply);
             case Call.GetStatus _ -> reply.complete(steward().clusterStatus());
             case Call.EncodePass pass -> resources.encoder().help(pass, reply);

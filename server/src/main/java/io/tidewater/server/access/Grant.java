@@ -45,7 +45,6 @@ public record Grant(Map<String, Role> roles) {
             case Call.BetweenNodes _ -> require(Role.NODE, EVERYWHERE);
             case Call.ToTablet<?> toTablet ->
                 require(roleFor(toTablet), toTablet.table().namespace());
-            case Call.Forward forward -> require(forward.append());
             case Call.ListTables list -> {
                 if (list.namespace() != null) {
                     require(Role.READ, list.namespace());

@@ -39,7 +39,6 @@ public final class CallRules {
                 within("schema_id", append.schemaId(), 0, Integer.MAX_VALUE);
                 cursor(append.cursor());
             }
-            case Call.Forward forward -> check(forward.append());
             case Call.OpenStream open -> {
                 stream(open.tableId(), open.stream());
                 name("writer", open.writer(), Limits.MAX_WRITER_ID_LENGTH);

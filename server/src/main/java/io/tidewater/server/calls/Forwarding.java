@@ -6,7 +6,8 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.client.routing.Operation;
-import io.tidewater.client.routing.SecondCopy;
+import java.util.EnumSet;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
@@ -17,6 +18,10 @@ import org.jspecify.annotations.Nullable;
 final class Forwarding {
     /** Outlasts any takeover, and ends before the 60 s after which proxies commonly give up. */
     private static final long LIMIT_MILLIS = 45_000;
+
+    /** These say that one copy of a batch stored nothing, and nothing about an earlier copy. */
+    private static final Set<ErrorCode> ABOUT_ONE_COPY = EnumSet.of(
+            ErrorCode.STREAM_FENCED, ErrorCode.NO_SUCH_STREAM, ErrorCode.OFFSET_GAP, ErrorCode.OFFSET_OVERLAP);
 
     private Forwarding() {}
 
@@ -32,7 +37,7 @@ final class Forwarding {
                         .exceptionallyCompose(thrown -> CompletableFuture.failedFuture(
                                 thrown instanceof TimeoutException
                                         ? gaveUp(lastRetry.get(), limit)
-                                        : lastRetry.get() == null ? thrown : SecondCopy.refusal(call, thrown))));
+                                        : refused(call, thrown, lastRetry.get() != null))));
     }
 
     private static TidewaterException gaveUp(@Nullable TidewaterException lastRetry, long afterMillis) {
@@ -40,5 +45,15 @@ final class Forwarding {
                 lastRetry != null && lastRetry.code() == ErrorCode.BUSY ? ErrorCode.BUSY : ErrorCode.UNAVAILABLE,
                 "the outcome is unknown after " + afterMillis / 1000 + " s: "
                         + (lastRetry == null ? "the shard's owner did not answer" : lastRetry.getMessage()));
+    }
+
+    /** The sender knows of one copy only, and would take a refusal to mean that the batch is not stored. */
+    private static Throwable refused(Call<?> call, Throwable thrown, boolean retried) {
+        var refusal = TidewaterException.from(thrown);
+        return retried && call instanceof Call.Append && ABOUT_ONE_COPY.contains(refusal.code())
+                ? new TidewaterException(
+                        ErrorCode.UNAVAILABLE,
+                        "the batch may be stored, though a second copy of it was refused: " + refusal.getMessage())
+                : thrown;
     }
 }

@@ -13,7 +13,6 @@ import io.tidewater.client.checkpoint.CheckpointListener;
 import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.client.routing.Router;
-import io.tidewater.client.routing.RouterOptions;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
 import io.tidewater.client.stream.Streams;
@@ -62,9 +61,7 @@ public final class Client {
         world = cluster.world();
         auditors = cluster.auditors();
         host = new Host(world, name);
-        // Simulated clusters are too small for the usual threshold.
-        RouterOptions options = RouterOptions.defaults().withBundleOwners(2);
-        router = new Router(cluster.addresses(), cluster.network().seenFrom(host), host, options);
+        router = new Router(cluster.addresses(), cluster.network().seenFrom(host), host);
         tables = new Tables(router, host);
         checkpoints = new Checkpoints(router, host);
         store = new RetryingStore(cluster.store().seenFrom(host), host);

@@ -23,7 +23,6 @@ final class Workload {
 
     private enum Action {
         APPEND(40),
-        FLUSH(10),
         OPEN(6),
         CHECKPOINT(10),
         SEAL(3),
@@ -128,7 +127,6 @@ final class Workload {
     private void act(Action action, Client client, TableName table) {
         switch (action) {
             case APPEND -> append(client, table);
-            case FLUSH -> List.copyOf(writers).forEach(this::append);
             case OPEN ->
                 // Few names, so that writers often preempt each other.
                 track(action, client, table, client.open(table, "s" + dice.between(0, 3)), writer -> {
@@ -174,10 +172,7 @@ final class Workload {
             act(Action.OPEN, otherwiseOpener, otherwiseTable);
             return;
         }
-        append(dice.pick(writers));
-    }
-
-    private void append(Held held) {
+        Held held = dice.pick(writers);
         for (int batches = dice.chance(0.2) ? 3 : 1; batches > 0; batches--) {
             CompletableFuture<Long> appended = dice.chance(0.15)
                     ? held.writer.append(0)
