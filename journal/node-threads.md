@@ -65,6 +65,6 @@ cores, and 44% of that in the event loops. Their profile is flat. As shares of t
 | --- | --- |
 | **look at the sockets every 2 ms while 200 requests are under way** | kept. Waiting fell from 5.8% to 3.8% on loopback. In one run on three VMs it was 7.3% on the node without it, and 3.7% and 2.0% on those with it |
 | a hand-written parser, or Netty without Vert.x | not tried: each could save 3% at most |
-| a job sends one request to one node, which relays in bulk | not built. It would cut 9,400 requests to about 3,200, but 97% of rows would cross the network twice, each answer would wait for the slowest of a whole batch, and a slow relay would hold up rows for healthy nodes |
+| a job sends one request to one node, which relays in bulk | [built, and taken out](forwarding-appends.md) |
 
 I expected waking to be a third of the cost. It was a seventh, and the whole process gained 2 to 4%.
