@@ -164,12 +164,16 @@ public final class Placement {
                     shard -> Math.abs(gap - weightOn(giver, shard) - weightOn(taker, shard))
                             - (ready.test(shard.id()) ? gap / 8 : 0);
             giver.shards().stream()
-                    .filter(shard -> weightOn(taker, shard) * MARGIN < gap)
+                    .filter(shard -> fits(shard, giver, taker))
                     .min(Comparator.comparingLong(gapLeft))
                     .ifPresent(
                             shard -> moves.add(new Move(shard.id(), giver.address(), takers.removeFirst(), !byCount)));
         }
         return moves;
+    }
+
+    private boolean fits(ShardStatus shard, NodeStatus giver, NodeStatus taker) {
+        return weightOn(taker, shard) * MARGIN < weightOf(giver) - weightOf(taker);
     }
 
     /** Where a draining node's shards go: the heaviest first, each to the node that is then lightest. */
@@ -234,11 +238,13 @@ public final class Placement {
 
     private Set<String> lopsided() {
         long mean = meanWeight();
-        if (!isBusy() || !able.stream().allMatch(NodeStatus::steady) || !moves().isEmpty()) {
+        if (!isBusy() || !able.stream().allMatch(NodeStatus::steady)) {
             return Set.of();
         }
+        NodeStatus lightest = Collections.min(able, Comparator.comparingLong(this::weightOf));
         return able.stream()
                 .filter(node -> weightOf(node) > mean * LOPSIDED)
+                .filter(node -> node.shards().stream().noneMatch(shard -> fits(shard, node, lightest)))
                 .map(NodeStatus::address)
                 .collect(Collectors.toSet());
     }

@@ -181,6 +181,30 @@ class PlacementTest {
         assertThat(placement(load -> load).splits(0)).isEmpty();
     }
 
+    @Test
+    void aNodeThatNoMoveCanRelieveSplitsWhileOthersAreStillMoving() {
+        start(4, 0, _ -> 0);
+        give("node-0", "000", 2, 30_000_000);
+        give("node-1", "001", 8, 8_000_000);
+        give("node-2", "002", 4, 9_000_000);
+        give("node-3", "003", 4, 9_000_000);
+        Placement placement = placement(load -> load);
+
+        assertThat(placement.moves()).extracting(Placement.Move::from).containsExactly("node-1");
+        assertThat(placement.splits(3))
+                .isNotEmpty()
+                .allMatch(split -> split.owner().equals("node-0"));
+    }
+
+    /** Gives the node the descendants of one first shard, a power of two of them. */
+    private void give(String node, String root, int count, long loadEach) {
+        List<ShardId> shards = List.of(ShardId.parse(root, 12));
+        while (shards.size() < count) {
+            shards = shards.stream().flatMap(shard -> shard.children().stream()).toList();
+        }
+        shards.forEach(id -> owners.get(node).add(shard(id.name(), loadEach)));
+    }
+
     /** All shards begin on the first node. */
     private void start(int nodes, int shards, IntToLongFunction loadOf) {
         IntStream.range(0, nodes).forEach(node -> owners.put("node-" + node, new ArrayList<>()));
