@@ -14,14 +14,22 @@ final class Hedging {
 
     private static final double MOST_CREDIT = 20;
 
+    /** A large body is more often slow for lack of bandwidth than stalled, and a second copy would halve what it has. */
+    private static final double MOST_CREDIT_FOR_LARGE = 2;
+
+    private static final long LARGE_BYTES = 1 << 20;
+
     private final double quantile;
+    private final double mostCredit;
     private final long[] recentNanos = new long[SAMPLES];
     private long observed;
     private Duration delay;
-    private double credit = MOST_CREDIT;
+    private double credit;
 
     Hedging(double quantile, long sizeBytes) {
         this.quantile = quantile;
+        this.mostCredit = sizeBytes < LARGE_BYTES ? MOST_CREDIT : MOST_CREDIT_FOR_LARGE;
+        this.credit = mostCredit;
         // Until there are samples: several usual round trips, and the transfer at 20 MB/s.
         this.delay = Duration.ofMillis(200 + sizeBytes / 20_000);
     }
@@ -35,7 +43,7 @@ final class Hedging {
      * the quantile is still the unhedged one.
      */
     void observe(long nanos) {
-        credit = Math.min(MOST_CREDIT, credit + CREDIT_PER_REQUEST);
+        credit = Math.min(mostCredit, credit + CREDIT_PER_REQUEST);
         recentNanos[(int) (observed++ % SAMPLES)] = nanos;
         if (observed % SAMPLES_PER_ESTIMATE == 0) {
             long[] sorted = Arrays.copyOf(recentNanos, (int) Math.min(observed, SAMPLES));

@@ -111,6 +111,16 @@ class RetryingStoreTest {
     }
 
     @Test
+    void largeBodiesOnASlowLinkAreSeldomSentTwice() {
+        network.usually(_ -> Fate.answered(2000));
+        for (int i = 0; i < 10; i++) {
+            time.await(store.create("log/" + i, new byte[2 << 20]));
+        }
+
+        assertThat(store.counts().hedges()).isBetween(1L, 3L);
+    }
+
+    @Test
     void aStoreThatRefusesAtOnceIsNotSpunOn() {
         network.usually(_ -> Fate.throttled(0));
         var uploads = uploads(1000);
