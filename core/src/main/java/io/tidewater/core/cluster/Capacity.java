@@ -28,8 +28,14 @@ public final class Capacity {
         this.sampledNanos = nowNanos;
     }
 
-    /** A second is not {@code typical} during a burst or a takeover, which take CPU that is no part of the load. */
-    public void observe(long nowNanos, List<ShardStatus> held, boolean typical) {
+    /**
+     * Notes the shards' load, and once a second how busy the node was.
+     *
+     * @param behind the share of the logs that are behind. Such a node is full, though it may wait for the network with
+     *     idle cores
+     * @param typical false during a burst or a takeover, which take CPU that is no part of the load
+     */
+    public void observe(long nowNanos, List<ShardStatus> held, double behind, boolean typical) {
         List<ShardStatus> served = held.stream().filter(ShardStatus::serving).toList();
         List<String> ids = served.stream().map(ShardStatus::id).toList();
         long newLoad = served.stream().mapToLong(ShardStatus::load).sum();
@@ -42,7 +48,7 @@ public final class Capacity {
         shards = ids;
         load = newLoad;
         if (nowNanos - sampledNanos >= SAMPLE_NANOS) {
-            sample(nowNanos, typical);
+            sample(nowNanos, behind, typical);
         }
     }
 
@@ -51,11 +57,12 @@ public final class Capacity {
         return samples < LEAST_SAMPLES ? null : Math.round(load / share);
     }
 
-    private void sample(long nowNanos, boolean typical) {
+    private void sample(long nowNanos, double behind, boolean typical) {
         long busy = busyNanos.getAsLong();
         if (typical && load >= Placement.BUSY_NODE && busy > lastBusyNanos) {
             samples = Math.min(samples + 1, MEMORY_SAMPLES);
-            share += ((double) (busy - lastBusyNanos) / (nowNanos - sampledNanos) - share) / samples;
+            double used = (double) (busy - lastBusyNanos) / (nowNanos - sampledNanos);
+            share += (used + (1 - used) * behind - share) / samples;
         }
         sampledNanos = nowNanos;
         lastBusyNanos = busy;

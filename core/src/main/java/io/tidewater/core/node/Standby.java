@@ -83,7 +83,10 @@ final class Standby {
         this.mirror = new PackMirror(
                 env,
                 node.counters(),
-                () -> node.pool().hasTriggered() || node.backlog().memoryIsShort() || shardsAreMoving.getAsBoolean());
+                () -> node.pool().hasTriggered()
+                        || node.backlog().memoryIsShort()
+                        || node.backlog().shareBehind() > 0
+                        || shardsAreMoving.getAsBoolean());
         this.nextPlanNanos = env.loop().nanoTime();
     }
 

@@ -237,6 +237,7 @@ final class Steward implements Claims.Listener {
         capacity.observe(
                 loop.nanoTime(),
                 claims.statuses(),
+                node.backlog().shareBehind(),
                 claims.isQuiet() && !node.pool().hasTriggered());
         review();
         claims.standBy(placement, directory);

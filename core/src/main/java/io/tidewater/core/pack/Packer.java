@@ -118,7 +118,10 @@ public final class Packer {
 
     private CompletableFuture<Void> packAgain() {
         List<Holdings.Pack> packs = dueAgain();
-        if (packs.isEmpty() || checkpointsWait.getAsBoolean() || memoryIsShort.getAsBoolean()) {
+        if (packs.isEmpty()
+                || checkpointsWait.getAsBoolean()
+                || memoryIsShort.getAsBoolean()
+                || tenure.log().isBehind()) {
             return Futures.done();
         }
         fanIn = tenure.settings().packFanIn();

@@ -38,6 +38,14 @@ public final class Backlog {
         return memoryBytes() > settings.memoryBytes() / 2;
     }
 
+    /** The share of the node's logs that are behind. */
+    public double shareBehind() {
+        return (double) tenures.stream()
+                        .filter(tenure -> tenure.log().isBehind())
+                        .count()
+                / Math.max(1, tenures.size());
+    }
+
     /** Why the whole shard takes no rows for now, if its log is stuck, as it is when the store is dead or full. */
     @Nullable
     String stallOf(Tenure tenure) {

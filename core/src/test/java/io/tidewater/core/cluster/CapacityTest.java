@@ -11,6 +11,7 @@ import org.junit.jupiter.api.Test;
 class CapacityTest {
     private long nowNanos;
     private long busyNanos;
+    private double behind;
     private final Capacity capacity = new Capacity(() -> busyNanos, 0);
 
     @Test
@@ -32,6 +33,14 @@ class CapacityTest {
     }
 
     @Test
+    void aNodeWhoseLogsAreAllBehindIsFullThoughHalfOfItsCoresAreIdle() {
+        behind = 1;
+        run(30, 0.5, true, shards(50_000_000, "a", "b"));
+
+        assertThat(capacity.estimate()).isCloseTo(100_000_000L, withinPercentage(1));
+    }
+
+    @Test
     void aQuietNodeHasNoEstimate() {
         run(30, 0.5, true, shards(50_000_000, "a"));
         run(1, 0.1, true, shards(100_000, "a"));
@@ -47,7 +56,7 @@ class CapacityTest {
         for (int second = 0; second < seconds; second++) {
             nowNanos += 1_000_000_000;
             busyNanos += (long) (shareOfCores * 1e9);
-            capacity.observe(nowNanos, shards, typical);
+            capacity.observe(nowNanos, shards, behind, typical);
         }
     }
 }
