@@ -49,6 +49,9 @@ public final class Placement {
      */
     private static final double TRUST = 0.8;
 
+    /** Equal machines measure this far apart, as their neighbours on the host come and go. */
+    private static final double NOISE = 1.12;
+
     /** A node counts as at most this many times faster or slower than the median node, in case its measure is wrong. */
     private static final double MOST_UNEQUAL = 3;
 
@@ -275,10 +278,13 @@ public final class Placement {
                 .findFirst()
                 .orElse(0L);
         var slowness = new HashMap<String, Double>();
-        capacities.forEach((address, capacity) -> slowness.put(
-                address,
-                Math.clamp(StrictMath.pow((double) median / capacity, TRUST), 1 / MOST_UNEQUAL, MOST_UNEQUAL)));
+        capacities.forEach((address, capacity) -> slowness.put(address, believed((double) median / capacity)));
         return slowness;
+    }
+
+    private static double believed(double measuredSlowness) {
+        double beyondNoise = measuredSlowness / Math.clamp(measuredSlowness, 1 / NOISE, NOISE);
+        return Math.clamp(StrictMath.pow(beyondNoise, TRUST), 1 / MOST_UNEQUAL, MOST_UNEQUAL);
     }
 
     private static long loadOf(NodeStatus node) {

@@ -89,6 +89,15 @@ class PlacementTest {
     }
 
     @Test
+    void equalMachinesThatMeasureAFifthFromTheMedianKeepTheirShards() {
+        start(3, 12, _ -> 20_000_000);
+        rebalance();
+        capacities.putAll(Map.of("node-0", 135_000_000L, "node-1", 165_000_000L, "node-2", 200_000_000L));
+
+        assertThat(placement(load -> load).moves()).isEmpty();
+    }
+
+    @Test
     void theFirstRowsToArriveAreNoReasonToMoveAtOnceButANodeWithoutShardsIs() {
         start(2, 8, _ -> 0);
         assertThat(placement(load -> load).moves()).singleElement().matches(move -> !move.forLoad());
