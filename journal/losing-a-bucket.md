@@ -19,6 +19,9 @@ The probe has to be a real write. A put-if-absent of the existing `stripe` objec
 store may answer 412 before it looks for room. Reads are followed in the same way, since a node that cannot read can
 neither take a shard nor commit to a table whose metadata it has not cached.
 
+On three processes with S3's delays, where a proxy answered one node's PUTs with 403, all of 16 tables had taken a write
+after 5.5 s (`RefusedWritesTest` with `-Dscenarios.full=true`, one run on a busy machine).
+
 ## What it leaves
 
 A policy that refuses some keys, or a proxy that refuses large bodies, lets heartbeats and probes through. Such a node

@@ -21,6 +21,7 @@ Summary = Callable[[list[float]], float]
 
 HISTOGRAM_LINE = re.compile(r"^ *\d+: +\d+ +(\d+) +(\S+)", re.MULTILINE)
 LIVE_HEAP = "live heap"
+MIB = 1 << 20
 
 
 def by_minute(
@@ -96,7 +97,8 @@ def panels(timeline: list[Second], folder: Path) -> dict[str, dict[str, ByMinute
     uses = memory(folder)
     return {
         "Resident memory of the node that stays up, MB": {
-            "resident": line("cost", lambda cost: cost["node_rss_mb"][0], max)
+            name: line("cost", lambda cost: cost["node_rss_mb"][0] * MIB / 1e6, summary)
+            for name, summary in (("most in the minute", max), ("least", min))
         },
         "Its live heap, MB": {LIVE_HEAP: uses.pop(LIVE_HEAP)},
         "Its memory outside the heap, MB": uses,
