@@ -71,9 +71,21 @@ Three things went wrong on the way.
 3. **The right move waited 25 s.** A shard moves only just after a pack, and the heaviest of several near equals kept
    changing. One that can move at once is now preferred to one that is slightly better.
 
+## Noise that looked like speed
+
+At 30 nodes on equal VMs, ten shards moved between the start and the first burst, which came at 90 s. Nodes with the same load measured
+15% either side of the median, as their neighbours on the host came and went. In the burst every neighbour is busy, and the nine nodes that had
+been given a fifth shard finished 95% of their checkpoints in 5.1 s on average, against 3.8 s for those with four and 3.5 s for those with fewer.
+
+The first 12% of a difference is now ignored. In the next run two shards moved before the burst. Its p99 was 6.0 s against 5.9, so the gain is
+fewer moves and nothing else: the tail passed from the takers to the slowest VM.
+
+A node used to split a shard for relief only while no move was due anywhere, and in a large cluster one nearly always is. A slow node with two
+large shards stayed at 1.3 to 1.45 times the mean for 70 s. It now asks only whether any of its own shards would fit the lightest node.
+
+A node can also be full with cores to spare: see [slow links](slow-links.md).
+
 ## Left as it is
 
 A table that is scanned or checkpointed all the time weighs no more than one that is not. A dead node's shards are dealt
-without regard to capacity, because their heirs must be known in advance. A node splits a shard to shed part of it
-only while no move is due anywhere, so in a large cluster that is still settling, a slow node with two large shards waits:
-one stayed at 1.3 to 1.45 times the mean for 70 s.
+without regard to capacity, because their heirs must be known in advance.

@@ -1,0 +1,50 @@
+# Thirty nodes, and four that never caught up
+
+## The problem
+
+The first run of 30 nodes at full load had a checkpoint p99 of 74 s, and ended with 813,000 appends unacknowledged. On 26 nodes,
+95% of the burst ended within 2.5 to 6.4 s. The other four were 28 to 93 s behind, and stayed so. Runs on 10 nodes and on 3 had
+milder forms of it, with write gaps of 35 s and 14 s.
+
+I took it for the cost of requests, since a node of 30 gets nearly twice as many as a node of 3. But the worst node was using
+2.1 to 2.8 of its 4 cores, less than the mean, and its blob service 1.5. Its logs had gone from ten objects a second each to less than one.
+
+## Two causes
+
+**A node's traffic to the store took one path.** Shards that split from one first shard share its bucket, and they split where they are, so
+a node's three were usually siblings. Log, packs and packs made again come to about 35 MB a second. Between two idle VMs one TCP stream
+carried 30 to 70 MB a second, or 120 to 230 for about half of the pairs. On a sick node the sockets to the store showed round trips of 55 to
+70 ms and up to 12% of bytes sent twice, with at least five bodies of several megabytes under way. A slow write makes the next one larger,
+a large one is hedged, and the hedge takes half of what is left.
+
+[Placement](placement.md) measured only CPU, so it saw nothing wrong, and gave one of the four another shard.
+
+**The collector gave memory back and took it again.** G1 shrank the heap from 5.3 GB to as little as 2.4, and grew it inside a pause. A fresh page
+costs a fault on the host as well as in the VM. One run had 41 pauses over 500 ms, and ten nodes were declared dead while they lived.
+
+## Options
+
+One run each, on the same 60 VMs. The kill takes three nodes, 0.2 s into a burst.
+
+| first shards | change | checkpoint p50 / p99 | with the kill | longest write gap |
+| --- | --- | --- | --- | --- |
+| 12 | none | 3.4 / 74 s | 4.3 / 66 s | 198 s |
+| 12 | [forwarding](forwarding-appends.md), for fewer requests | 2.5 / 59 s | 4.3 / 52 s | 219 s |
+| 12 | a node whose logs are behind is relieved; the heap never shrinks | 3.2 / 6.1 s | 3.6 / 12.9 s | 47 s |
+| 120 | the heap is touched as it grows | 2.9 / 8.5 s | 3.8 / 11.9 s | 13 s |
+| 120 | a node whose logs are behind is relieved; a fixed heap, touched at the start | 2.9 / 5.9 s | 3.2 / 7.5 s | 13 s |
+
+- **Relief.** A log is behind when a write of 2 MiB or more takes over 400 ms. Size matters because a distant store makes every write slow,
+  and one stall makes only the next one large. Such a shard does not pack again, its node stops mirroring, and the node counts as full in
+  proportion to its logs that are behind, so shards leave it. Each size of large body now has two hedges in hand, not twenty.
+- **120 first shards** give a node four unrelated ones, so four paths. This does more than relief, which moved 30 shards in 200 s
+  and often took the trouble along with them.
+- **Touching the heap as it grows** was my first cure for the pauses, and made them worse: 95 over 500 ms, the longest 1.7 s, because
+  the touching is done in the pause. A heap that never shrinks is now the default. A fixed one that is touched at the start had four pauses
+  over 300 ms against 114, but delays every start by seconds, so it is left to the operator.
+
+## Not built
+
+Placement could trade siblings between nodes until each has several buckets. That doubles the moves while a cluster grows, and S3 has
+no single path to fill: its addresses are many, and a node's own interface is the limit. A log that sends several objects at once would not help either,
+since the path was full.
