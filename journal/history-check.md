@@ -54,12 +54,14 @@ noted. The load is about 60 batches a second for each copy: it looks for races, 
 | one machine, 130 s | `ba0beb0`, `s3` | 21 | 25,982 | 721 | 43 | **failed**: the lost cursor, `corrupt` |
 | separate, 270 s | `4d818e5`, `s3` | P | 115,187 | 30,897 | 2,703 | **failed**: refused yet stored, `corrupt` |
 | separate, 230 s | `d7d3d9b`, `s3-bad` | S, with clocks 600 s ahead and behind; 15% packet loss | 84,991 | 25,837 | 1,647 | **failed**: refused yet stored; see below |
-| one machine, 240 s | `ce8270d`, `s3` | 15 | 40,550 | 10,761 | 837 | passed, and the bucket emptied |
-| one machine, 180 s, default settings | `32e3b8c`, `s3-bad` | 8 | 32,964 | 10,550 | 663 | **failed**: the check's own fault crashed |
-| the same, with that mended | `32e3b8c`, `s3-bad` | 14 | 30,344 | 7,838 | 464 | passed |
-| separate, 160 s | `32e3b8c`, `s3` | P | 69,807 | 19,943 | 1,696 | passed |
-| separate, 160 s | `32e3b8c`, `s3` | S, with 30 s; a node destroyed | 78,573 | 20,453 | 1,874 | **failed**: the check's last reads sat on the destroyed node, so it never dropped its tables; `verify` found the bucket sound |
-| separate, 70 s, three nodes, with that mended | `32e3b8c`, `s3` | clocks 30 s off, a cut, a pause, a node destroyed, power loss on the blob service | 26,130 | 7,730 | 671 | passed |
+| one machine, 240 s | A, `s3` | 15 | 40,550 | 10,761 | 837 | passed, and the bucket emptied |
+| one machine, 180 s, default settings | B, `s3-bad` | 8 | 32,964 | 10,550 | 663 | **failed**: the check's own fault crashed |
+| the same, with that mended | B, `s3-bad` | 14 | 30,344 | 7,838 | 464 | passed |
+| separate, 160 s | B, `s3` | P | 69,807 | 19,943 | 1,696 | passed |
+| separate, 160 s | B, `s3` | S, with 30 s; a node destroyed | 78,573 | 20,453 | 1,874 | **failed**: the check's last reads sat on the destroyed node, so it never dropped its tables; `verify` found the bucket sound |
+| separate, 70 s, three nodes, with that mended | B, `s3` | clocks 30 s off, a cut, a pause, a node destroyed, power loss on the blob service | 26,130 | 7,730 | 671 | passed |
+
+A and B are builds from between `d7d3d9b` and `97994b5` whose commits were not kept.
 
 P: a node cut off from its peers, from the store, and from both; one-way cuts; two nodes against two; a node paused for 25 to
 35 s; power loss on a node and on the blob service; the blob service paused. The first such run also cut all power at once.
@@ -129,9 +131,43 @@ are of `3c5dd0f`, which rearranges some of the command line and the Python clien
 
 With two buckets PyIceberg read nothing, since it takes one endpoint. With wrong clocks `ReceiptsStayReadable` had no case.
 
+## The fourth checker
+
+It too listed the promises from the manual before it read the check, and found these unchecked:
+
+- **Requests of several calls.** Every request held one, so neither the order of replies nor that of a stream's batches was
+  tested, and nothing read an acknowledgement's `next_offset`. Nearly half of the batches now share a request.
+- **A batch that is sent only once.** A refusal proves something only if no other copy may be stored, and writers resent
+  whatever was slow. A quarter of their steps now send one copy, and reopen the stream if it is late.
+- **Splits** were all over within about 40 s, so they met only the first few faults, and no check named them.
+- **Background merges.** Every table was checkpointed before its last read.
+- **A stock reader's filter,** which trusts bounds and partitions, and partitions by `bucket` and `truncate`.
+- **What a schema holds** (only the count was compared), and which version a pinned name gives.
+- **The Python client** wrote one stream, of integers and strings. With every type it failed `RowsKeepTheirValues` at once:
+  text in a `binary` column is stored as its UTF-8, where the manual implied Base64. The node does the same with Arrow, so the
+  manual was changed, and the jobs send bytes.
+
+It also tried [forwarded appends](forwarding-appends.md) before they were measured. Reading the change suggested that a
+second copy's refusal would be passed on, and the first run showed four batches that were sent once, answered `stream_fenced`
+and stored. The check's `forward` calls went when the design did.
+
+| run | commit, store | faults | calls | batches acknowledged | checkpoints | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| one machine, 300 s, the old check | `ec79bf3`, `s3` | 20 | 46,415 | 12,865 | 847 | passed, and the bucket emptied |
+| one machine, 60 s | `ec79bf3`, `none` | 4 | 9,324 | 2,153 | 188 | **failed**: text in a `binary` column |
+| one machine, four nodes, 330 s | `ec79bf3`, `s3` | 25 | 70,661 | 21,386 | 2,186 | passed, and the bucket emptied |
+| one machine, four nodes, 200 s | forwarding as first written, `s3` | 14 | 53,765 | 16,558 | 1,696 | **failed**: refused yet stored |
+| one machine, five nodes, 330 s | forwarding mended, `s3` | 22 | 76,822 | 21,234 | 2,213 | passed |
+| five machines, 215 s | the same | P with three nodes | 50,701 | 16,770 | 1,372 | passed, and the bucket emptied |
+| one machine, 240 s, default waiting periods | `b98a7ca`, `s3-bad` | 19 | 58,675 | 18,094 | 1,166 | passed |
+| five machines, 200 s | `b98a7ca`, `s3-bad` | clocks 600 s ahead and behind, cuts, a pause, 10% packet loss, all power lost at once | 54,349 | 15,345 | 918 | passed |
+
+`churn` passed on `ec79bf3` with seed 481207, on a machine with three times as many runnable threads as cores: checkpoint p99
+11.1 s, append p99 6.1 s, and a write gap of 12.9 s.
+
 The check still leaves out TLS, tokens other than an admin's, MinIO, the Java client, readers other than PyIceberg, lists of
-structs, partitions by anything but identity, more than four nodes, and batches or backlogs near a limit. The Python client writes
-only integers and strings, though it reads every type. The patches below were tried only with the first load.
+structs, partitions by time, the table routes for streams, rival creations of one name, more than five nodes, and batches or
+backlogs near a limit.
 
 ## A long wait in churn
 
@@ -162,5 +198,6 @@ two that had not run, then got 120 s with the `s3` profile. By then the load als
 | `R12-delete-by-age` | `ReceiptsStayReadable` |
 | `R06-read-without-the-log`, `R11-read-the-base-first` | **nothing**, in either run |
 
-So a short run on one machine is weak evidence for a deposed owner's reads and for the order of a scan's looks. The simulator
-notices both.
+Those two were tried again with the fourth checker's load, once each for 120 s, and both were noticed. `R06` failed
+`LostClaimCommitsNothing`, `MarksNeverGoBack` and two more. `R11` failed only `FailuresAreExplicit`, because the node's own
+check turned the wrong plan into `internal`. One run each does not show how often they would be, and the other six were not repeated.
