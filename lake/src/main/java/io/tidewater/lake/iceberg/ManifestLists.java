@@ -1,16 +1,8 @@
 package io.tidewater.lake.iceberg;
 
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.avro.Schema;
-import org.apache.avro.file.DataFileStream;
-import org.apache.avro.generic.GenericDatumReader;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
@@ -37,19 +29,6 @@ public final class ManifestLists {
                     ManifestFile.DELETED_ROWS_COUNT.asRequired(),
                     ManifestFile.PARTITION_SUMMARIES));
 
-    /**
-     * Avro keeps what it compiles for a schema for ever, by the schema's identity, and every file's header is parsed into
-     * a new one. So equal schemas are made the same.
-     */
-    private static final class Reader extends GenericDatumReader<GenericRecord> {
-        private static final Map<Schema, Schema> SEEN = new ConcurrentHashMap<>();
-
-        @Override
-        public void setSchema(Schema written) {
-            super.setSchema(SEEN.computeIfAbsent(written, first -> first));
-        }
-    }
-
     private ManifestLists() {}
 
     public static byte[] write(
@@ -62,13 +41,7 @@ public final class ManifestLists {
     }
 
     public static List<Manifest> read(byte[] file) {
-        var manifests = new ArrayList<Manifest>();
-        try (var entries = new DataFileStream<GenericRecord>(new ByteArrayInputStream(file), new Reader())) {
-            entries.forEach(entry -> manifests.add(fromRecord(entry)));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return manifests;
+        return AvroFiles.read(file).stream().map(ManifestLists::fromRecord).toList();
     }
 
     private static AvroFormat.Row toRow(Manifest manifest) {

@@ -1,0 +1,67 @@
+package io.tidewater.lake.iceberg;
+
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import org.apache.avro.Schema;
+import org.apache.avro.file.DataFileConstants;
+import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.avro.io.BinaryDecoder;
+import org.apache.avro.io.DatumReader;
+import org.apache.avro.io.DecoderFactory;
+
+/**
+ * Reads files that {@link AvroFormat} wrote. Avro's own file reader parses each file's schema afresh, keeps what it
+ * compiles for it for ever, and on first use unpacks a native library. A new owner reads hundreds at once. Thread-safe.
+ */
+final class AvroFiles {
+    /** By the schema's text, of which each release writes one. */
+    private static final Map<String, DatumReader<GenericRecord>> READERS = new ConcurrentHashMap<>();
+
+    private AvroFiles() {}
+
+    static List<GenericRecord> read(byte[] file) {
+        BinaryDecoder in = DecoderFactory.get().binaryDecoder(file, null);
+        try {
+            DatumReader<GenericRecord> reader = readHeader(in);
+            in.skipFixed(DataFileConstants.SYNC_SIZE);
+            var rows = new ArrayList<GenericRecord>();
+            while (!in.isEnd()) {
+                long count = in.readLong();
+                in.readLong(); // The block's length.
+                for (long i = 0; i < count; i++) {
+                    rows.add(reader.read(null, in));
+                }
+                in.skipFixed(DataFileConstants.SYNC_SIZE);
+            }
+            return rows;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private static DatumReader<GenericRecord> readHeader(BinaryDecoder in) throws IOException {
+        var magic = new byte[DataFileConstants.MAGIC.length];
+        in.readFixed(magic);
+        if (!Arrays.equals(magic, DataFileConstants.MAGIC)) {
+            throw new IOException("not an Avro file");
+        }
+        var header = new HashMap<String, String>();
+        for (long count = in.readMapStart(); count > 0; count = in.mapNext()) {
+            for (long i = 0; i < count; i++) {
+                header.put(in.readString(), in.readString());
+            }
+        }
+        String schema = header.get(DataFileConstants.SCHEMA);
+        if (schema == null || !DataFileConstants.NULL_CODEC.equals(header.get(DataFileConstants.CODEC))) {
+            throw new IOException("an Avro file is compressed or has no schema");
+        }
+        return READERS.computeIfAbsent(schema, text -> new GenericDatumReader<>(new Schema.Parser().parse(text)));
+    }
+}
