@@ -183,7 +183,9 @@ public final class IcebergLake implements Lake {
 
     @Override
     public void prefetch(BaseTable base) {
-        executor.execute(() -> versions.fetch(base));
+        if (!versions.holds(base)) {
+            executor.execute(() -> versions.fetch(base));
+        }
     }
 
     /** The metadata file under this key, as stored. */

@@ -124,6 +124,7 @@ public final class Merger {
         final Tablet tablet;
         Progress.State state = Progress.State.QUEUED;
         long triggeredThrough;
+        boolean basePrefetched;
         int failures;
 
         @Nullable
@@ -150,6 +151,7 @@ public final class Merger {
                 return;
             }
             state = Progress.State.QUEUED;
+            basePrefetched = false;
             if (isTriggered()) {
                 prefetchBase();
             }
@@ -199,7 +201,8 @@ public final class Merger {
         }
 
         private void prefetchBase() {
-            if (tablet.isHome()) {
+            if (tablet.isHome() && !basePrefetched) {
+                basePrefetched = true;
                 tenure.env().lake().prefetch(tablet.home().base());
             }
         }

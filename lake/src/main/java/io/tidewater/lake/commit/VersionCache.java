@@ -62,6 +62,10 @@ public final class VersionCache {
                 .build();
     }
 
+    public boolean holds(BaseTable base) {
+        return cache.policy().getIfPresentQuietly(base.metadataKey()) != null;
+    }
+
     /** Callers that miss at the same time, such as a prefetch and its commit, share one read. */
     public CompletableFuture<Contents> fetch(BaseTable base) {
         String key = base.metadataKey();
