@@ -61,14 +61,24 @@ public final class Replay {
 
     /** Carries an earlier replay on to the log's end, or starts afresh if it failed or a newer snapshot has been stored. */
     public CompletableFuture<Result> resume(ShardId shard, CompletableFuture<Result> earlier) {
-        return earlier.thenCompose(result -> follow(
-                                shard,
-                                result.manifest().position(),
-                                CompletableFuture.completedFuture(result.manifest()),
-                                null)
-                        .thenCombine(isOvertaken(result), (_, overtaken) -> !overtaken))
+        return earlier.thenCompose(this::catchUp)
                 .exceptionally(_ -> false)
                 .thenCompose(current -> current ? earlier : load(shard));
+    }
+
+    /** Gives false, having fetched nothing, if a newer snapshot makes the rest of this log needless. */
+    private CompletableFuture<Boolean> catchUp(Result result) {
+        Manifest manifest = result.manifest();
+        CompletableFuture<Long> end = endOfLog(manifest.shard(), manifest.position());
+        return isOvertaken(result)
+                .thenCompose(overtaken -> overtaken
+                        ? CompletableFuture.completedFuture(false)
+                        : end.thenCompose(last -> apply(
+                                        manifest.shard(),
+                                        CompletableFuture.completedFuture(manifest),
+                                        manifest.position() + 1,
+                                        last))
+                                .thenApply(_ -> true));
     }
 
     /** What {@link #load} would have given for a child at the moment of the split, from its parent's last state. */
@@ -153,10 +163,14 @@ public final class Replay {
     /** The log is listed and fetched while the snapshot is still on its way. */
     private CompletableFuture<Result> follow(
             ShardId shard, long position, CompletableFuture<Manifest> start, @Nullable Snapshot inherited) {
-        return store.list(Keys.logOf(shard), Keys.log(shard, position), Integer.MAX_VALUE)
-                .thenCompose(keys ->
-                        apply(shard, start, position + 1, keys.isEmpty() ? position : Keys.numberIn(keys.getLast())))
+        return endOfLog(shard, position)
+                .thenCompose(last -> apply(shard, start, position + 1, last))
                 .thenApply(manifest -> new Result(manifest, position, inherited));
+    }
+
+    private CompletableFuture<Long> endOfLog(ShardId shard, long known) {
+        return store.list(Keys.logOf(shard), Keys.log(shard, known), Integer.MAX_VALUE)
+                .thenApply(keys -> keys.isEmpty() ? known : Keys.numberIn(keys.getLast()));
     }
 
     private CompletableFuture<Manifest> apply(ShardId shard, CompletableFuture<Manifest> start, long from, long last) {
@@ -166,16 +180,14 @@ public final class Replay {
             long at = position;
             CompletableFuture<LogObject> fetched =
                     fetch(Keys.log(shard, at)).thenApplyAsync(bytes -> LogObject.decode(shard, at, bytes), background);
-            applied = applied.thenCombineAsync(
-                    fetched,
-                    (manifest, object) -> {
-                        if (!manifest.isContinuedBy(object)) {
-                            throw new Torn(Keys.log(shard, at), "does not follow from the object before it");
-                        }
-                        manifest.apply(object);
-                        return manifest;
-                    },
-                    background);
+            // On whichever thread brings the later of the two, since a change of thread for each would wait for a core.
+            applied = applied.thenCombine(fetched, (manifest, object) -> {
+                if (!manifest.isContinuedBy(object)) {
+                    throw new Torn(Keys.log(shard, at), "does not follow from the object before it");
+                }
+                manifest.apply(object);
+                return manifest;
+            });
         }
         return to >= last
                 ? applied
