@@ -106,6 +106,7 @@ public final class NodeServer implements AutoCloseable {
                         lake,
                         cache,
                         RowFormats::decode));
+        node.onRush(threads.newRushListener());
         node.start().join();
 
         var admission = new Admission(settings.get(Options.REQUEST_MEMORY), settings.get(Options.WAITING_REQUESTS));

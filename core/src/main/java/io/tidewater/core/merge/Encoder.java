@@ -54,48 +54,53 @@ public final class Encoder {
     /** A helper that fails, refuses or is slow costs only time: the pass is then encoded here. */
     CompletableFuture<Lake.Encoded> encode(
             TableDefinition table, List<Generation> generations, String keyPrefix, WorkerPool.Worker worker) {
-        return env.loop()
-                .resume(reader.fetch(GenerationReader.rangesOf(generations)))
-                .thenCompose(ranges -> {
-                    var pass = new Call.EncodePass(
-                            table,
-                            generations,
-                            ranges.stream().map(CheckedRange::bytes).toList(),
-                            keyPrefix);
-                    if (worker.isPressed()
-                            && env.lake()
-                                    .canJoin(
-                                            table,
-                                            generations.stream()
-                                                    .mapToLong(Generation::bytes)
-                                                    .sum())) {
-                        return joinHere(pass, ranges);
-                    }
-                    String helper = worker.moveToHelper();
-                    return helper == null
-                            ? encodeHere(pass, () -> ranges)
-                            : encodeAt(helper, pass)
-                                    .exceptionallyComposeAsync(
-                                            _ -> worker.moveBack().thenCompose(_ -> encodeHere(pass, () -> ranges)),
-                                            env.loop());
-                });
+        CompletableFuture<List<CheckedRange>> fetched = reader.fetch(GenerationReader.rangesOf(generations));
+        boolean joinable = env.lake()
+                .canJoin(
+                        table, generations.stream().mapToLong(Generation::bytes).sum());
+        // Copying is over sooner than a turn on a busy loop comes, and the pass would hold its worker meanwhile.
+        if (joinable && worker.isPressed()) {
+            return joinHere(table, generations, keyPrefix, fetched);
+        }
+        return env.loop().resume(fetched).thenCompose(ranges -> {
+            if (joinable && worker.isPressed()) {
+                return joinHere(table, generations, keyPrefix, fetched);
+            }
+            var pass = new Call.EncodePass(
+                    table, generations, ranges.stream().map(CheckedRange::bytes).toList(), keyPrefix);
+            String helper = worker.moveToHelper();
+            return helper == null
+                    ? encodeHere(pass, () -> ranges)
+                    : encodeAt(helper, pass)
+                            .exceptionallyComposeAsync(
+                                    _ -> worker.moveBack().thenCompose(_ -> encodeHere(pass, () -> ranges)),
+                                    env.loop());
+        });
     }
 
     private CompletableFuture<Lake.Encoded> encodeHere(Call.EncodePass pass, Supplier<List<CheckedRange>> ranges) {
         return CompletableFuture.supplyAsync(
-                () -> env.lake().encode(pass.table(), rowsOf(pass, ranges.get()).batches(), pass.keyPrefix()),
+                () -> env.lake()
+                        .encode(
+                                pass.table(),
+                                rowsOf(pass.table(), pass.generations(), ranges.get())
+                                        .batches(),
+                                pass.keyPrefix()),
                 env.workers());
     }
 
-    private CompletableFuture<Lake.Encoded> joinHere(Call.EncodePass pass, List<CheckedRange> ranges) {
+    private CompletableFuture<Lake.Encoded> joinHere(
+            TableDefinition table,
+            List<Generation> generations,
+            String keyPrefix,
+            CompletableFuture<List<CheckedRange>> fetched) {
         counters.increment(Counters.Count.PASSES_COPIED);
-        return CompletableFuture.supplyAsync(
-                () -> rowsOf(pass, ranges).join(env.lake(), pass.keyPrefix()), env.workers());
+        return fetched.thenApplyAsync(
+                ranges -> rowsOf(table, generations, ranges).join(env.lake(), keyPrefix), env.workers());
     }
 
-    private UnmergedRows rowsOf(Call.EncodePass pass, List<CheckedRange> ranges) {
-        return new UnmergedRows(
-                pass.table(), pass.generations(), ranges, env.lake().blocks());
+    private UnmergedRows rowsOf(TableDefinition table, List<Generation> generations, List<CheckedRange> ranges) {
+        return new UnmergedRows(table, generations, ranges, env.lake().blocks());
     }
 
     /** The owner checked these bytes, but they have crossed the network since. */

@@ -78,11 +78,7 @@ public final class WorkerPool {
 
         /** Whether a burst is on. Its last passes find the queue empty, and are its largest. */
         boolean isPressed() {
-            int underWay = lines.values().stream()
-                    .filter(line -> line.lane.isTriggered())
-                    .mapToInt(line -> line.started)
-                    .sum();
-            return hasTriggered() || underWay > MOST_UNPRESSED;
+            return hasTriggered() || hasBurstUnderWay();
         }
 
         /** Trades it for a worker of an idle node, if a checkpoint is queued for this one. That node may still refuse. */
@@ -116,6 +112,8 @@ public final class WorkerPool {
         void encoded() {
             if (settings.overlapCommits()) {
                 release();
+                // In a burst the loop's next turn is far off.
+                dispatch();
             }
         }
 
@@ -162,6 +160,7 @@ public final class WorkerPool {
     private long heldBytes;
     private long timeNow;
     private boolean dispatchQueued;
+    private boolean holdingUntriggered;
 
     public WorkerPool(Settings settings, Executor loop) {
         this.settings = settings;
@@ -188,6 +187,19 @@ public final class WorkerPool {
 
     public boolean hasTriggered() {
         return triggered() > 0;
+    }
+
+    /** Whether many triggered passes have started and are not yet committed. */
+    public boolean hasBurstUnderWay() {
+        return line(Lane.TRIGGERED_SPREAD).started + line(Lane.TRIGGERED).started > MOST_UNPRESSED;
+    }
+
+    /** Starts only triggered passes, until told otherwise. The others would take their cores and their uploads' turns. */
+    public void holdUntriggered(boolean hold) {
+        if (hold != holdingUntriggered) {
+            holdingUntriggered = hold;
+            dispatchSoon();
+        }
     }
 
     public NodeStatus.PoolStatus status(int failing) {
@@ -235,12 +247,14 @@ public final class WorkerPool {
     private void dispatchSoon() {
         if (!dispatchQueued) {
             dispatchQueued = true;
-            loop.execute(this::dispatch);
+            loop.execute(() -> {
+                dispatchQueued = false;
+                dispatch();
+            });
         }
     }
 
     private void dispatch() {
-        dispatchQueued = false;
         while (running < workers) {
             if (!returning.isEmpty()) {
                 running++;
@@ -268,6 +282,7 @@ public final class WorkerPool {
 
     private boolean isReady(Line line) {
         return !line.arrivals.isEmpty()
+                && (line.lane.isTriggered() || !holdingUntriggered)
                 && (line.lane != Lane.MAINTENANCE || (line.started < MOST_MAINTENANCE && !hasTriggered()));
     }
 

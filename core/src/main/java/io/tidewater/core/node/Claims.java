@@ -103,7 +103,7 @@ final class Claims {
         this.loop = node.env().loop();
         this.map = map;
         this.replay = new Replay(node.env().store(), node.env().background(), map.roots());
-        this.standby = new Standby(mine.address(), node, map, membership, replay, () -> !isQuiet());
+        this.standby = new Standby(mine.address(), node, map, membership, replay, () -> node.isHurried() || !isQuiet());
         this.peers = peers;
         this.listener = listener;
     }
@@ -200,7 +200,8 @@ final class Claims {
         take(id, takeover -> takeover.runFrom(standby.replay(id)));
     }
 
-    void standBy(Placement placement, Directory directory) {
+    void tick(Placement placement, Directory directory) {
+        node.rush().observe(node.pool().hasBurstUnderWay() || !isQuiet(), loop.nanoTime());
         if (node.settings().standby()) {
             standby.tick(placement, directory, served());
         }

@@ -24,11 +24,13 @@ import io.tidewater.core.shard.Backlog;
 import io.tidewater.core.shard.NodeResources;
 import io.tidewater.core.shard.Request;
 import io.tidewater.core.shard.RowChecker;
+import io.tidewater.core.shard.Rush;
 import io.tidewater.core.shard.SlowLane;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -71,7 +73,14 @@ public final class Node {
                 new Encoder(env, settings, counters, reader, pool),
                 checker,
                 new SlowLane(env.loop(), settings.memoryBytes() / 4),
-                new Backlog(settings));
+                new Backlog(settings),
+                new Rush(settings.packInterval().dividedBy(2), env.loop().nanoTime()));
+        onRush(pool::holdUntriggered);
+    }
+
+    /** Call it before {@link #start}. See {@link Rush#onChange}. */
+    public void onRush(Consumer<Boolean> listener) {
+        resources.rush().onChange(listener);
     }
 
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */

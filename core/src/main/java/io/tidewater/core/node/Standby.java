@@ -66,6 +66,7 @@ final class Standby {
     private final PackMirror mirror;
     private final Map<ShardId, Watch> watches = new LinkedHashMap<>();
     private long nextPlanNanos;
+    private boolean packsChanged;
 
     Standby(
             String address,
@@ -73,7 +74,7 @@ final class Standby {
             ShardMap map,
             Membership membership,
             Replay replay,
-            BooleanSupplier shardsAreMoving) {
+            BooleanSupplier hurried) {
         this.address = address;
         this.env = node.env();
         this.timeoutNanos = node.settings().failureTimeout().toNanos();
@@ -83,10 +84,9 @@ final class Standby {
         this.mirror = new PackMirror(
                 env,
                 node.counters(),
-                () -> node.pool().hasTriggered()
+                () -> hurried.getAsBoolean()
                         || node.backlog().memoryIsShort()
-                        || node.backlog().shareBehind() > 0
-                        || shardsAreMoving.getAsBoolean());
+                        || node.backlog().shareBehind() > 0);
         this.nextPlanNanos = env.loop().nanoTime();
     }
 
@@ -94,6 +94,7 @@ final class Standby {
         long now = env.loop().nanoTime();
         if (now - nextPlanNanos >= 0) {
             nextPlanNanos = now + timeoutNanos;
+            packsChanged = true;
             placement.inheritance(address, map).forEach((shard, owner) -> {
                 Watch watch = watches.computeIfAbsent(shard, _ -> new Watch(owner, now));
                 watch.owner = owner;
@@ -107,6 +108,14 @@ final class Standby {
                 follow(shard, watch, holder.shard().snapshotPosition(), now);
             }
         });
+        if (packsChanged) {
+            packsChanged = false;
+            mirrorPacks(served);
+        }
+        mirror.advance();
+    }
+
+    private void mirrorPacks(List<Shard> served) {
         mirror.keep(
                 watches.values().stream()
                         .flatMap(watch -> watch.packs.reversed().stream())
@@ -125,6 +134,7 @@ final class Standby {
         if (watch.start == null) {
             watch.start = new EarlyReplay(env, replay, shard);
         }
+        packsChanged |= !watch.packs.equals(watch.start.packs());
         watch.packs = watch.start.packs();
         if (!membership.isLate(watch.owner)) {
             watch.lateNanos = null;

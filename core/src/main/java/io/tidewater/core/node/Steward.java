@@ -240,7 +240,7 @@ final class Steward implements Claims.Listener {
                 node.backlog().shareBehind(),
                 claims.isQuiet() && !node.pool().hasTriggered());
         review();
-        claims.standBy(placement, directory);
+        claims.tick(placement, directory);
     }
 
     private void review() {

@@ -37,7 +37,7 @@ public final class PackMirror {
         this.mustWait = mustWait;
     }
 
-    /** Copies these in order. Earlier copies are evicted, unless they have become the node's {@code own}. */
+    /** Names the packs to copy, in order. Earlier copies are evicted, unless they have become the node's {@code own}. */
     public void keep(List<Holdings.Pack> packs, Set<String> own) {
         wanted = packs;
         Set<String> keys = packs.stream().map(Holdings.Pack::key).collect(Collectors.toSet());
@@ -48,10 +48,10 @@ public final class PackMirror {
         if (!spent.isEmpty()) {
             env.chores().execute(() -> spent.forEach(env.cache()::evict));
         }
-        advance();
     }
 
-    private void advance() {
+    /** Goes on copying, unless it must wait. */
+    public void advance() {
         if (busy || mustWait.getAsBoolean()) {
             return;
         }
@@ -95,11 +95,13 @@ public final class PackMirror {
                         return CompletableFuture.completedFuture(false);
                     }
                     List<byte[]> whole = List.copyOf(pieces);
-                    counters.increment(Counters.Count.PACKS_MIRRORED);
                     return env.loop()
-                            .resume(CompletableFuture.runAsync(
+                            .resume(CompletableFuture.supplyAsync(
                                     () -> env.cache().putSpare(pack.key(), whole), env.chores()))
-                            .thenApply(_ -> true);
+                            .thenApply(kept -> {
+                                counters.add(Counters.Count.PACKS_MIRRORED, kept ? 1 : 0);
+                                return true;
+                            });
                 });
     }
 }

@@ -42,7 +42,7 @@ public final class Packer {
     private final GenerationReader reader;
     private final Trimmer trimmer;
     private final BooleanSupplier memoryIsShort;
-    private final BooleanSupplier checkpointsWait;
+    private final BooleanSupplier hurried;
     private long snapshotPosition;
     private long dueNanos;
     private int fanIn;
@@ -54,7 +54,7 @@ public final class Packer {
             GenerationReader reader,
             long snapshotPosition,
             BooleanSupplier memoryIsShort,
-            BooleanSupplier checkpointsWait) {
+            BooleanSupplier hurried) {
         this.tenure = tenure;
         this.manifest = tenure.manifest();
         this.env = tenure.env();
@@ -62,7 +62,7 @@ public final class Packer {
         this.trimmer = new Trimmer(env, tenure.counters());
         this.snapshotPosition = snapshotPosition;
         this.memoryIsShort = memoryIsShort;
-        this.checkpointsWait = checkpointsWait;
+        this.hurried = hurried;
     }
 
     public void start() {
@@ -88,8 +88,8 @@ public final class Packer {
         long now = env.loop().nanoTime();
         long interval = tenure.settings().packInterval().toNanos();
         boolean hasRows = manifest.holdings().loggedBytes() > 0;
-        // A burst of checkpoints gets the processors first, but for half an interval at most.
-        boolean due = now - dueNanos >= (checkpointsWait.getAsBoolean() ? interval / 2 : 0);
+        // A burst of checkpoints or a takeover gets the processors first, but for half an interval at most.
+        boolean due = now - dueNanos >= (hurried.getAsBoolean() ? interval / 2 : 0);
         if (!due && !(hasRows && memoryIsShort.getAsBoolean())) {
             return Futures.done();
         }
@@ -106,20 +106,23 @@ public final class Packer {
     private CompletableFuture<Void> packLog() {
         List<PackBuilder.Source> sources =
                 sources(generation -> !generation.logged().isEmpty());
-        // Chores yield to appends, which on a node out of CPU would then be read only to be refused for lack of memory.
-        Executor threads = memoryIsShort.getAsBoolean() ? env.background() : env.chores();
         return commit(
                 CompletableFuture.supplyAsync(
-                        () -> PackBuilder.fromLog(sources, env.lake().blocks()), threads),
+                        () -> PackBuilder.fromLog(sources, env.lake().blocks()), threads()),
                 0,
                 manifest.position(),
                 List.of());
     }
 
+    /** Chores yield to appends, which on a node out of CPU would then be read only to be refused for lack of memory. */
+    private Executor threads() {
+        return memoryIsShort.getAsBoolean() ? env.background() : env.chores();
+    }
+
     private CompletableFuture<Void> packAgain() {
         List<Holdings.Pack> packs = dueAgain();
         if (packs.isEmpty()
-                || checkpointsWait.getAsBoolean()
+                || hurried.getAsBoolean()
                 || memoryIsShort.getAsBoolean()
                 || tenure.log().isBehind()) {
             return Futures.done();
@@ -138,7 +141,8 @@ public final class Packer {
                             return PackBuilder.fromPacks(sources, byKey);
                         },
                         env.chores());
-        return commit(built, packs.getFirst().level() + 1, -1, keys);
+        // The heir learns of a pack from a snapshot, and until it has this one its copies of the others are of no use.
+        return commit(built, packs.getFirst().level() + 1, -1, keys).thenRun(this::saveSnapshot);
     }
 
     /**
@@ -185,7 +189,7 @@ public final class Packer {
                     var record = new LogRecord.Packed(
                             key, lot.number(), pack.bytes().length, level, through, replaces, pack.entries());
                     CompletableFuture<Void> cached =
-                            CompletableFuture.runAsync(() -> env.cache().put(key, pack.bytes()), env.chores());
+                            CompletableFuture.runAsync(() -> env.cache().put(key, pack.bytes()), threads());
                     return tenure.resume(CompletableFuture.allOf(
                                     env.store().upload(key, pack.bytes()), cached.exceptionally(_ -> null)))
                             .thenCompose(_ -> tenure.log().commit(record, ShardLog.Pace.GATHER));

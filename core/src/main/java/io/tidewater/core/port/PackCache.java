@@ -10,8 +10,8 @@ public interface PackCache {
     /** Whether the pack is not here, and would fit without displacing another. */
     boolean wantsSpare(String key, long sizeBytes);
 
-    /** Keeps a pack that may never be read. It displaces none, and is the first to go. */
-    void putSpare(String key, List<byte[]> pieces);
+    /** Keeps a pack that may never be read. It displaces none, and is the first to go. False if it was not taken. */
+    boolean putSpare(String key, List<byte[]> pieces);
 
     Optional<byte[]> read(String key, long offset, int length);
 

@@ -19,4 +19,11 @@ public record NodeResources(
         Encoder encoder,
         RowChecker checker,
         SlowLane slowLane,
-        Backlog backlog) {}
+        Backlog backlog,
+        Rush rush) {
+
+    /** Whether checkpoints or a takeover need the node's processors. */
+    public boolean isHurried() {
+        return rush.isOn() || pool.hasTriggered();
+    }
+}

@@ -148,6 +148,21 @@ class WorkerPoolTest {
         assertThat(started.getLast().worker.isPressed()).isTrue();
     }
 
+    @Test
+    void onlyTriggeredPassesStartWhileTheOthersAreHeld() {
+        WorkerPool pool = pool(Settings.builder().workers(64));
+        var background = new Job(100);
+        var triggered = new Job(100);
+        pool.holdUntriggered(true);
+        pool.enqueue(background, Lane.BACKGROUND);
+        pool.enqueue(triggered, Lane.TRIGGERED);
+        settle();
+        assertThat(started).containsExactly(triggered);
+        pool.holdUntriggered(false);
+        settle();
+        assertThat(started).containsExactly(triggered, background);
+    }
+
     private WorkerPool pool(Settings.Builder settings) {
         return new WorkerPool(settings.build(), loop::add);
     }

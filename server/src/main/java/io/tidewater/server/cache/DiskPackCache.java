@@ -91,24 +91,26 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     }
 
     @Override
-    public void putSpare(String key, List<byte[]> pieces) {
-        put(key, pieces, true);
+    public boolean putSpare(String key, List<byte[]> pieces) {
+        return put(key, pieces, true);
     }
 
-    private void put(String key, List<byte[]> pieces, boolean spare) {
+    private boolean put(String key, List<byte[]> pieces, boolean spare) {
         long length = pieces.stream().mapToLong(piece -> piece.length).sum();
         if (length > capacity || find(key) != null) {
-            return;
+            return false;
         }
         var cached = new Cached(directory.resolve(nextFile.incrementAndGet() + ".pack"), length, spare);
         var displaced = new ArrayList<Cached>();
         boolean fits = reserve(cached, freeOnDisk(), displaced);
         displaced.forEach(this::delete);
-        if (fits && write(cached.file(), pieces) && register(key, cached)) {
+        boolean kept = fits && write(cached.file(), pieces) && register(key, cached);
+        if (kept) {
             flusher.execute(() -> flush(cached.file()));
         } else if (fits) {
             release(cached);
         }
+        return kept;
     }
 
     /** Left alone, gigabytes of unwritten pages pile up, and the kernel then writes them at once and stalls the disk. */

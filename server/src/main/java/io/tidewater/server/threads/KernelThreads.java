@@ -13,6 +13,8 @@ import java.lang.foreign.MemorySegment;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -31,6 +33,9 @@ final class KernelThreads {
     private static final int SCHED_ATTR_BYTES = 48;
     private static final int NICE_OFFSET = 16;
     private static final int RUNTIME_OFFSET = 24;
+
+    /** The C library's own set of 1,024 cores. */
+    private static final int MASK_WORDS = 16;
 
     private KernelThreads() {}
 
@@ -78,6 +83,31 @@ final class KernelThreads {
                             FunctionDescriptor.of(JAVA_LONG, JAVA_LONG, JAVA_INT, ADDRESS, JAVA_INT),
                             Linker.Option.firstVariadicArg(1))
                     .invokeExact(call.longValue(), thread, attributes, 0);
+        } catch (Throwable e) {
+            warn(e);
+        }
+    }
+
+    /** Empty where the system does not tell. */
+    static BitSet coresOf(int thread) {
+        var mask = new long[MASK_WORDS];
+        exchangeMask("sched_getaffinity", thread, mask);
+        return BitSet.valueOf(mask);
+    }
+
+    static void setCores(int thread, BitSet cores) {
+        exchangeMask("sched_setaffinity", thread, Arrays.copyOf(cores.toLongArray(), MASK_WORDS));
+    }
+
+    private static void exchangeMask(String function, int thread, long[] mask) {
+        if (!Files.isDirectory(THREADS)) {
+            return;
+        }
+        try (var arena = Arena.ofConfined()) {
+            MemorySegment copy = arena.allocateFrom(JAVA_LONG, mask);
+            var _ = (int) function(function, FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_LONG, ADDRESS))
+                    .invokeExact(thread, copy.byteSize(), copy);
+            MemorySegment.ofArray(mask).copyFrom(copy);
         } catch (Throwable e) {
             warn(e);
         }

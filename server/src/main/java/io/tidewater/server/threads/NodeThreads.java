@@ -10,6 +10,7 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -49,6 +50,11 @@ public final class NodeThreads implements AutoCloseable {
     public void hurryLoops() {
         KernelThreads.named("protocol", "store", "vert.x-eventloo")
                 .forEach(id -> KernelThreads.setSlice(id, LOOP_SLICE));
+    }
+
+    /** What to tell of a rush, which keeps the optimizing compiler and the chores to one core while it lasts. */
+    public Consumer<Boolean> newRushListener() {
+        return new Corner(KernelThreads.named(Priority.OPTIMIZING_COMPILER, "chore-"))::confine;
     }
 
     public Occupancy occupancy() {

@@ -9,6 +9,8 @@ public enum Priority {
     BELOW_APPENDS(5),
     BELOW_PASSES(10);
 
+    static final String OPTIMIZING_COMPILER = "C2 CompilerThre";
+
     private final int niceness;
 
     Priority(int niceness) {
@@ -23,6 +25,6 @@ public enum Priority {
 
     /** A burst sets off a second or two of compiling, whose results would come too late for it. */
     public static void lowerOptimizingCompiler() {
-        KernelThreads.named("C2 CompilerThre").forEach(id -> KernelThreads.setNiceness(id, BELOW_PASSES.niceness));
+        KernelThreads.named(OPTIMIZING_COMPILER).forEach(id -> KernelThreads.setNiceness(id, BELOW_PASSES.niceness));
     }
 }

@@ -62,10 +62,11 @@ class DiskPackCacheTest {
             cache.put("own", pack(0, 100));
             assertThat(cache.wantsSpare("own", 100)).isFalse();
             assertThat(cache.wantsSpare("spare", 100)).isTrue();
-            cache.putSpare("spare", List.of(pack(1, 60), pack(2, 40)));
+            assertThat(cache.putSpare("spare", List.of(pack(1, 60), pack(2, 40))))
+                    .isTrue();
             assertThat(cache.read("spare", 60, 40)).contains(pack(2, 40));
             assertThat(cache.wantsSpare("another", 100)).isFalse();
-            cache.putSpare("another", List.of(pack(3, 100)));
+            assertThat(cache.putSpare("another", List.of(pack(3, 100)))).isFalse();
             assertThat(cache.read("another", 0, 1)).isEmpty();
 
             cache.put("newer", pack(4, 100));

@@ -71,7 +71,9 @@ final class Archive implements PackCache {
     }
 
     @Override
-    public void putSpare(String key, List<byte[]> pieces) {}
+    public boolean putSpare(String key, List<byte[]> pieces) {
+        return false;
+    }
 
     @Override
     public void evict(String key) {}

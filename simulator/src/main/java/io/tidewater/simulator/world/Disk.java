@@ -51,11 +51,12 @@ public final class Disk implements PackCache {
     }
 
     @Override
-    public void putSpare(String key, List<byte[]> pieces) {
+    public boolean putSpare(String key, List<byte[]> pieces) {
         world.coverage().count("mirrored pack");
         var pack = new ByteArrayOutputStream();
         pieces.forEach(pack::writeBytes);
         put(key, pack.toByteArray());
+        return true;
     }
 
     @Override
