@@ -3,6 +3,7 @@
 import base64
 import io
 import json
+import socket
 import ssl
 from collections.abc import Iterator
 from contextlib import contextmanager, suppress
@@ -22,6 +23,7 @@ _CODE_OF_STATUS = {
     413: ErrorCode.LIMIT_EXCEEDED,
     429: ErrorCode.BUSY,
 }
+_PROBE_AFTER_SECONDS = 3
 
 
 def parse_url(text: str) -> str:
@@ -47,13 +49,24 @@ def connection_faults(address: str) -> Iterator[None]:
         raise TidewaterError(ErrorCode.UNAVAILABLE, f"the connection to {address} failed: {broken}") from broken
 
 
+def _probing_socket(address: aiohttp.AddrInfoType) -> socket.socket:
+    """One lost reset would strand a request until its timeout. A probe draws another."""
+    opened = socket.socket(*address[:3])
+    opened.setsockopt(socket.SOL_SOCKET, socket.SO_KEEPALIVE, 1)
+    for option in ("TCP_KEEPIDLE", "TCP_KEEPINTVL"):
+        if hasattr(socket, option):
+            opened.setsockopt(socket.IPPROTO_TCP, getattr(socket, option), _PROBE_AFTER_SECONDS)
+    return opened
+
+
 class HttpTransport:
     def __init__(self, token: str | None, ca_file: str | None) -> None:
         headers = {"Content-Type": "application/json", "Tidewater-Routing": "direct"}
         if token:
             headers["Authorization"] = f"Bearer {token}"
         # A request must never queue for a connection, because the one ahead of it may be a long poll.
-        connector = aiohttp.TCPConnector(limit=0, ssl=ssl.create_default_context(cafile=ca_file) if ca_file else True)
+        tls = ssl.create_default_context(cafile=ca_file) if ca_file else True
+        connector = aiohttp.TCPConnector(limit=0, ssl=tls, socket_factory=_probing_socket)
         self._session = aiohttp.ClientSession(
             connector=connector, headers=headers, timeout=aiohttp.ClientTimeout(), read_bufsize=READ_BYTES
         )

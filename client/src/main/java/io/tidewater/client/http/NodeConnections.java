@@ -4,7 +4,9 @@ import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelInitializer;
+import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
+import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.FullHttpRequest;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -20,6 +22,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -35,6 +38,12 @@ final class NodeConnections {
 
     /** Spare connections are left by a slow spell, and a node that thousands of clients use has few to spare. */
     private static final Duration MAX_SPARE = Duration.ofSeconds(3);
+
+    /**
+     * A request that was received but never read waits on a socket that sends nothing, so one lost reset would strand it
+     * until its timeout. A probe draws another. A connection in steady use sends none.
+     */
+    private static final int PROBE_AFTER_SECONDS = 3;
 
     private final String address;
     private final Endpoint endpoint;
@@ -118,6 +127,10 @@ final class NodeConnections {
     }
 
     private void equip(Channel channel) {
+        // Unlike a bootstrap's options, these are passed over in silence on a system that lacks them.
+        channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
+        channel.config().setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), PROBE_AFTER_SECONDS);
+        channel.config().setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPINTERVAL), PROBE_AFTER_SECONDS);
         var connection = new Connection(address, channel, this::rest);
         if (tls != null) {
             channel.pipeline().addLast(tls.handlerFor(channel, endpoint));
