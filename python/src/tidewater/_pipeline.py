@@ -98,10 +98,12 @@ class Pipeline:
 
     def _fill_window(self) -> None:
         # Small batches wait behind a late one, rather than each open another connection to a node that is slow already.
+        # So does a backlog, which then goes as one request and cannot overtake itself.
         slow = bool(self._window) and (self._last_was_late or self._window[0].late)
         while self._unsent and not self._reordered and len(self._window) < _WINDOW_BATCHES:
             size = len(self._unsent[0].call["rows"])
-            if (slow and size < _LARGE_BATCH_BYTES) or (self._window and self._window_bytes + size > MAX_STREAM_BYTES):
+            held = slow and (size < _LARGE_BATCH_BYTES or len(self._unsent) > 1)
+            if held or (self._window and self._window_bytes + size > MAX_STREAM_BYTES):
                 return
             slot = self._unsent.popleft()
             self._window.append(slot)

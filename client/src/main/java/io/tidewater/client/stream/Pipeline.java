@@ -24,7 +24,7 @@ final class Pipeline {
     /** As much as one request takes of a stream, so that a backlog arrives in order. */
     private static final long WINDOW_BYTES = Limits.MAX_BATCH_BYTES;
 
-    /** This much is worth a connection of its own, even to a slow node. */
+    /** This much is worth a connection of its own, even to a slow node. A backlog still waits, to go as one request. */
     private static final long LARGE_BATCH_BYTES = 1 << 20;
 
     /** As many as one request takes, so that they stay in order. About 30,000 one-row batches a second. */
@@ -116,7 +116,8 @@ final class Pipeline {
         boolean slow = oldest != null && (lastWasLate || isLate(oldest));
         while (overtakers == 0 && !unsent.isEmpty() && window.size() < WINDOW_BATCHES) {
             int bytes = unsent.element().call.rows().length;
-            if ((slow && bytes < LARGE_BATCH_BYTES) || (!window.isEmpty() && windowBytes + bytes > WINDOW_BYTES)) {
+            if ((slow && (bytes < LARGE_BATCH_BYTES || unsent.size() > 1))
+                    || (!window.isEmpty() && windowBytes + bytes > WINDOW_BYTES)) {
                 return;
             }
             Slot slot = unsent.remove();

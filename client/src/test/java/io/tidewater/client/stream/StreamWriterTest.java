@@ -85,6 +85,22 @@ class StreamWriterTest {
     }
 
     @Test
+    void aBacklogBehindLateBatchesGoesAsOneRequestOnceTheyAreAllAcknowledged() {
+        StreamWriter writer = open(StreamOptions.defaults());
+        nodes.requests.clear();
+        for (int second = 0; second < 4; second++) {
+            writer.append(row("x".repeat(12 << 20)));
+            clock.runFor(Duration.ofSeconds(1));
+        }
+        nodes.requests.get(0).answer(new Reply.Appended(1));
+        clock.runFor(Duration.ZERO);
+        assertThat(nodes.requests).hasSize(2);
+
+        answer(new Reply.Appended(2));
+        assertThat(nodes.requests).extracting(request -> request.calls().size()).containsExactly(1, 1, 2);
+    }
+
+    @Test
     void aBatchThatIsRefusedHereLeavesTheOffsetWhereItWas() {
         StreamWriter writer = open(StreamOptions.defaults());
 
