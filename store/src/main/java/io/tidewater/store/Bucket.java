@@ -38,11 +38,6 @@ public interface Bucket {
         return 0;
     }
 
-    /** A key to write and read only to learn whether the stripe works. */
-    default String probeKeyIn(int stripe) {
-        return "probes/0";
-    }
-
     /** A page with {@code more} after it is never empty. */
     record Page(List<String> keys, boolean more) {}
 }

@@ -147,7 +147,7 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> probe(int stripe) {
-        String key = bucket.probeKeyIn(stripe);
+        String key = Striping.PROBES + stripe;
         return CompletableFuture.allOf(
                 overwrite(key, new byte[0]), run(new Plan<>(Purpose.PROBE, key, 0, () -> bucket.get(key))));
     }

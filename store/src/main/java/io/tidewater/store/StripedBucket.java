@@ -88,11 +88,6 @@ public final class StripedBucket implements Bucket {
         return striping.stripeOf(key, stripes.size());
     }
 
-    @Override
-    public String probeKeyIn(int stripe) {
-        return striping.probeKeyIn(stripe);
-    }
-
     private Bucket bucketOf(String key) {
         return stripes.get(stripeOf(key));
     }

@@ -11,9 +11,4 @@ final class FolderStriping implements Striping {
     public boolean spansGroups(String prefix) {
         return prefix.split("/", -1).length < 3;
     }
-
-    @Override
-    public String probeKeyIn(int group) {
-        return "objects/" + group + "/unused";
-    }
 }

@@ -12,7 +12,6 @@ public final class Keys {
     public static final String SHARDS = "shards/";
     public static final String UPLOADS = "objects/";
     public static final String TRASH = "trash/";
-    public static final String PROBES = "probes/";
 
     private static final int DIGITS = 12;
     private static final int TIME_DIGITS = 15;

@@ -12,7 +12,7 @@ public final class ShardStriping implements Striping {
     public static final Striping INSTANCE = new ShardStriping();
 
     private static final String BY_SHARD =
-            "(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH, Keys.PROBES) + ")";
+            "(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH, PROBES) + ")";
     private static final Pattern SHARD_KEY = Pattern.compile(BY_SHARD + "(\\d{1,9})");
     /** Prefixes that stop before a shard number is complete. */
     private static final Pattern ACROSS_SHARDS = Pattern.compile("[^/]*|" + BY_SHARD + "\\d*");
@@ -28,10 +28,5 @@ public final class ShardStriping implements Striping {
     @Override
     public boolean spansGroups(String prefix) {
         return ACROSS_SHARDS.matcher(prefix).matches();
-    }
-
-    @Override
-    public String probeKeyIn(int group) {
-        return Keys.PROBES + group;
     }
 }

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.StripedBucket;
+import io.tidewater.store.Striping;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -28,7 +29,7 @@ class ShardStripingTest {
 
     @Test
     void eachBucketHasAKeyToProbeItBy() {
-        assertThat(striped.stripeOf(striped.probeKeyIn(0))).isZero();
-        assertThat(striped.stripeOf(striped.probeKeyIn(1))).isOne();
+        assertThat(striped.stripeOf(Striping.PROBES + 0)).isZero();
+        assertThat(striped.stripeOf(Striping.PROBES + 1)).isOne();
     }
 }

@@ -10,8 +10,8 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.cluster.Member;
-import io.tidewater.core.layout.Keys;
 import io.tidewater.scenarios.rig.Rig;
+import io.tidewater.store.Striping;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -76,7 +76,7 @@ class RefusedWritesTest {
     void whenEveryNodeIsRefusedNoneGivesWay() {
         var probes = new AtomicInteger();
         rig.gate().refuse(request -> {
-            probes.addAndGet(request.puts(Keys.PROBES) ? 1 : 0);
+            probes.addAndGet(request.puts(Striping.PROBES) ? 1 : 0);
             return request.puts("");
         });
         var appended = CompletableFuture.runAsync(this::appendToAll);

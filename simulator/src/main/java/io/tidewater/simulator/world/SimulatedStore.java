@@ -299,11 +299,6 @@ public final class SimulatedStore {
         }
 
         @Override
-        public String probeKeyIn(int stripe) {
-            return ShardStriping.INSTANCE.probeKeyIn(stripe);
-        }
-
-        @Override
         public int stripeOf(String key) {
             return ShardStriping.INSTANCE.stripeOf(key, STRIPES);
         }
