@@ -11,6 +11,7 @@ import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.pack.ReadAhead;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Lake;
 import java.time.Duration;
@@ -29,14 +30,14 @@ public final class Encoder {
     private final Environment env;
     private final Counters counters;
     private final Duration patience;
-    private final GenerationReader reader;
+    private final ReadAhead reader;
     private final WorkerPool pool;
 
     public Encoder(Environment env, Settings settings, Counters counters, GenerationReader reader, WorkerPool pool) {
         this.env = env;
         this.counters = counters;
         this.patience = settings.failureTimeout().dividedBy(2);
-        this.reader = reader;
+        this.reader = new ReadAhead(reader, env.cache(), env.loop(), settings.memoryBytes() / 16);
         this.pool = pool;
     }
 
@@ -49,6 +50,11 @@ public final class Encoder {
         if (!started) {
             reply.complete(Reply.Failure.of(ErrorCode.BUSY, "this node's workers are busy"));
         }
+    }
+
+    /** A pass over these has been queued, and somebody waits for it. */
+    void expect(List<Generation> generations) {
+        reader.begin(GenerationReader.rangesOf(generations));
     }
 
     /** A helper that fails, refuses or is slow costs only time: the pass is then encoded here. */

@@ -103,6 +103,7 @@ public final class Merger {
             boolean promoted = !work.isTriggered() && work.state == Progress.State.QUEUED;
             work.triggeredThrough = triggeredThrough;
             if (promoted) {
+                work.prefetch();
                 pool.enqueue(work, work.lane());
             }
         }
@@ -153,7 +154,7 @@ public final class Merger {
             state = Progress.State.QUEUED;
             basePrefetched = false;
             if (isTriggered()) {
-                prefetchBase();
+                prefetch();
             }
             tenure.counters().increment(Counters.Count.PASSES_QUEUED);
             pool.enqueue(this, lane());
@@ -198,6 +199,11 @@ public final class Merger {
                         worker.encoded();
                     })
                     .whenComplete((_, failure) -> ended(failure));
+        }
+
+        void prefetch() {
+            prefetchBase();
+            encoder.expect(tablet.generations().unmerged());
         }
 
         private void prefetchBase() {

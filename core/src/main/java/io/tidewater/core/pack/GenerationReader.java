@@ -11,6 +11,8 @@ import io.tidewater.core.port.PackCache;
 import io.tidewater.store.ObjectStore;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -46,11 +48,19 @@ public final class GenerationReader {
 
     /** A range that is damaged in the cache is read from the store instead. */
     public CompletableFuture<List<CheckedRange>> fetch(List<PackRange> ranges) {
+        return fetch(ranges, Map.of());
+    }
+
+    CompletableFuture<List<CheckedRange>> fetch(
+            List<PackRange> ranges, Map<PackRange, CompletableFuture<CheckedRange>> begun) {
         if (ranges.isEmpty()) {
             return CompletableFuture.completedFuture(List.of());
         }
         return CompletableFuture.supplyAsync(
-                        () -> ranges.stream().map(this::fetch).toList(), executor)
+                        () -> ranges.stream()
+                                .map(range -> Objects.requireNonNullElseGet(begun.get(range), () -> fetch(range)))
+                                .toList(),
+                        executor)
                 .thenCompose(Futures::all);
     }
 
@@ -63,6 +73,10 @@ public final class GenerationReader {
                 cache.evict(range.key());
             }
         }
+        return fetchFromStore(range);
+    }
+
+    CompletableFuture<CheckedRange> fetchFromStore(PackRange range) {
         return store.getRange(range.key(), range.offset(), range.length())
                 .thenApply(bytes -> new CheckedRange(range.key(), bytes));
     }

@@ -7,6 +7,9 @@ import java.util.Optional;
 public interface PackCache {
     void put(String key, byte[] pack);
 
+    /** This one never blocks. */
+    boolean holds(String key);
+
     /** Whether the pack is not here, and would fit without displacing another. */
     boolean wantsSpare(String key, long sizeBytes);
 

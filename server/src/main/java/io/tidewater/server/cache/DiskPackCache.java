@@ -86,8 +86,13 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     }
 
     @Override
+    public boolean holds(String key) {
+        return find(key) != null;
+    }
+
+    @Override
     public boolean wantsSpare(String key, long sizeBytes) {
-        return find(key) == null && sizeBytes <= Math.min(capacity - sizeBytes(), freeOnDisk());
+        return !holds(key) && sizeBytes <= Math.min(capacity - sizeBytes(), freeOnDisk());
     }
 
     @Override
@@ -97,7 +102,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
 
     private boolean put(String key, List<byte[]> pieces, boolean spare) {
         long length = pieces.stream().mapToLong(piece -> piece.length).sum();
-        if (length > capacity || find(key) != null) {
+        if (length > capacity || holds(key)) {
             return false;
         }
         var cached = new Cached(directory.resolve(nextFile.incrementAndGet() + ".pack"), length, spare);

@@ -66,6 +66,11 @@ final class Archive implements PackCache {
     public void put(String key, byte[] pack) {}
 
     @Override
+    public boolean holds(String key) {
+        return true;
+    }
+
+    @Override
     public boolean wantsSpare(String key, long sizeBytes) {
         return false;
     }

@@ -46,8 +46,13 @@ public final class Disk implements PackCache {
     }
 
     @Override
+    public boolean holds(String key) {
+        return packs.containsKey(key);
+    }
+
+    @Override
     public boolean wantsSpare(String key, long sizeBytes) {
-        return !packs.containsKey(key);
+        return !holds(key);
     }
 
     @Override

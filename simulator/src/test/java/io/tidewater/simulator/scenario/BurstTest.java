@@ -10,31 +10,45 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters.Count;
 import io.tidewater.core.Settings;
+import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
+import io.tidewater.simulator.world.StoreRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-/** 2,000 checkpoints at once, with default settings. */
+/** Many checkpoints at once. */
 class BurstTest {
     private static final int CHECKPOINTS = 2_000;
 
     @Test
+    void aNewOwnerAsksForTheRangesThatItLacksWhileTheirPassesAreQueued() {
+        var story = new Story(Story.hasty().standby(false).workers(3).mergeAge(Duration.ofDays(365)), 1);
+        List<TableName> tables = createWithRows(story, 60);
+        story.pass(15);
+        var reads = story.hold(request ->
+                request.verb() == StoreRequest.Verb.GET && request.key().endsWith(".pack"));
+        Machine old = story.owner();
+        old.kill();
+        story.awaitOwnerOtherThan(old);
+
+        var burst = Futures.all(tables.stream().map(story.client::checkpoint).toList());
+        story.pass(1);
+        assertThat(reads.hits()).as("reads under way, with three workers").isGreaterThanOrEqualTo(60);
+        reads.lift();
+        assertThat(story.await(burst)).hasSize(60);
+        assertThat(story.count(Count.PASSES_FAILED)).isZero();
+    }
+
+    @Test
     void burstStaysWithinItsRequestBudgetWhileNodesAndTheStoreRefuseRequests() {
         var story = new Story(Settings.builder(), 1);
-        List<TableName> tables = IntStream.range(0, CHECKPOINTS)
-                .mapToObj(i -> new TableName("burst", "t" + i))
-                .toList();
-        story.await(Futures.all(tables.stream()
-                .map(table -> story.client
-                        .createTable(table, 1)
-                        .thenCompose(_ -> story.client.open(table, "job"))
-                        .thenCompose(writer -> writer.append(3)))
-                .toList()));
+        List<TableName> tables = createWithRows(story, CHECKPOINTS);
         var requests = new AtomicInteger();
         story.cluster.network().observe(new Network.Observer() {
             @Override
@@ -64,5 +78,18 @@ class BurstTest {
         assertThat(requests.get()).isLessThanOrEqualTo(4 * CHECKPOINTS);
         // Each merge reads its parent version and stores a file and a version. The rest is retries and the log.
         assertThat(story.cluster.store().requests() - storeRequests).isLessThanOrEqualTo(5L * CHECKPOINTS);
+    }
+
+    private static List<TableName> createWithRows(Story story, int count) {
+        List<TableName> tables = IntStream.range(0, count)
+                .mapToObj(i -> new TableName("burst", "t" + i))
+                .toList();
+        story.await(Futures.all(tables.stream()
+                .map(table -> story.client
+                        .createTable(table, 1)
+                        .thenCompose(_ -> story.client.open(table, "job"))
+                        .thenCompose(writer -> writer.append(3)))
+                .toList()));
+        return tables;
     }
 }
