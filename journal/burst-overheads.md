@@ -82,7 +82,7 @@ changes threads dozens of times. I switched policies from outside between the ei
 
 Each halves the wait. None shows in the checkpoints' times, which on that day were set by a load generator short of cores.
 I kept the slices, because they leave every thread its share, whereas idle threads would stop packing and compiling just
-when a node is overloaded. They need Linux 6.12, and are ignored before it.
+when a node is overloaded. They need Linux 6.12, and are ignored before it. The compiler was [later](standing-back.md) kept to one core.
 
 ## Slabs for logged rows
 
