@@ -8,8 +8,8 @@ their eight cores are over 90% busy for the whole burst. CPU of the first 1.5 s 
 
 | | event loops and acceptor | C2 | log objects, replay and reads | workers | protocol | commits | the store's thread | C1 | collector |
 | --- | --- | --- | --- | --- | --- | --- | --- | --- | --- |
-| before | 2.0 | 0.89 | 0.65 | 0.68 | 0.43 | 0.27 | 0.22 | 0.23 | 0.12 |
-| after | 2.0 | 0.58 | 0.63 | 0.64 | 0.44 | 0.25 | 0.23 | 0.22 | 0.13 |
+| before | 2.0 | 0.89 | 0.67 | 0.68 | 0.43 | 0.27 | 0.21 | 0.23 | 0.12 |
+| after | 2.1 | 0.58 | 0.63 | 0.64 | 0.44 | 0.25 | 0.23 | 0.22 | 0.13 |
 
 A profile of each is flat. Signing requests is 2% of the whole, and compressing the last seconds' rows less.
 
@@ -34,17 +34,17 @@ shorter. On 30 nodes, one run each, the third row took a burst's p99 from 6.0 s 
 
 ## What was kept
 
-- **A rush.** Packing and mirroring used to wait while passes were queued. Since passes copy pages, that is a third of a burst.
+- **A rush.** Packing and mirroring used to wait while passes were queued. Since passes copy pages, that is about half of a burst.
   They and background passes now wait while a burst is being committed or a shard is changing hands. That lasts half a pack
   interval at most, and a fifth of the time in the long run, so steady checkpoints starve nothing.
 - **C2 and the chores keep to one core in a rush.** At nice 10 the compiler still took a sixth of the CPU while other threads
   waited. `SCHED_IDLE` would do more, but a process cannot leave it without privilege. Affinity can be given back.
-- **Reading ahead.** The heir lacked a pack in nine runs of ten, usually one that the owner had just made. That is one range
+- **Reading ahead.** The heir lacked a pack in twelve runs of thirteen, presumably one that the owner had just made. That is one range
   for each of a shard's 170 passes, and each held a worker for a whole GET. A queued checkpoint's missing ranges are now fetched
   at once, within a sixteenth of `row-memory`. One `full-kill` without this missed 534 ranges, had a spread of 786, and gave 2,071.
 - A snapshot follows each re-packing. Before, the heir learned of the large pack up to 8 s later.
-- A replay applies its objects without changing threads, and fetches no log that a newer snapshot covers. One such needless
-  fetch had doubled a replay, to 814 ms.
+- A replay applies its objects without changing threads, and fetches no log that a newer snapshot covers. That is the likely
+  cause of the one replay that took 814 ms.
 - Manifest lists are read without Avro's file reader, which parsed each one's schema and unpacked Snappy's native library in the
   middle of a node's first takeover.
 
