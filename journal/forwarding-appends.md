@@ -30,8 +30,10 @@ Thirty 4-core VMs at ten times the load, with 120 shards and a fixed heap. One r
 | checkpoint p50 / p99 | 2.9 / 5.9 s | 2.4 / 5.8 s |
 | the same, with three nodes killed | 3.2 / 7.5 s | 2.7 / 7.0 s |
 | append p50 / p99 | 0.23 / 2.8 s | 0.38 / 6.0 s |
-| times that a stream waited over 3 s; over 8 s | 35,000; 5 | 270,000; 6,000 |
-| longest write gap | 9.8 s | 17.6 s |
+| times that a stream waited over 3 s; over 8 s, at least | 35,000; 5 | 270,000; 6,000 |
+| longest write gap | 13.0 s | 16.6 s |
+
+The counts of waits come from a capped sample. The straight run ended with 141 appends unfinished after a drain of 25 s.
 
 An earlier pair, in which a few nodes could not get their logs to the store in time, had append p50s of 0.6 and 1.8 s.
 
