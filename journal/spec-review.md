@@ -88,6 +88,10 @@ The logs held all 18 kinds of record, 992 refused or repeated appends and packs 
 tables, merges, packs and logs, were those that `scan` gave. Storing the claim without its tag would have been neater, but
 saves a few bytes a snapshot and changes a format that running clusters hold, so the page changed instead.
 
+The changes from `ec79bf3` to `ae63d71`, where the format was frozen, were then read too, and added no mismatch. They store one
+new key, `probes/<n>`, and read manifest lists with Avro's decoder alone. On `ae63d71` the same run gave 425 snapshots, of
+which none differed. That code wrote the fixture, in `ad4acfe`, and the Python reader finds all 63 of its rows.
+
 ## Checked and right
 
 - The SDK retries nothing beneath our retries: one request for each call on a 503, 429, 500, 409, 400 or hang-up. A 409
