@@ -43,6 +43,16 @@ One run each, on the same 60 VMs. The kill takes three nodes, 0.2 s into a burst
   the touching is done in the pause. A heap that never shrinks is now the default. A fixed one that is touched at the start had four pauses
   over 300 ms against 114, but delays every start by seconds, so it is left to the operator.
 
+## What was left in the tail
+
+- **A narrower window of uploads,** 48 for each bucket in place of 256, so that seals would not queue behind them. The p99 was 4.7 s against
+  5.0, and 7.0 against 8.1 with the kill, but seals were no quicker, and like runs differ by as much. It was one constant, and was not kept.
+- **A few jobs in 60,000 waited 27 s and more for a live node.** That heir had reached its limit of connections and closed 4,400 in two seconds.
+  Closing one whose request has arrived unread sends a single reset, and this network drops packets. That is inferred, not captured. Clients
+  now probe a connection that has been silent for 3 s.
+- **The earlier write gaps of 7 to 17 s** around a kill had been put down to the clients. Here they came from heirs that were out of CPU or of
+  bandwidth once they had a third more load, and from the pauses above.
+
 ## Not built
 
 Placement could trade siblings between nodes until each has several buckets. That doubles the moves while a cluster grows, and S3 has
