@@ -15,6 +15,8 @@ from ._router import Router
 from ._tables import Table, Tables
 from ._timing import DOUBT_AFTER, now
 
+_WINDOW_BYTES = 8 << 20
+_NARROW_AFTER_BUSY = 30.0
 _LARGE_BATCH_BYTES = 1 << 20
 _WINDOW_BATCHES = 5000
 
@@ -56,6 +58,7 @@ class Pipeline:
         self._unsent: deque[_Slot] = deque()
         self._window: deque[_Slot] = deque()
         self._window_bytes = 0
+        self._narrow_until = 0.0
         self._reordered = False
         self._last_was_late = False
         self._failure: TidewaterError | None = None
@@ -99,22 +102,29 @@ class Pipeline:
     def _fill_window(self) -> None:
         # Small batches wait behind a late one, rather than each open another connection to a node that is slow already.
         # So does a backlog, which then goes as one request and cannot overtake itself.
-        slow = bool(self._window) and (self._last_was_late or self._window[0].late)
+        late = self._last_was_late or (bool(self._window) and self._window[0].late)
+        slow = late and bool(self._window)
+        most_bytes = MAX_STREAM_BYTES if late and now() >= self._narrow_until else _WINDOW_BYTES
         while self._unsent and not self._reordered and len(self._window) < _WINDOW_BATCHES:
             size = len(self._unsent[0].call["rows"])
             held = slow and (size < _LARGE_BATCH_BYTES or len(self._unsent) > 1)
-            if held or (self._window and self._window_bytes + size > MAX_STREAM_BYTES):
+            if held or (self._window and self._window_bytes + size > most_bytes):
                 return
             slot = self._unsent.popleft()
             self._window.append(slot)
             self._window_bytes += size
             self._send(slot)
 
+    def _retried(self, cause: TidewaterError) -> None:
+        """A node that says `busy` is slow because it is full, and would read a wide window only to refuse it."""
+        if cause.code is ErrorCode.BUSY:
+            self._narrow_until = now() + _NARROW_AFTER_BUSY
+
     def _send(self, slot: _Slot) -> None:
         sent_first = self._window[0] is slot
         slot.overtook = False
         slot.sent_at = now()
-        slot.attempt = self._router.call(slot.call)
+        slot.attempt = self._router.call(slot.call, self._retried)
         slot.attempt.add_done_callback(lambda attempt: self._answered(slot, sent_first, attempt))
 
     def _answered(self, slot: _Slot, sent_first: bool, attempt: asyncio.Future[Message]) -> None:

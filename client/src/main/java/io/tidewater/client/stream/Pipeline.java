@@ -21,8 +21,14 @@ import org.jspecify.annotations.Nullable;
  * sent, and the first final failure fails every batch behind it, for good. Its state lives on the scheduler.
  */
 final class Pipeline {
-    /** As much as one request takes of a stream, so that a backlog arrives in order. */
-    private static final long WINDOW_BYTES = Limits.MAX_BATCH_BYTES;
+    /** About 80 MB/s at a 100 ms acknowledgement, and the most that a reordering or a refusal makes a writer send again. */
+    private static final long WINDOW_BYTES = 8 << 20;
+
+    /** For when answers are slow. It is as much as one request takes of a stream, so that a backlog arrives in order. */
+    private static final long WIDE_WINDOW_BYTES = Limits.MAX_BATCH_BYTES;
+
+    /** A node that says {@code busy} is slow because it is full, and would read a wide window only to refuse it. */
+    private static final Duration NARROW_AFTER_BUSY = Duration.ofSeconds(30);
 
     /** This much is worth a connection of its own, even to a slow node. A backlog still waits, to go as one request. */
     private static final long LARGE_BATCH_BYTES = 1 << 20;
@@ -44,6 +50,7 @@ final class Pipeline {
     private final Deque<Slot> window = new ArrayDeque<>();
     private long windowBytes;
     private long sequence;
+    private long narrowUntilNanos;
     private int overtakers;
     private boolean lastWasLate;
     private @Nullable TidewaterException failure;
@@ -76,6 +83,7 @@ final class Pipeline {
         this.scheduler = scheduler;
         this.stream = stream;
         this.token = token;
+        this.narrowUntilNanos = scheduler.nanoTime();
     }
 
     void submit(long offset, EncodedBatch batch, @Nullable String cursor, CompletableFuture<Long> acknowledged) {
@@ -113,11 +121,13 @@ final class Pipeline {
 
     private void fillWindow() {
         Slot oldest = window.peek();
-        boolean slow = oldest != null && (lastWasLate || isLate(oldest));
+        boolean late = lastWasLate || (oldest != null && isLate(oldest));
+        boolean slow = late && oldest != null;
+        long mostBytes = late && scheduler.nanoTime() - narrowUntilNanos >= 0 ? WIDE_WINDOW_BYTES : WINDOW_BYTES;
         while (overtakers == 0 && !unsent.isEmpty() && window.size() < WINDOW_BATCHES) {
             int bytes = unsent.element().call.rows().length;
             if ((slow && (bytes < LARGE_BATCH_BYTES || unsent.size() > 1))
-                    || (!window.isEmpty() && windowBytes + bytes > WINDOW_BYTES)) {
+                    || (!window.isEmpty() && windowBytes + bytes > mostBytes)) {
                 return;
             }
             Slot slot = unsent.remove();
@@ -134,7 +144,7 @@ final class Pipeline {
     @SuppressWarnings("ReferenceEquality")
     private void send(Slot slot) {
         boolean first = window.peek() == slot;
-        CompletableFuture<Reply.Appended> attempt = caller.call(slot.call);
+        CompletableFuture<Reply.Appended> attempt = caller.call(slot.call, this::retried);
         slot.attempt = attempt;
         slot.sentNanos = scheduler.nanoTime();
         attempt.whenCompleteAsync(
@@ -144,6 +154,12 @@ final class Pipeline {
                     }
                 },
                 scheduler);
+    }
+
+    private void retried(TidewaterException cause) {
+        if (cause.code() == ErrorCode.BUSY) {
+            narrowUntilNanos = scheduler.nanoTime() + NARROW_AFTER_BUSY.toNanos();
+        }
     }
 
     /** A gap is a reordering unless every earlier batch had been acknowledged when this one was sent. */

@@ -101,6 +101,22 @@ class StreamWriterTest {
     }
 
     @Test
+    void theWindowStaysNarrowWhenAnswersAreLateBecauseTheNodeIsFull() {
+        StreamWriter writer = open(StreamOptions.defaults());
+        for (int i = 0; i < 8; i++) {
+            writer.append(row("x".repeat(3 << 20)));
+        }
+        Reply full = Reply.Failure.of(ErrorCode.BUSY, "full");
+        answer(full, full);
+        clock.runFor(Duration.ofSeconds(1));
+        answer(new Reply.Appended(1), new Reply.Appended(2));
+
+        assertThat(nodes.last().calls())
+                .extracting(call -> ((Call.Append) call).offset())
+                .containsExactly(2L, 3L);
+    }
+
+    @Test
     void aBatchThatIsRefusedHereLeavesTheOffsetWhereItWas() {
         StreamWriter writer = open(StreamOptions.defaults());
 
