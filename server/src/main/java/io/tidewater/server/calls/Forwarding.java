@@ -21,7 +21,11 @@ final class Forwarding {
 
     /** These say that one copy of a batch stored nothing, and nothing about an earlier copy. */
     private static final Set<ErrorCode> ABOUT_ONE_COPY = EnumSet.of(
-            ErrorCode.STREAM_FENCED, ErrorCode.NO_SUCH_STREAM, ErrorCode.OFFSET_GAP, ErrorCode.OFFSET_OVERLAP);
+            ErrorCode.STREAM_FENCED,
+            ErrorCode.NO_SUCH_STREAM,
+            ErrorCode.NO_SUCH_TABLE,
+            ErrorCode.OFFSET_GAP,
+            ErrorCode.OFFSET_OVERLAP);
 
     private Forwarding() {}
 

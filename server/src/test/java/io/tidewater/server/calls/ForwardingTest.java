@@ -23,6 +23,7 @@ class ForwardingTest {
         "STREAM_FENCED, false, STREAM_FENCED",
         "STREAM_FENCED, true, UNAVAILABLE",
         "NO_SUCH_STREAM, true, UNAVAILABLE",
+        "NO_SUCH_TABLE, true, UNAVAILABLE",
         "OFFSET_GAP, true, UNAVAILABLE",
         "BAD_ROWS, true, BAD_ROWS"
     })
