@@ -24,13 +24,14 @@ costs a fault on the host as well as in the VM. One run had 41 pauses over 500 m
 
 ## Options
 
-One run each, on the same 60 VMs. The kill takes three nodes, 0.2 s into a burst.
+One run each, on the same 60 VMs but for one that was replaced. The kill takes three nodes, 0.2 s into a burst.
 
 | first shards | change | checkpoint p50 / p99 | with the kill | longest write gap |
 | --- | --- | --- | --- | --- |
 | 12 | none | 3.4 / 74 s | 4.3 / 66 s | 198 s |
 | 12 | [forwarding](forwarding-appends.md), for fewer requests | 2.5 / 59 s | 4.3 / 52 s | 219 s |
 | 12 | a node whose logs are behind is relieved; the heap never shrinks | 3.2 / 6.1 s | 3.6 / 12.9 s | 47 s |
+| 12 | the same on the final code, with the hosts busier: 3.4 cores a node against 3.1 | 3.5 / 69 s | 5.7 / 89 s | 271 s |
 | 120 | the heap is touched as it grows | 2.9 / 8.5 s | 3.8 / 11.9 s | 13 s |
 | 120 | a node whose logs are behind is relieved; a fixed heap, touched at the start | 2.9 / 5.9 s | 3.2 / 7.5 s | 13 s |
 
@@ -52,6 +53,13 @@ One run each, on the same 60 VMs. The kill takes three nodes, 0.2 s into a burst
   now probe a connection that has been silent for 3 s.
 - **The earlier write gaps of 7 to 17 s** around a kill had been put down to the clients. Here they came from heirs that were out of CPU or of
   bandwidth once they had a third more load, and from the pauses above.
+
+## Relief is not a cure
+
+After the first run with relief I took the collapse for ended. The second showed otherwise. One node held two sibling shards of double width, was behind from
+the first seconds, and measured a third of the usual capacity, yet neither shard moved or split. I did not confirm why. A shard moves or splits only just after a
+snapshot, while its log is short, and that node could hardly store a pack: the rule that makes a move cheap seems to forbid it when it is most needed.
+Letting a log that has long been behind move at any moment is the next thing to try.
 
 ## Not built
 
