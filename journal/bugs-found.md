@@ -27,6 +27,10 @@ Found by the history check, on separate machines. A node forwarded a batch, lost
 again after the stream had been reopened. It passed on that `stream_fenced`, which tells a sender of one copy that
 nothing was stored; sending the rows again would double them. After a retry, such a refusal is now `unavailable`.
 
+That fix left out `no_such_table`, and a later run on separate machines found it. A node was cut off after its first copy
+was stored. A scan showed the batch, the table was dropped, and the second copy's refusal was passed on. No row was at stake,
+but the answer was false. `c48c24d` treats it like the others.
+
 ## Slow readers were told that the store was corrupt
 
 Found by the history check. A node stood still during a scan or a catalog look-up until what it had planned to read was
