@@ -163,7 +163,7 @@ def main(folder: Path, picture: Path) -> None:
         axes.set_title(title)
         axes.set_ylim(0, 1.1 * axes.get_ylim()[1])
         if len(lines) > 1:
-            axes.legend()
+            axes.legend(fontsize="small")
     figure.supxlabel(
         "Minutes. At each grey line a node is killed, stopped or wiped, and started again."
     )
