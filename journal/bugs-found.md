@@ -31,6 +31,18 @@ That fix left out `no_such_table`, and a later run on separate machines found it
 was stored. A scan showed the batch, the table was dropped, and the second copy's refusal was passed on. No row was at stake,
 but the answer was false. `c48c24d` treats it like the others.
 
+## An owner refused a batch that it had stored itself
+
+Found by reading, in a search for other ways to give that false answer, and then shown in the simulator.
+
+1. An owner freezes with a batch's log write stored and unanswered. Another node takes the shard, and the stream is reopened.
+2. The shard splits twice, and its new owner loses the store.
+3. The old owner wakes, and in one step closes its log and starts to take the grandchildren.
+4. It repeats the calls that the log's end cut short, and answers this one `stream_fenced`.
+
+An append that is cut short now always gets `moved`.
+`UnknownOutcomeTest.storedBatchIsNotRefusedByAnOwnerThatLosesItsShardAndTakesItStraightBack` fails without that.
+
 ## Slow readers were told that the store was corrupt
 
 Found by the history check. A node stood still during a scan or a catalog look-up until what it had planned to read was

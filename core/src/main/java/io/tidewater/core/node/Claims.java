@@ -60,6 +60,9 @@ final class Claims {
         /** A call that this node can no longer serve or hold. */
         void reroute(Request request);
 
+        /** Answers {@code moved}, even if the shard is here again. */
+        void sendBack(Request request);
+
         Takeover.Verdict judge(ShardId shard, LogRecord.@Nullable Claim claim, Duration waited);
     }
 
@@ -173,13 +176,24 @@ final class Claims {
             if (failure == null) {
                 request.reply().complete(reply);
             } else if (TidewaterException.from(failure).code() == ErrorCode.MOVED) {
-                // Every call is safe to repeat, so one that the log's end cut short starts again.
-                loop.execute(() -> listener.reroute(request));
+                loop.execute(() -> cutShort(request));
             } else if (request.reply().complete(Reply.Failure.of(failure))
                     && TidewaterException.from(failure).code() == ErrorCode.INTERNAL) {
                 LOG.error("a {} call failed", request.call().getClass().getSimpleName(), failure);
             }
         });
+    }
+
+    /**
+     * A call that the log's end cut short starts again, unless it is an append. That may be stored, and if a second copy
+     * were refused, its sender would conclude that it is not.
+     */
+    private void cutShort(Request request) {
+        if (request.call() instanceof Call.Append) {
+            listener.sendBack(request);
+        } else {
+            listener.reroute(request);
+        }
     }
 
     private void hold(ShardId id, Slot slot, Request request) {

@@ -155,10 +155,15 @@ final class Steward implements Claims.Listener {
 
     @Override
     public void reroute(Request request) {
-        ShardId shard = map.shardAt(request.call().position());
-        if (request.reply().isDone() || claims.accept(shard, request)) {
-            return;
+        if (!request.reply().isDone()
+                && !claims.accept(map.shardAt(request.call().position()), request)) {
+            sendBack(request);
         }
+    }
+
+    @Override
+    public void sendBack(Request request) {
+        ShardId shard = map.shardAt(request.call().position());
         if (reviewQueued) {
             survey();
         }

@@ -5,12 +5,15 @@ import static io.tidewater.simulator.scenario.Story.sentBy;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.wire.Call;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
+import java.util.ArrayList;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -144,6 +147,50 @@ class UnknownOutcomeTest {
         story.until(() -> !story.cluster.store().hasStragglers());
 
         assertThat(story.rows()).isEqualTo(5);
+    }
+
+    @Test
+    void storedBatchIsNotRefusedByAnOwnerThatLosesItsShardAndTakesItStraightBack() {
+        Call<?> append = interceptAppend(story.open("job"));
+        Machine old = story.owner();
+        story.cluster.machines().stream()
+                .filter(machine -> !machine.equals(old))
+                .findFirst()
+                .orElseThrow()
+                .kill();
+        story.pass(5);
+        var unanswered = story.when(sentBy(old).and(story.logging(LogRecord.Append.class)), Fate.LANDS_UNANSWERED);
+        var reply = story.ask(old, append);
+        story.untilHit(unanswered);
+        story.freezeOwner();
+        Client other = story.newClient();
+        story.await(other.open(ORDERS, "job"));
+        for (int splits = 0; splits < 2; splits++) {
+            var shard = story.manifest().shard();
+            story.await(other.router().call(new Call.SplitShard(shard.start(), shard.name())));
+        }
+        assertThat(story.rows()).isEqualTo(5);
+
+        var outage = story.when(sentBy(old).negate(), Fate.FAILS);
+        story.pass(6);
+        old.wake();
+
+        assertThat(story.await(reply)).extracting("code").isEqualTo(ErrorCode.MOVED);
+        story.until(() -> story.owner().equals(old));
+        outage.lift();
+    }
+
+    /** The call that the writer would send for five rows. It reaches no node, and its client dies. */
+    private Call<?> interceptAppend(Client.Writer writer) {
+        var calls = new ArrayList<Call<?>>();
+        var caught = story.cluster
+                .network()
+                .hold(request -> request.has(Call.Append.class) && calls.addAll(request.calls()));
+        writer.append(5);
+        story.untilHit(caught);
+        caught.stopMatching();
+        story.client.host().kill();
+        return calls.getFirst();
     }
 
     @Test
