@@ -58,7 +58,7 @@ Two client faults showed up in these runs.
 - **Polls grew with the cluster.** A job whose append was late sent all 120 routes to another node, and got them back when any
   shard moved. Reading and writing them was about 4% of the CPU in a burst. A poll now lists only the routes that its client has used.
 - **A large stream could not catch up.** After a late answer a stream had one request of 8 MiB under way at a time, and the busiest
-  table's 12 MB a second fell 53 s behind. The window is now 32 MiB, a backlog travels as one request so that it cannot
+  table's 12 MB a second fell 53 s behind. The window is now 32 MiB while answers are late ([but not after `busy`](overload.md#5-a-full-node-read-each-writers-whole-window-again)), a backlog travels as one request so that it cannot
   overtake itself, and batches of 1 MiB or more are not held back. One such writer on the `s3-bad` profile, with its node paused
   for 4 s, on a busy machine, one run each:
 

@@ -4,7 +4,7 @@
 
 The first 30-node run had nodes that stayed overloaded, ran out of descriptors, and left a table 28 s without an
 acknowledgement. Cold nodes that met the full load at once fell minutes behind. In both cases the node had nearly enough
-CPU, and what it did once it was behind made it fall further behind. There were four such loops.
+CPU, and what it did once it was behind made it fall further behind. There were four such loops, and a fifth turned up later.
 
 ## 1. Clients asked more of a slow cluster
 
@@ -67,3 +67,24 @@ Cold nodes, and the full load from the first second. Single runs, on VMs whose h
 | with 4 | 20 | 13 s | 3.3 s | 8.2 s, 4.9 s |
 
 No node ran out of descriptors in any of them. In the last, the most sockets on a node were 15,995, against 21,055.
+
+## 5. A full node read each writer's whole window again
+
+CI on a crowded machine gave up waiting in `test_one_table_whose_passes_fail`, which floods one table with 392 MiB from eight
+streams. It began with the change that let a late stream have [32 MiB under way](forwarding-appends.md#what-was-kept). My first
+fix kept the window at 8 MiB for 30 s after a `busy`, and its commit message claims success. I had not measured it, and it
+hardly helped. Crossing old and new nodes with old and new Python clients then showed that the node made no difference, and
+counting the bytes sent showed why. A stream widened before its first `busy`, and batches already in the window were all sent
+again at each retry, however narrow it had become. The old client wasted much too.
+
+The test on MinIO, with everything on one core that it shared with a busy loop:
+
+| client | MiB sent | seconds |
+| --- | --- | --- |
+| 8 MiB always (`ec79bf3`), four runs | 2,400 to 2,760 | 84 to 87 |
+| 32 MiB when late, unless `busy` in the last 30 s (`518e357`), four runs | 8,800 to 12,400 | 103 to 127 |
+| **after `busy`, take back all but 1 MiB, and grow by what is acknowledged**, three runs | 1,090 to 1,140 | 78 to 81 |
+
+The last needs no timer, and what a refusal wastes is bounded by what was stored since the one before. Batches ahead of the
+refused one are left alone, since withdrawing them would abort a request that may be succeeding. A stream with under 1 MiB
+in flight, which is nearly every stream, is not affected. The other two floods of that file went from 69 and 72 s to 55 and 56 s.

@@ -3,13 +3,13 @@
 import asyncio
 import json
 import math
-import selectors
 from collections import Counter
 from pathlib import Path
 from random import Random
 from typing import Any
 
 import pytest
+from fake_clock import FakeClockLoop
 
 from tidewater import ErrorCode, Stream, Ticket, TidewaterError, _schema
 from tidewater._checkpoint import Checkpoints
@@ -21,24 +21,6 @@ from tidewater._timing import now, together
 
 DIRECTORY = Path(__file__).parents[2] / "protocol-scenarios"
 SEEDS = 20
-
-
-class SkippingSelector(selectors.SelectSelector):
-    elapsed = 0.0
-
-    def select(self, timeout: float | None = None) -> list[tuple[selectors.SelectorKey, int]]:
-        assert timeout is not None, "the client waits for something that will never happen"
-        self.elapsed += timeout
-        return []
-
-
-class FakeClockLoop(asyncio.SelectorEventLoop):
-    def __init__(self) -> None:
-        self.clock = SkippingSelector()
-        super().__init__(self.clock)
-
-    def time(self) -> float:
-        return self.clock.elapsed
 
 
 def matches(expected: Any, actual: Any) -> bool:

@@ -16,7 +16,7 @@ from ._tables import Table, Tables
 from ._timing import DOUBT_AFTER, now
 
 _WINDOW_BYTES = 8 << 20
-_NARROW_AFTER_BUSY = 30.0
+_WINDOW_BYTES_AFTER_BUSY = 1 << 20
 _LARGE_BATCH_BYTES = 1 << 20
 _WINDOW_BATCHES = 5000
 
@@ -58,7 +58,7 @@ class Pipeline:
         self._unsent: deque[_Slot] = deque()
         self._window: deque[_Slot] = deque()
         self._window_bytes = 0
-        self._narrow_until = 0.0
+        self._earned_bytes = MAX_STREAM_BYTES
         self._reordered = False
         self._last_was_late = False
         self._failure: TidewaterError | None = None
@@ -104,7 +104,7 @@ class Pipeline:
         # So does a backlog, which then goes as one request and cannot overtake itself.
         late = self._last_was_late or (bool(self._window) and self._window[0].late)
         slow = late and bool(self._window)
-        most_bytes = MAX_STREAM_BYTES if late and now() >= self._narrow_until else _WINDOW_BYTES
+        most_bytes = min(self._earned_bytes, MAX_STREAM_BYTES if late else _WINDOW_BYTES)
         while self._unsent and not self._reordered and len(self._window) < _WINDOW_BATCHES:
             size = len(self._unsent[0].call["rows"])
             held = slow and (size < _LARGE_BATCH_BYTES or len(self._unsent) > 1)
@@ -115,21 +115,43 @@ class Pipeline:
             self._window_bytes += size
             self._send(slot)
 
-    def _retried(self, cause: TidewaterError) -> None:
-        """A node that says `busy` is slow because it is full, and would read a wide window only to refuse it."""
-        if cause.code is ErrorCode.BUSY:
-            self._narrow_until = now() + _NARROW_AFTER_BUSY
+    def _retried(self, refused: _Slot, cause: TidewaterError) -> None:
+        """A full node reads every retry only to refuse it, so the window shrinks, and grows by what is acknowledged.
+
+        Batches before the refused one stay under way, since the node may be storing them.
+        """
+        if cause.code is not ErrorCode.BUSY:
+            return
+        self._earned_bytes = _WINDOW_BYTES_AFTER_BUSY
+        while (
+            self._window_bytes > self._earned_bytes
+            and len(self._window) > 1
+            and self._window[-1].call["sequence"] >= refused.call["sequence"]
+            and not self._window[-1].stored
+        ):
+            self._take_back(self._window.pop())
+
+    def _take_back(self, slot: _Slot) -> None:
+        if slot.attempt is not None:
+            slot.attempt.cancel()
+            slot.attempt = None
+        self._reordered = any(other.overtook for other in self._window) if slot.overtook else self._reordered
+        self._window_bytes -= len(slot.call["rows"])
+        self._unsent.appendleft(_Slot(slot.call, slot.next_offset, slot.on_outcome))
 
     def _send(self, slot: _Slot) -> None:
         sent_first = self._window[0] is slot
         slot.overtook = False
         slot.sent_at = now()
-        slot.attempt = self._router.call(slot.call, self._retried)
+        slot.attempt = self._router.call(slot.call, lambda cause: self._retried(slot, cause))
         slot.attempt.add_done_callback(lambda attempt: self._answered(slot, sent_first, attempt))
 
     def _answered(self, slot: _Slot, sent_first: bool, attempt: asyncio.Future[Message]) -> None:
         """A gap is a reordering unless every earlier batch had been acknowledged when this one was sent."""
         if attempt.cancelled():
+            return
+        if attempt is not slot.attempt:
+            attempt.exception()  # Unread, it would be logged as lost.
             return
         try:
             if (acknowledged := attempt.result().get("next_offset")) != slot.next_offset:
@@ -147,6 +169,7 @@ class Pipeline:
         while self._window and self._window[0].stored:
             slot = self._window.popleft()
             self._window_bytes -= len(slot.call["rows"])
+            self._earned_bytes += len(slot.call["rows"])
             self._last_was_late = slot.late
             slot.on_outcome(None)
         if self._window and self._window[0].refusal is not None:

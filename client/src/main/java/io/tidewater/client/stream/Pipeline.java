@@ -27,8 +27,11 @@ final class Pipeline {
     /** For when answers are slow. It is as much as one request takes of a stream, so that a backlog arrives in order. */
     private static final long WIDE_WINDOW_BYTES = Limits.MAX_BATCH_BYTES;
 
-    /** A node that says {@code busy} is slow because it is full, and would read a wide window only to refuse it. */
-    private static final Duration NARROW_AFTER_BUSY = Duration.ofSeconds(30);
+    /**
+     * A full node reads every retry only to refuse it. So the window starts again from this after a {@code busy}, and
+     * grows by what is acknowledged.
+     */
+    private static final long WINDOW_BYTES_AFTER_BUSY = 1 << 20;
 
     /** This much is worth a connection of its own, even to a slow node. A backlog still waits, to go as one request. */
     private static final long LARGE_BATCH_BYTES = 1 << 20;
@@ -49,8 +52,8 @@ final class Pipeline {
     private final Deque<Slot> unsent = new ArrayDeque<>();
     private final Deque<Slot> window = new ArrayDeque<>();
     private long windowBytes;
+    private long earnedBytes = WIDE_WINDOW_BYTES;
     private long sequence;
-    private long narrowUntilNanos;
     private int overtakers;
     private boolean lastWasLate;
     private @Nullable TidewaterException failure;
@@ -83,7 +86,6 @@ final class Pipeline {
         this.scheduler = scheduler;
         this.stream = stream;
         this.token = token;
-        this.narrowUntilNanos = scheduler.nanoTime();
     }
 
     void submit(long offset, EncodedBatch batch, @Nullable String cursor, CompletableFuture<Long> acknowledged) {
@@ -123,7 +125,7 @@ final class Pipeline {
         Slot oldest = window.peek();
         boolean late = lastWasLate || (oldest != null && isLate(oldest));
         boolean slow = late && oldest != null;
-        long mostBytes = late && scheduler.nanoTime() - narrowUntilNanos >= 0 ? WIDE_WINDOW_BYTES : WINDOW_BYTES;
+        long mostBytes = Math.min(earnedBytes, late ? WIDE_WINDOW_BYTES : WINDOW_BYTES);
         while (overtakers == 0 && !unsent.isEmpty() && window.size() < WINDOW_BATCHES) {
             int bytes = unsent.element().call.rows().length;
             if ((slow && (bytes < LARGE_BATCH_BYTES || unsent.size() > 1))
@@ -144,22 +146,42 @@ final class Pipeline {
     @SuppressWarnings("ReferenceEquality")
     private void send(Slot slot) {
         boolean first = window.peek() == slot;
-        CompletableFuture<Reply.Appended> attempt = caller.call(slot.call, this::retried);
+        CompletableFuture<Reply.Appended> attempt = caller.call(slot.call, cause -> retried(slot, cause));
         slot.attempt = attempt;
         slot.sentNanos = scheduler.nanoTime();
         attempt.whenCompleteAsync(
                 (reply, thrown) -> {
-                    if (failure == null) {
+                    if (failure == null && slot.attempt == attempt) {
                         answered(slot, first, reply, thrown == null ? null : TidewaterException.from(thrown));
                     }
                 },
                 scheduler);
     }
 
-    private void retried(TidewaterException cause) {
-        if (cause.code() == ErrorCode.BUSY) {
-            narrowUntilNanos = scheduler.nanoTime() + NARROW_AFTER_BUSY.toNanos();
+    /** Batches before the refused one stay under way, since the node may be storing them. */
+    private void retried(Slot refused, TidewaterException cause) {
+        if (cause.code() != ErrorCode.BUSY) {
+            return;
         }
+        earnedBytes = WINDOW_BYTES_AFTER_BUSY;
+        while (windowBytes > earnedBytes
+                && window.size() > 1
+                && window.getLast().call.sequence() >= refused.call.sequence()
+                && !window.getLast().stored) {
+            takeBack(window.removeLast());
+        }
+    }
+
+    private void takeBack(Slot slot) {
+        if (slot.attempt != null) {
+            slot.attempt.cancel(false);
+            slot.attempt = null;
+        }
+        if (slot.overtook) {
+            overtakers--;
+        }
+        windowBytes -= slot.call.rows().length;
+        unsent.addFirst(new Slot(slot.call, slot.nextOffset, slot.acknowledged));
     }
 
     /** A gap is a reordering unless every earlier batch had been acknowledged when this one was sent. */
@@ -184,6 +206,7 @@ final class Pipeline {
         while (!window.isEmpty() && window.element().stored) {
             Slot slot = window.remove();
             windowBytes -= slot.call.rows().length;
+            earnedBytes += slot.call.rows().length;
             lastWasLate = isLate(slot);
             slot.acknowledged.complete(slot.nextOffset);
         }

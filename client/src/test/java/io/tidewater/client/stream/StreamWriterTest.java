@@ -19,16 +19,22 @@ import io.tidewater.client.fake.FakeNodes;
 import io.tidewater.client.routing.Router;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.LongStream;
 import org.assertj.core.api.ThrowableAssert.ThrowingCallable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class StreamWriterTest {
     private static final Schema OLD = Schema.parse("url string");
     private static final Schema NEW = OLD.addColumn("user", Type.parse("long"));
     private static final TableDefinition CLICKS =
             new TableDefinition(TableName.parse("web.clicks"), "t1", 1, List.of(OLD, NEW), List.of());
+    private static final Reply FULL = Reply.Failure.of(ErrorCode.BUSY, "full");
 
     private final FakeClock clock = new FakeClock(1);
     private final FakeNodes nodes = new FakeNodes();
@@ -101,19 +107,64 @@ class StreamWriterTest {
     }
 
     @Test
-    void theWindowStaysNarrowWhenAnswersAreLateBecauseTheNodeIsFull() {
+    void aFullNodeIsSentOneLargeBatchAndThenAsMuchMoreAsItHasTaken() {
         StreamWriter writer = open(StreamOptions.defaults());
+        nodes.requests.clear();
         for (int i = 0; i < 8; i++) {
-            writer.append(row("x".repeat(3 << 20)));
+            writer.append(row("x".repeat(900_000)));
         }
-        Reply full = Reply.Failure.of(ErrorCode.BUSY, "full");
-        answer(full, full);
+        answer(Collections.nCopies(8, FULL).toArray(Reply[]::new));
         clock.runFor(Duration.ofSeconds(1));
-        answer(new Reply.Appended(1), new Reply.Appended(2));
+        answer(new Reply.Appended(1));
+        answer(new Reply.Appended(2), new Reply.Appended(3));
 
-        assertThat(nodes.last().calls())
-                .extracting(call -> ((Call.Append) call).offset())
-                .containsExactly(2L, 3L);
+        assertThat(nodes.requests).extracting(request -> request.calls().size()).containsExactly(8, 1, 2, 4);
+    }
+
+    @ParameterizedTest
+    @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
+    void everyBatchGetsThroughANodeThatIsOftenFullAndAnswersInAnyOrder(long seed) {
+        var random = new Random(seed);
+        StreamWriter writer = open(StreamOptions.defaults());
+        nodes.requests.clear();
+        var acknowledged = new ArrayList<Long>();
+        var node = new OftenFull(random);
+        for (int turn = 0; turn < 20_000 && acknowledged.size() < 100; turn++) {
+            if (turn < 100) {
+                writer.append(row("x".repeat(random.nextInt(600_000)))).thenAccept(acknowledged::add);
+            }
+            clock.runFor(Duration.ofMillis(random.nextInt(40)));
+            if (!nodes.requests.isEmpty() && random.nextInt(3) == 0) {
+                FakeNodes.Request request = nodes.requests.remove(random.nextInt(nodes.requests.size()));
+                request.answer(request.calls().stream().map(node::answer).toArray(Reply[]::new));
+            }
+        }
+
+        assertThat(acknowledged)
+                .isEqualTo(LongStream.rangeClosed(1, 100).boxed().toList());
+        assertThat(node.stored).isEqualTo(100);
+    }
+
+    /** Takes batches of one row, also from requests that the client has given up. */
+    private static final class OftenFull {
+        private final Random random;
+        private long stored;
+
+        OftenFull(Random random) {
+            this.random = random;
+        }
+
+        Reply answer(Call<?> call) {
+            long offset = ((Call.Append) call).offset();
+            if (random.nextInt(4) == 0) {
+                return FULL;
+            }
+            if (offset > stored) {
+                return Reply.Failure.of(ErrorCode.OFFSET_GAP, "gap");
+            }
+            stored = Math.max(stored, offset + 1);
+            return new Reply.Appended(offset + 1);
+        }
     }
 
     @Test
