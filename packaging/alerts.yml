@@ -58,6 +58,6 @@ groups:
         annotations: {summary: "Appends take over 1 s at p99. Look at the store's throttles and at CPU."}
 
       - alert: TidewaterShardsChangingHands
-        expr: sum(increase(tidewater_claims_lost_total[30m])) > 20
+        expr: sum(increase(tidewater_claims_lost_total[30m])) > 20 or sum(increase(tidewater_sheds_total[30m])) > 4
         labels: {severity: ticket}
-        annotations: {summary: "Live nodes keep losing shards. Look for long pauses or a bad network."}
+        annotations: {summary: "Live nodes keep losing or shedding shards. Look for long pauses or a bad network."}

@@ -9,7 +9,7 @@ import org.jspecify.annotations.Nullable;
  * @param address its base URL
  * @param run names this run of its process
  * @param beat rises with every status that this run gives out
- * @param steady whether it has been up long enough to be handed shards
+ * @param steady whether it may be handed shards: it has been up long enough, and its logs keep up
  * @param capacity the load that would keep all its cores busy; absent while it is quiet
  */
 public record NodeStatus(

@@ -179,6 +179,10 @@ public final class Placement {
         return weightOn(taker, shard) * MARGIN < weightOf(giver) - weightOf(taker);
     }
 
+    public NodeStatus lightest(List<NodeStatus> nodes) {
+        return Collections.min(nodes, Comparator.comparingLong(this::weightOf));
+    }
+
     /** Where a draining node's shards go: the heaviest first, each to the node that is then lightest. */
     public List<Move> evacuate(NodeStatus leaver, List<NodeStatus> takers) {
         var weights = new LinkedHashMap<NodeStatus, Long>();
@@ -244,7 +248,7 @@ public final class Placement {
         if (!isBusy() || !able.stream().allMatch(NodeStatus::steady)) {
             return Set.of();
         }
-        NodeStatus lightest = Collections.min(able, Comparator.comparingLong(this::weightOf));
+        NodeStatus lightest = lightest(able);
         return able.stream()
                 .filter(node -> weightOf(node) > mean * LOPSIDED)
                 .filter(node -> node.shards().stream().noneMatch(shard -> fits(shard, node, lightest)))

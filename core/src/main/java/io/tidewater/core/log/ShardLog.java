@@ -39,6 +39,10 @@ public final class ShardLog {
     private static final long LARGE_WRITE_BYTES = 2 << 20;
 
     private static final Duration SLOW_WRITE = Duration.ofMillis(400);
+
+    /** Writers hold back when answers are this late, so a log on a choked link may have only small writes. */
+    private static final Duration STUCK_WRITE = Duration.ofSeconds(2);
+
     private static final Duration BEHIND_LINGERS = Duration.ofSeconds(3);
 
     /** Whether a record may wait for others to share its write. */
@@ -173,7 +177,7 @@ public final class ShardLog {
     }
 
     private boolean isStraining() {
-        return sendingBytes >= LARGE_WRITE_BYTES && waitingForStore().compareTo(SLOW_WRITE) > 0;
+        return waitingForStore().compareTo(sendingBytes >= LARGE_WRITE_BYTES ? SLOW_WRITE : STUCK_WRITE) > 0;
     }
 
     public TidewaterException moved() {

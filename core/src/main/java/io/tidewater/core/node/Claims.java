@@ -79,6 +79,10 @@ final class Claims {
 
         @Nullable
         TidewaterException problem;
+
+        /** The node that is asked to take the shard, although the log does not name it. */
+        @Nullable
+        String shedTo;
     }
 
     private final LogRecord.Claim mine;
@@ -214,6 +218,16 @@ final class Claims {
         take(id, takeover -> takeover.runFrom(standby.replay(id)));
     }
 
+    /** Closes the log without the claim for a successor, which would wait behind everything that is late already. */
+    void shed(Shard shard, String taker) {
+        LOG.warn(
+                "this node's logs cannot keep up, so it gives up shard {}",
+                shard.manifest().shard());
+        node.counters().increment(Counters.Count.SHEDS);
+        Objects.requireNonNull(slots.get(shard.manifest().shard())).shedTo = taker;
+        shard.log().close();
+    }
+
     void tick(Placement placement, Directory directory) {
         node.rush().observe(node.pool().hasBurstUnderWay() || !isQuiet(), loop.nanoTime());
         if (node.settings().standby()) {
@@ -294,16 +308,16 @@ final class Claims {
 
     /** The manifest shows how the log ended: with a split, with a claim for a successor, or at another node's hands. */
     private void closed(ShardId id, Slot slot, Manifest manifest) {
-        LogRecord.Claim successor = manifest.claim();
+        LogRecord.Claim last = manifest.claim();
+        String successor = last == null || last.equals(mine) ? slot.shedTo : last.address();
         if (manifest.isSplit()) {
-            Snapshot last = manifest.snapshot();
-            succeed(id, slot, takeover -> takeover.runAfterSplit(last));
-        } else if (successor != null && !successor.equals(mine)) {
+            Snapshot parent = manifest.snapshot();
+            succeed(id, slot, takeover -> takeover.runAfterSplit(parent));
+        } else if (successor != null) {
             node.counters().increment(Counters.Count.HANDOVERS);
-            LOG.info("handed shard {} to {}", id, successor.address());
+            LOG.info("handed shard {} to {}", id, successor);
             CompletableFuture<List<Reply>> told = loop.cancelAfter(
-                    node.settings().failureTimeout(),
-                    peers.send(successor.address(), List.of(new Call.AdoptShard(id.name()))));
+                    node.settings().failureTimeout(), peers.send(successor, List.of(new Call.AdoptShard(id.name()))));
             told.whenCompleteAsync(
                     (replies, failure) -> {
                         if (failure == null && replies.getFirst() instanceof Reply.Pong pong) {

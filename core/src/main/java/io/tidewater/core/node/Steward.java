@@ -13,6 +13,7 @@ import io.tidewater.core.cluster.Capacity;
 import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.cluster.Placement;
+import io.tidewater.core.cluster.Strain;
 import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.cluster.Unevenness;
 import io.tidewater.core.layout.ShardId;
@@ -23,11 +24,13 @@ import io.tidewater.core.shard.Request;
 import io.tidewater.core.shard.Shard;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -48,6 +51,9 @@ final class Steward implements Claims.Listener {
      */
     private static final int COLD_TIMEOUTS = 40;
 
+    /** A node that had to shed a shard is given none for this many probations. */
+    private static final int PROBATIONS_AFTER_SHEDDING = 8;
+
     private static final int NODES_REVIEWED_AT_ONCE = 32;
     private static final int REHEARSALS = 4;
 
@@ -66,6 +72,7 @@ final class Steward implements Claims.Listener {
     private final Claims claims;
     private final Capacity capacity;
     private final Unevenness unevenness;
+    private final Strain strain;
     private final long startedAtMillis;
     private final long warmAtNanos;
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
@@ -100,6 +107,7 @@ final class Steward implements Claims.Listener {
         this.nextMoveNanos = loop.nanoTime();
         this.unhurriedNanos = loop.nanoTime();
         this.unevenness = new Unevenness(timeout.multipliedBy(UNEVEN_TIMEOUTS));
+        this.strain = new Strain(timeout.multipliedBy(UNEVEN_TIMEOUTS), loop.nanoTime());
     }
 
     void start(int restarts) {
@@ -128,7 +136,7 @@ final class Steward implements Claims.Listener {
                 mine.run(),
                 startedAtMillis,
                 ++beat,
-                loop.nanoTime() - steadyAtNanos >= 0,
+                loop.nanoTime() - steadyAtNanos >= 0 && !strain.isStrained(),
                 draining || membership.isIsolated(),
                 storeReachable,
                 capacity.estimate(),
@@ -188,15 +196,20 @@ final class Steward implements Claims.Listener {
         membership.heard(peer);
     }
 
-    /** A node that lost shards by standing still counts as flapping, once for all the shards of one pause. */
     @Override
     public void lost() {
         node.counters().increment(Counters.Count.CLAIMS_LOST);
-        long steadyFor = loop.nanoTime() - steadyAtNanos;
+        setBack(1);
+    }
+
+    /** A node that cannot hold on to its shards counts as flapping, once for all the shards of one spell. */
+    private void setBack(int probations) {
+        long now = loop.nanoTime();
+        long steadyFor = now - steadyAtNanos;
         if (steadyFor >= 0) {
             setbacks = steadyFor > timing.oblivion().toNanos() ? 1 : setbacks + 1;
-            steadyAtNanos = loop.nanoTime() + probation().toNanos();
         }
+        steadyAtNanos = now + Math.max(-steadyFor, probation().toNanos() * probations);
     }
 
     @Override
@@ -244,6 +257,13 @@ final class Steward implements Claims.Listener {
                 claims.statuses(),
                 node.backlog().shareBehind(),
                 claims.isQuiet() && !node.pool().hasTriggered());
+        strain.observe(
+                loop.nanoTime(),
+                node.backlog().shareBehind(),
+                placement.able().stream()
+                        .filter(peer -> !peer.address().equals(mine.address()))
+                        .toList(),
+                Collections.max(node.env().store().silences()).compareTo(timing.storeTimeout()) < 0);
         review();
         claims.tick(placement, directory);
     }
@@ -336,6 +356,9 @@ final class Steward implements Claims.Listener {
                 && now - unhurriedNanos < timeout.multipliedBy(BURST_TIMEOUTS).toNanos()) {
             return;
         }
+        if (strain.needsRelief(now)) {
+            shedOne();
+        }
         if (!claims.isQuiet() || !directory.orphans().isEmpty()) {
             nextMoveNanos = now + timing.tick().multipliedBy(2).toNanos();
         }
@@ -357,6 +380,22 @@ final class Steward implements Claims.Listener {
         }
         if (directory.allServed()) {
             splitOne();
+        }
+    }
+
+    /** The heaviest shard that is behind goes to the lightest node, however long its log is. */
+    private void shedOne() {
+        List<NodeStatus> takers = placement.able().stream()
+                .filter(peer -> peer.steady() && membership.reaches(peer.address()))
+                .filter(peer -> peer.shards().stream().allMatch(NodeStatus.ShardStatus::serving))
+                .toList();
+        Optional<Shard> heaviest = claims.served().stream()
+                .filter(shard -> shard.log().isBehind())
+                .max(Comparator.comparingLong(shard -> shard.status().load()));
+        if (!takers.isEmpty() && heaviest.isPresent()) {
+            strain.relieved(loop.nanoTime());
+            setBack(PROBATIONS_AFTER_SHEDDING);
+            claims.shed(heaviest.get(), placement.lightest(takers).address());
         }
     }
 

@@ -27,6 +27,11 @@ class UnknownOutcomeTest {
 
     @Test
     void nothingPassesALogWriteThatKeepsFailing() {
+        // With a peer up, the owner would shed the shard before the store's retries had run out.
+        var peers = story.cluster.machines().stream()
+                .filter(machine -> !machine.equals(story.owner()))
+                .toList();
+        peers.forEach(Machine::kill);
         Client.Writer first = story.open("first");
         Client.Writer second = story.open("second");
         story.pass(5);
@@ -42,6 +47,7 @@ class UnknownOutcomeTest {
         assertThat(blocked).isNotDone();
         assertThat(behind).isNotDone();
         assertThat(checkpoint).isNotDone();
+        peers.forEach(Machine::start);
         story.restartOwner();
 
         story.await(blocked);
