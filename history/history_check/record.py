@@ -4,7 +4,7 @@ import gzip
 import json
 import threading
 import time
-from dataclasses import dataclass, field
+from dataclasses import dataclass, field, replace
 from pathlib import Path
 from typing import Any
 
@@ -49,23 +49,43 @@ class Recorder:
     def __init__(self, path: Path) -> None:
         self._file = gzip.open(path, "wt", compresslevel=3)  # noqa: SIM115 - it lives until close()
         self._lock = threading.Lock()
+        self._open: dict[int, Event] = {}
         self._start = time.monotonic()
 
     def now(self) -> float:
         return time.monotonic() - self._start
 
-    def add(self, kind: str, sent: float, request: Json, reply: Json, node: str = "", direct: bool = False) -> None:
-        line = json.dumps(vars(Event(kind, sent, self.now(), request, reply, node, direct)), separators=(",", ":"))
+    def begin(self, kind: str, request: Json, node: str, direct: bool = False) -> Event:
+        """Call it before sending. A request may take effect though its reply never comes, so the record must hold it."""
+        event = Event(kind, self.now(), 0, request, {}, node, direct)
         with self._lock:
+            self._open[id(event)] = event
+        return event
+
+    def finish(self, event: Event, reply: Json) -> None:
+        line = _line(replace(event, done=self.now(), reply=reply))
+        with self._lock:
+            self._open.pop(id(event), None)
             if not self._file.closed:
-                self._file.write(line + "\n")
+                self._file.write(line)
+
+    def add(self, kind: str, sent: float, request: Json, reply: Json, node: str = "") -> None:
+        self.finish(Event(kind, sent, 0, request, {}, node), reply)
 
     def note(self, kind: str, **details: Any) -> None:
         self.add(kind, self.now(), details, {})
 
     def close(self) -> None:
+        unanswered = {"result": NO_REPLY, "message": "still open at the end"}
         with self._lock:
+            self._file.writelines(
+                _line(replace(each, done=self.now(), reply=unanswered)) for each in self._open.values()
+            )
             self._file.close()
+
+
+def _line(event: Event) -> str:
+    return json.dumps(vars(event), separators=(",", ":")) + "\n"
 
 
 def read_record(path: Path) -> list[Event]:

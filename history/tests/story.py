@@ -117,6 +117,7 @@ class Story(dict[str, Event]):
 
     def _drop_a_table(self) -> None:
         self._add("second create", "create_table", DROPPED, {"result": "table"})
+        self._add("rival create", "create_table", DROPPED | {"table_id": "rival-id"}, error("table_exists"))
         self._add("drop", "drop_table", DROPPED, {"result": "done"})
         self._add("late create", "create_table", DROPPED, error("no_such_table"))
         self._add("listing", "listing", {}, {"result": "tables", "names": ["web.clicks"]})

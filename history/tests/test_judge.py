@@ -94,6 +94,7 @@ LIES: list[tuple[str, str, Lie]] = [
     ("FailuresAreExplicit", "a trigger is refused for load", replies("second seal", error("busy"))),
     ("TablesExistUntilDropped", "a moving table is not found", replies("look-up", error("no_such_table"))),
     ("DroppedTablesStayDropped", "a late copy revives a table", replies("late create", {"result": "table"})),
+    ("OneCreationWins", "a rival wins too", replies("rival create", {"result": "table"})),
     ("ListingsAreComplete", "a table is left out", says("listing", names=[])),
     ("ListingsAreComplete", "a dropped table is listed", says("listing", names=["web.clicks", "web.gone"])),
     ("SchemaChangesStick", "a column vanishes", replies("describe", table(schema("id")))),
@@ -162,3 +163,12 @@ def test_a_saved_record_gets_its_verdict(tmp_path: Path, capsys: pytest.CaptureF
         recorder.note("start", **Story()["start"].request)
     assert not report(read_record(tmp_path / "record.gz"))
     assert "the run did not reach its end" in capsys.readouterr().out
+
+
+def test_a_request_that_is_still_open_at_the_end_is_recorded_as_unknown(tmp_path: Path) -> None:
+    with closing(Recorder(tmp_path / "record.gz")) as recorder:
+        silent = recorder.begin("append", {"batch": 1}, "a")
+        recorder.finish(recorder.begin("append", {"batch": 2}, "b"), {"result": "appended"})
+    recorder.finish(silent, {"result": "appended"})
+    outcomes = [(event.request["batch"], event.outcome) for event in read_record(tmp_path / "record.gz")]
+    assert outcomes == [(2, "appended"), (1, "no_reply")]

@@ -124,10 +124,12 @@ class Facts:
         ]
 
     def _find_tables(self) -> None:
+        unbeaten = {each.request["table_id"] for each in self.of("create_table") if each.outcome != "table_exists"}
         for event in self.of("create_table"):
             table_id = event.request["table_id"]
             table = self.tables.setdefault(table_id, Table(event.request["table"], table_id))
-            table.create_sent = min(table.create_sent, event.sent)
+            if table_id in unbeaten:
+                table.create_sent = min(table.create_sent, event.sent)
             if event.outcome == "table":
                 table.created = min(table.created, event.done)
         for event in self.of("drop_table"):

@@ -51,6 +51,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         service.routes_cover_every_position,
         service.tables_exist_until_dropped,
         service.dropped_tables_stay_dropped,
+        service.one_creation_wins,
         service.listings_are_complete,
         service.schema_changes_stick,
         service.only_live_data_remains,

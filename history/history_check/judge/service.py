@@ -1,6 +1,7 @@
 """Promises 4 and 5, and what the manual says of tables: fencing, progress and honest answers."""
 
 import json
+from itertools import combinations
 
 from history_check.judge.cases import Cases, never_differs, never_falls
 from history_check.judge.checkpoints import snapshots_seen
@@ -27,7 +28,10 @@ ANSWERS = {
     "sample": {"rows", "no_such_table"},
     "count": {"count", "no_such_table"},
     "lookup": {"version", "no_such_table"},
-    "listing": {"tables"},
+    "page": {"tables"},
+    "route_open": {"opened", "no_such_table"},
+    "route_seal": {"sealed", "no_such_table"},
+    "route_finish": {"progress", "no_such_table"},
     "checkpoint": {"progress", "table", "no_such_table"},
     "job": {"appended", "resumed", "stream_fenced"},
 }
@@ -109,6 +113,14 @@ def dropped_tables_stay_dropped(facts: Facts) -> Cases:
     for event in facts.of("scan", "rows"):
         if not facts.candidates(event):
             yield f"{event} succeeded while no table had that name"
+
+
+def one_creation_wins(facts: Facts) -> Cases:
+    """Two tables of one name never exist at once."""
+    for one, other in combinations(facts.tables.values(), 2):
+        if one.name == other.name:
+            both = max(one.created, other.created) < min(one.drop_sent, other.drop_sent)
+            yield f"{one.name} was created as {one.id} and as {other.id}, with no drop between" if both else None
 
 
 def listings_are_complete(facts: Facts) -> Cases:

@@ -6,7 +6,7 @@ from dataclasses import dataclass
 
 from history_check.load.client import Client
 from history_check.load.tables import Table
-from history_check.record import Json, outcome
+from history_check.record import UNKNOWN_OUTCOMES, Json, outcome
 
 WATCH_MILLIS = 1000
 
@@ -59,6 +59,22 @@ def in_one_request(client: Client, table: Table) -> Json:
     """The table route, on which a node runs the steps."""
     request = table.request("checkpoint", resumed=False)
     return client.fetch("checkpoint", request, f"/v1/tables/{table.name}/checkpoint", {}, _receipt)
+
+
+def in_two_requests(client: Client, table: Table) -> Json:
+    """The table routes again: one node seals, and another may finish the ticket."""
+    began, path = client.recorder.now(), f"/v1/tables/{table.name}"
+    sealed = client.fetch("route_seal", table.request("seal"), f"{path}/seal", {}, _ticket)
+    if outcome(sealed) != "sealed":
+        return sealed
+    reply = client.fetch("route_finish", table.request("finish"), f"{path}/checkpoint", sealed["ticket"], _receipt)
+    if outcome(reply) not in UNKNOWN_OUTCOMES:
+        record_checkpoint(client, Ticket(table, began, sealed["ticket"]["generations"]), reply, resumed=True)
+    return reply
+
+
+def _ticket(content: bytes) -> Json:
+    return {"result": "sealed", "ticket": json.loads(content)}
 
 
 def _receipt(content: bytes) -> Json:

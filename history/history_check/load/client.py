@@ -1,5 +1,6 @@
 """A deliberately awkward client: it picks stale owners, sends copies, and never hangs up on a slow request."""
 
+import base64
 import itertools
 import json
 import queue
@@ -11,6 +12,7 @@ from collections import defaultdict
 from collections.abc import Callable
 from contextlib import suppress
 from functools import partial
+from urllib.parse import urlencode
 
 from history_check.load.carpool import Call, Carpool
 from history_check.load.wire import Wire
@@ -67,11 +69,23 @@ class Client:
     def attempt(self, request: Json, note: Json | None = None, at: str | None = None) -> Json:
         """Sends one copy: direct to `at`, or else by a route drawn at random."""
         calls = [(request, note or {})]
+        if isinstance(request.get("token"), str):
+            return self._append_by_handle(request, note or {}, at or random.choice(self.wire.nodes))
         if at:
             return self._send(calls, at, direct=True)[0]
         if request["op"] == "append" and random.random() < 0.3:
             return self.carpool.ride(calls)[0]
         return self._send(calls, *self._draw_route(self._owners_of(request)))[0]
+
+    def _append_by_handle(self, request: Json, note: Json, node: str) -> Json:
+        """A stream that was opened by its table route has a handle in place of a token, and must use that route."""
+        given = {key: request[key] for key in ("offset", "sequence", "cursor") if request[key] is not None}
+        query = urlencode(given | {"handle": request["token"]})
+        path = f"/v1/tables/{request['table']}/streams/{request['stream']}/append?{query}"
+        event = self.recorder.begin("append", _without_rows(request) | note, node)
+        reply = self.wire.send(node, path, base64.b64decode(request["rows"]), json.loads)
+        self.recorder.finish(event, reply)
+        return reply
 
     def _send_gathered(self, calls: list[Call]) -> list[Json]:
         together = {"together": next(self._requests)}
@@ -79,13 +93,12 @@ class Client:
         return self._send(placed, random.choice(self.wire.nodes), direct=random.random() < 0.2)
 
     def _send(self, calls: list[Call], node: str, direct: bool) -> list[Json]:
-        sent = self.recorder.now()
+        events = [self.recorder.begin(each["op"], _without_rows(each) | note, node, direct) for each, note in calls]
         body = {"calls": [request for request, _ in calls]}
         answer = self.wire.send(node, "/v1/calls", body, partial(_replies, len(calls)), direct)
         replies: list[Json] = answer.get("replies") or [answer] * len(calls)
-        for (request, note), reply in zip(calls, replies, strict=True):
-            recorded = {key: value for key, value in request.items() if key != "rows"} | note
-            self.recorder.add(request["op"], sent, recorded, reply, node, direct)
+        for (request, _), event, reply in zip(calls, events, replies, strict=True):
+            self.recorder.finish(event, reply)
             owner, owners = (reply.get("route") or {}).get("address") or reply.get("owner"), self._owners_of(request)
             if owner in self.wire.nodes and owners[-1:] != [owner]:
                 owners.append(owner)
@@ -103,9 +116,9 @@ class Client:
     def fetch(self, kind: str, request: Json, path: str, body: Json | None, parse: Callable[[bytes], Json]) -> Json:
         """Tries a route other than the calls once, through any node."""
         node = random.choice(self.wire.nodes)
-        sent = self.recorder.now()
+        event = self.recorder.begin(kind, request, node)
         reply = self.wire.send(node, path, body, parse)
-        self.recorder.add(kind, sent, request, reply, node)
+        self.recorder.finish(event, reply)
         return reply
 
     def insist(self, read: Callable[[], Json]) -> Json:
@@ -121,6 +134,10 @@ class Client:
     def impatiently(self, read: Callable[..., object], *arguments: object) -> None:
         """Calls `read(client, *arguments)`, and moves on if it is slow. Its reply is still recorded when it comes."""
         self.spawn(partial(read, self, *arguments)).join(READ_PATIENCE_SECONDS)
+
+
+def _without_rows(request: Json) -> Json:
+    return {key: value for key, value in request.items() if key != "rows"}
 
 
 def _replies(calls: int, content: bytes) -> Json:

@@ -49,8 +49,15 @@ class Job:
                         writer.append(cursor=str(page + 1))
         return {"result": "appended", "resumed_at": min(cursors)}
 
-    def checkpoint(self, table: str) -> Json:
-        self._receipt = self._client.checkpoint(table)
+    def checkpoint(self, table: str, other: str) -> Json:
+        """Alone, beside another table, or step by step."""
+        draw = random.random()
+        if draw < 0.25:
+            _, self._receipt = self._client.checkpoint([other, table])
+        elif draw < 0.5:
+            self._receipt = self._client.finish(self._client.seal(table))
+        else:
+            self._receipt = self._client.checkpoint(table)
         return {
             "result": "progress",
             "receipt": {

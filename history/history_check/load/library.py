@@ -73,13 +73,13 @@ def checkpoint_and_read(client: Client, tables: list[Table]) -> None:
     recorder = client.recorder
     process = _new_process(client)
     while client.pause(0.5):
-        table = random.choice(tables)
+        table, other = random.sample(tables, 2)
         sent = recorder.now()
         if random.random() < 0.3:
             reply = process.run(Job.scan, table.name, preemptible=False)
             recorder.add("scan", sent, {"table": table.name, "base_only": False}, reply, PYTHON_CLIENT)
             continue
-        reply = process.run(Job.checkpoint, table.name)
+        reply = process.run(Job.checkpoint, table.name, other.name)
         recorder.add("checkpoint", sent, table.request("checkpoint", resumed=False), reply, PYTHON_CLIENT)
         if "receipt" in reply:
             sent = recorder.now()

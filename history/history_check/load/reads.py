@@ -1,12 +1,16 @@
 """Scans, listings, look-ups in the catalog, and metrics."""
 
 import json
+import random
 from decimal import Decimal
+from urllib.parse import urlencode
 
 from history_check.load.client import Client
 from history_check.load.rows import summarize
 from history_check.load.tables import Table
-from history_check.record import Json
+from history_check.record import Json, outcome
+
+PAGE = 7
 
 
 def scan(client: Client, table: str, base_only: bool) -> Json:
@@ -28,7 +32,10 @@ def sample(client: Client, table: Table, limit: int) -> Json:
 
 def count(client: Client, table: Table) -> Json:
     """Cheap enough to run all the time, and so to meet the rare instants at which rows move."""
-    return client.fetch("count", table.request("count"), f"/v1/tables/{table.name}/scan", {"count": True}, _counted)
+    body: Json = {"count": True}
+    if random.random() < 0.1:
+        body["where"] = "part = 0 or part > 0"  # true of every row, but a file's bounds may not show it
+    return client.fetch("count", table.request("count", **body), f"/v1/tables/{table.name}/scan", body, _counted)
 
 
 def scan_pinned(client: Client, receipt: Json) -> Json:
@@ -36,11 +43,28 @@ def scan_pinned(client: Client, receipt: Json) -> Json:
 
 
 def list_tables(client: Client, namespace: str) -> Json:
-    return client.fetch("listing", {}, f"/iceberg/v1/namespaces/{namespace}/tables", None, _listed)
+    """Whole from the catalog, or in pages from the catalog or the table route. Each page may come from another node."""
+    catalog = f"/iceberg/v1/namespaces/{namespace}/tables"
+    path, query, key = random.choice(
+        [
+            (catalog, {}, "pageToken"),
+            (catalog, {"pageSize": str(PAGE), "pageToken": ""}, "pageToken"),
+            ("/v1/tables", {"namespace": namespace, "limit": str(PAGE)}, "after"),
+        ]
+    )
+    sent, names = client.recorder.now(), []
+    while outcome(reply := client.fetch("page", query, f"{path}?{urlencode(query)}", None, _listed)) == "tables":
+        names += reply["names"]
+        if not reply["next"]:
+            client.recorder.add("listing", sent, {}, {"result": "tables", "names": names})
+            break
+        query = query | {key: reply["next"]}
+    return reply
 
 
 def look_up(client: Client, table: str, fresh: bool) -> Json:
-    return client.fetch("lookup", {"table": table, "fresh": fresh}, _catalog_path(table, fresh), None, _loaded)
+    path = _catalog_path(table, fresh) + ("?snapshots=refs" if random.random() < 0.2 else "")
+    return client.fetch("lookup", {"table": table, "fresh": fresh}, path, None, _loaded)
 
 
 def look_up_pinned(client: Client, receipt: Json) -> Json:
@@ -70,8 +94,11 @@ def _passes(content: bytes) -> Json:
 
 
 def _listed(content: bytes) -> Json:
-    names = [".".join([*each["namespace"], each["name"]]) for each in json.loads(content)["identifiers"]]
-    return {"result": "tables", "names": names}
+    page = json.loads(content)
+    if "tables" in page:
+        return {"result": "tables", "names": page["tables"], "next": page.get("next")}
+    names = [".".join([*each["namespace"], each["name"]]) for each in page["identifiers"]]
+    return {"result": "tables", "names": names, "next": page.get("next-page-token")}
 
 
 def _scanned(content: bytes) -> Json:

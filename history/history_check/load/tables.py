@@ -59,7 +59,8 @@ def describe(client: Client, table: Table) -> Json:
 
 def change_schema(client: Client, table: Table) -> None:
     """Widens a column or adds one."""
-    fields = [dict(column) for column in table.schemas[-1]["fields"]]
+    known = table.schemas
+    fields = [dict(column) for column in known[-1]["fields"]]
     narrow = [column for column in fields if wider_type(column)]
     if narrow and random.random() < 0.5:
         column = random.choice(narrow)
@@ -69,7 +70,7 @@ def change_schema(client: Client, table: Table) -> None:
     else:
         return
     schema = {"type": "struct", "fields": fields}
-    client.call(table.request("alter_table", from_schema_id=len(table.schemas) - 1, schema=schema))
+    client.call(table.request("alter_table", from_schema_id=len(known) - 1, schema=schema))
     definition = describe(client, table).get("definition")
     if definition and definition["id"] == table.id:
         table.schemas = definition["schemas"]

@@ -23,7 +23,7 @@ class Wire:
         self._idle: dict[str, deque[http.client.HTTPConnection]] = {node: deque() for node in nodes}
 
     def send(
-        self, node: str, path: str, body: Json | None, parse: Callable[[bytes], Json], direct: bool = False
+        self, node: str, path: str, body: Json | bytes | None, parse: Callable[[bytes], Json], direct: bool = False
     ) -> Json:
         """POSTs `body`, or GETs without one. Every failure comes back as a reply."""
         headers = self._headers | ({"Tidewater-Routing": "direct"} if direct else {})
@@ -53,7 +53,9 @@ class Wire:
             return http.client.HTTPConnection(url.netloc, timeout=TIMEOUT_SECONDS)
 
 
-def _encode(body: Json) -> bytes:
+def _encode(body: Json | bytes) -> bytes:
+    if isinstance(body, bytes):
+        return body
     return json.dumps(body).encode() if body else b""
 
 

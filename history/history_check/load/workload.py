@@ -16,7 +16,7 @@ from history_check.load.client import ROUTES, Client
 from history_check.load.rows import next_batch_id
 from history_check.load.tables import Table
 from history_check.load.versions import VersionReader
-from history_check.load.writer import Writer
+from history_check.load.writer import RouteWriter, Writer
 from history_check.record import Json, outcome
 
 # docs/architecture.md: what a former owner uploads late is found when its epoch is looked at again.
@@ -151,12 +151,13 @@ class Workload:
         self._repeat("counts", 4, 0.1, self._count)
         self._repeat("look-ups", 2, 0.4, partial(self._client.impatiently, self._look_up))
         self._repeat("asking every node who owns a tablet", 1, 0.2, self._ask_owners)
-        self._repeat("schema changes", 1, 2, lambda: tables.change_schema(self._client, self._draw_any()))
+        self._repeat("schema changes", 1, 2, self._change_schema)
+        self._repeat("rival creations", 1, 6, self._contest_a_name)
         self._repeat("dropping and creating", 1, 10, self._recycle)
         self._repeat("splits", 1, 1.5 * seconds / (self._splits + 1), self._split)
         self._repeat("asking for the routes", 1, 0.5, partial(self._client.impatiently, Client.attempt, ROUTES))
         self._repeat("reading receipts", 2, 0.3, self._read_receipt)
-        self._repeat("checkpoints in one request", 1, 1, self._checkpoint_in_one_request)
+        self._repeat("checkpoints by the table routes", 2, 1, self._checkpoint_by_route)
         self._repeat("listings", 1, 0.5, partial(self._client.impatiently, reads.list_tables, self._namespace))
         self._repeat("scans with a limit", 1, 1, self._sample)
         if self._ballast:
@@ -172,6 +173,12 @@ class Workload:
     def _start_writers(self, table: Table) -> None:
         for index in range(table.tablets + 2):
             self._start(f"writing to {table.name}", Writer(self._client, table, f"stream-{index}", 0.3).run)
+        # Named after the table's id, since a late open may reach the next table of this name.
+        self._start(f"writing to {table.name} by its routes", RouteWriter(self._client, table, table.id, 0.3).run)
+
+    def _at_once(self, steps: list[Callable[[], object]]) -> None:
+        for thread in [self._client.spawn(step) for step in steps]:
+            thread.join()
 
     def _checkpoint(self) -> None:
         client = self._client
@@ -188,16 +195,16 @@ class Workload:
             self._receipts.append(receipt)
 
     def _burst(self) -> None:
-        for thread in [self._client.spawn(partial(self._checkpoint_and_read, table)) for table in self._crowd]:
-            thread.join()
+        self._at_once([partial(self._checkpoint_and_read, table) for table in self._crowd])
 
     def _checkpoint_and_read(self, table: Table) -> None:
         ticket = checkpoints.seal(self._client, table)
         if ticket and (receipt := checkpoints.finish(self._client, ticket)):
             self._read_version(receipt)
 
-    def _checkpoint_in_one_request(self) -> None:
-        if receipt := checkpoints.in_one_request(self._client, random.choice(self._busy)).get("receipt"):
+    def _checkpoint_by_route(self) -> None:
+        checkpoint = random.choice([checkpoints.in_one_request, checkpoints.in_two_requests])
+        if receipt := checkpoint(self._client, random.choice(self._busy)).get("receipt"):
             self._receipts.append(receipt)
 
     def _resume(self) -> None:
@@ -271,6 +278,29 @@ class Workload:
         self._start_writers(self._recycled)
         if ticket:
             checkpoints.finish(self._client, ticket, resumed=True)
+
+    def _change_schema(self) -> None:
+        self._at_once([partial(tables.change_schema, self._client, self._draw_any())] * random.choice([1, 2]))
+
+    def _contest_a_name(self) -> None:
+        """Rivals create one name at once. The winner is used and dropped, and the others try again."""
+        client = self._client
+        rivals = [self._table("contested", tablets) for tablets in (1, 2, 3)]
+        winners: list[Table] = []
+
+        def contend(table: Table) -> None:
+            if outcome(client.call(table.creation())) == "table":
+                winners.append(table)
+
+        while rivals:
+            self._at_once([partial(contend, table) for table in rivals])
+            if not winners:
+                raise RuntimeError(f"none of {len(rivals)} rivals could create {rivals[0].name}")
+            while winners:
+                rivals.remove(table := winners.pop())
+                Writer(client, table, "stream", 0).write_once()
+                client.insist(partial(reads.scan, client, table.name, False))
+                client.call(table.request("drop_table"))
 
     def _split(self) -> None:
         if self._splits > 0:

@@ -22,7 +22,7 @@ class Session:
 
     writer: str
     life: int
-    token: int
+    token: int | str  # or a handle
     offset: int
     sequence: int = 0
 
@@ -186,6 +186,40 @@ class Writer:
 
     def _request(self, op: str, **fields: object) -> Json:
         return self._table.request(op, tablet=self._table.tablet_of(self._stream), stream=self._stream, **fields)
+
+
+class RouteWriter(Writer):
+    """Opens and appends by the table routes, as a script with `curl` would."""
+
+    def _step(self, session: Session) -> Session | None:
+        draw = random.random()
+        if draw < 0.08:
+            return self._replace(session)
+        if draw < 0.2 and self._sent:
+            self._client.spawn(partial(self._client.attempt, *random.choice(self._sent)))
+        elif not (self._write_or_give_up(session) if draw > 0.6 else self._write(session)):
+            return self._open(self._life)
+        return session
+
+    def _write_together(self, appends: list[Call]) -> bool:
+        return False
+
+    def _open(self, life: int) -> Session | None:
+        """The route takes no table id, so an open counts only if the table is still there afterwards."""
+        client, table = self._client, self._table
+        sent = client.recorder.now()
+        path = f"/v1/tables/{table.name}/streams/{self._stream}/open"
+        reply = client.insist(partial(client.fetch, "route_open", {"table": table.name}, path, {}, _opened))
+        if outcome(reply) != "opened" or outcome(client.call(table.request("read_tablet", tablet=0))) != "tablet":
+            return None
+        writer, stream = uuid.uuid4().hex[:12], reply["stream"]
+        client.recorder.add("open_stream", sent, self._request("open_stream", writer=writer, life=life), reply)
+        client.recorder.note("session", writer=writer, stream=stream)
+        return Session(writer, life, stream["handle"], stream["next_offset"])
+
+
+def _opened(content: bytes) -> Json:
+    return {"result": "opened", "stream": json.loads(content)}
 
 
 def _draw_size() -> int:
