@@ -43,6 +43,12 @@ Found by reading, in a search for other ways to give that false answer, and then
 An append that is cut short now always gets `moved`.
 `UnknownOutcomeTest.storedBatchIsNotRefusedByAnOwnerThatLosesItsShardAndTakesItStraightBack` fails without that.
 
+## A dropped table's writer was told that its rows were bad
+
+Found by the history check, on separate machines, once it used the table routes for streams. After a name was reused, that
+route joined the handle's table id to the new table's schema number. A node that remembered the old table checked the rows against
+the wrong one of its schemas, and answered `bad_rows`. Nothing was stored. The route now compares the ids, and answers `no_such_table`.
+
 ## Slow readers were told that the store was corrupt
 
 Found by the history check. A node stood still during a scan or a catalog look-up until what it had planned to read was

@@ -125,6 +125,22 @@ class TableRoutesTest {
     }
 
     @Test
+    void aWriterOfADroppedTableIsNotToldThatItsRowsAreBad() {
+        String table = "/v1/tables/routes.remade";
+        http.createTable("routes.remade");
+        http.send("PATCH", table, "{\"add_column\": \"late\", \"type\": \"int\"}")
+                .ok();
+        String old =
+                http.post(table + "/streams/s/open", "").ok().path("handle").asText();
+        http.send("DELETE", table, "").ok();
+        http.createTable("routes.remade");
+
+        assertThat(http.post(table + "/streams/s/append?offset=0&handle=" + old, "{\"id\": 1, \"late\": 2}")
+                        .code())
+                .isEqualTo("no_such_table");
+    }
+
+    @Test
     void aTicketIsFinishedThroughAnotherNode() {
         http.createTable("routes.ticket");
         http.append("routes.ticket", "s", 0, 3);

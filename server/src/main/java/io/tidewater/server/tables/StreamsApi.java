@@ -77,9 +77,13 @@ public final class StreamsApi {
         }
         String stream = given.path("stream");
         TableDefinition table = describe(exchange);
+        if (!table.id().equals(handle.group(1))) {
+            throw new TidewaterException(
+                    ErrorCode.NO_SUCH_TABLE, "the handle is not of the table that is now called " + table.name());
+        }
         var append = new Call.Append(
                 table.name(),
-                handle.group(1),
+                table.id(),
                 HashSpace.tabletOf(stream, table.tablets()),
                 stream,
                 Long.parseLong(handle.group(2)),
