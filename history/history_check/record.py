@@ -56,7 +56,7 @@ class Recorder:
         return time.monotonic() - self._start
 
     def begin(self, kind: str, request: Json, node: str, direct: bool = False) -> Event:
-        """Call it before sending. A request may take effect though its reply never comes, so the record must hold it."""
+        """Call it before sending, since a request may take effect though its reply never comes."""
         event = Event(kind, self.now(), 0, request, {}, node, direct)
         with self._lock:
             self._open[id(event)] = event

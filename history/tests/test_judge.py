@@ -172,3 +172,15 @@ def test_a_request_that_is_still_open_at_the_end_is_recorded_as_unknown(tmp_path
     recorder.finish(silent, {"result": "appended"})
     outcomes = [(event.request["batch"], event.outcome) for event in read_record(tmp_path / "record.gz")]
     assert outcomes == [(2, "appended"), (1, "no_reply")]
+
+
+@pytest.mark.parametrize(("creation", "passes"), [({"result": "table"}, True), (error("table_exists"), False)])
+def test_an_empty_scan_is_excused_only_by_a_namesake_made_while_it_ran(creation: Json, passes: bool) -> None:
+    story = Story()
+    end = story["end"].done
+    story["slow scan"] = replace(story["scan"], sent=end + 1, done=end + 9, reply=rows())
+    story["drop clicks"] = replace(story["drop"], sent=end + 2, done=end + 6, request=story["create"].request)
+    namesake = story["create"].request | {"table_id": "next-id"}
+    story["early try"] = replace(story["create"], sent=0, done=0.1, request=namesake, reply=error("table_exists"))
+    story["namesake"] = replace(story["create"], sent=end + 3, done=end + 5, request=namesake, reply=creation)
+    assert ("AcknowledgedRowsAppearOnce" not in failed(story)) == passes

@@ -116,7 +116,7 @@ class Facts:
         return self.tables[event.request["table_id"]]
 
     def candidates(self, event: Event) -> list[Table]:
-        """The tables that the event's name may have meant while it ran, oldest first."""
+        """The tables that the event's name may have meant while it ran."""
         return [
             table
             for table in self.tables.values()
@@ -124,12 +124,9 @@ class Facts:
         ]
 
     def _find_tables(self) -> None:
-        unbeaten = {each.request["table_id"] for each in self.of("create_table") if each.outcome != "table_exists"}
         for event in self.of("create_table"):
             table_id = event.request["table_id"]
             table = self.tables.setdefault(table_id, Table(event.request["table"], table_id))
-            if table_id in unbeaten:
-                table.create_sent = min(table.create_sent, event.sent)
             if event.outcome == "table":
                 table.created = min(table.created, event.done)
         for event in self.of("drop_table"):
@@ -137,6 +134,10 @@ class Facts:
             table.drop_sent = min(table.drop_sent, event.sent)
             if event.outcome in ("done", "no_such_table"):
                 table.dropped = min(table.dropped, event.done)
+        for event in self.of("create_table"):
+            table = self.table_of(event)
+            if event.outcome != "table_exists" or table.drop_sent < event.done:  # or else this copy made nothing
+                table.create_sent = min(table.create_sent, event.sent)
 
     def _find_batches(self) -> None:
         for event in self.of("append"):
@@ -159,11 +160,11 @@ class Facts:
 
     def _find_reads(self) -> None:
         for event in self.of("scan", "rows"):
-            # A scan names no table id, so its rows tell which table it read. An empty one gets the kindest reading.
+            # A scan names no table id, so its rows tell which table it read. An empty one may have read the newest.
             candidates = self.candidates(event)
             ids = [entry[0] for entry in event.reply["batches"]]
             matching = [table for table in candidates if any(batch in table.batches for batch in ids)]
-            for table in (matching or candidates)[-1:]:
+            for table in matching[-1:] or sorted(candidates, key=lambda each: each.created)[-1:]:
                 kind = table.base_scans if event.request["base_only"] else table.scans
                 (table.filtered_scans if "first_batch" in event.request else kind).append(_read(table, event))
         for event in self.of("version", "rows"):
