@@ -165,9 +165,49 @@ and stored. The check's `forward` calls went when the design did.
 `churn` passed on `ec79bf3` with seed 481207, on a machine with three times as many runnable threads as cores: checkpoint p99
 11.1 s, append p99 6.1 s, and a write gap of 12.9 s.
 
+Runs on one machine passed on `29a014c` and `ae63d71` too. One on separate machines found
+[a false `no_such_table`](bugs-found.md#a-forwarded-append-was-refused-though-it-was-stored). A later run failed, on `ae63d71` or `c48c24d`,
+and its record was lost before anyone had read it.
+
+## The fifth checker
+
+It searched for that lost failure, and read the source to do so. Against the manual, it found these unchecked: the table routes for
+streams and tickets, rival creations of one name, rival schema changes, paged listings, `snapshots=refs`, a count with a filter,
+and the Python client's `seal`, `finish` and checkpoints of several tables.
+
+The product was wrong twice, and both are in [bugs-found.md](bugs-found.md). Neither lost or doubled a row.
+
+- An owner could refuse a batch that it had stored itself. That was found by reading, and no run showed it.
+- The table route told a dropped table's writer `bad_rows`. The first runs that used the route showed it.
+
+The check was wrong twice:
+
+- **It recorded a request only when its reply came, or after 60 s.** A machine that loses power closes no connection. So a batch
+  that was sent once to such a node, in a run's last minute, could be stored and missing from the record. It then failed
+  `NoInventedRows` as a batch "which nobody sent", and three or four other checks. Requests that are open at the end are now recorded with an unknown
+  outcome. A later round cut power near its end on purpose: 11 stored batches were known only from such requests, and it passed.
+- **It guessed which table an empty scan had read** from the order of the first attempts to create them. Rivals succeed in another order.
+  In each failure, the record showed an empty namesake made while the scan ran. The judge now goes by the order of creation.
+
+The first of these probably explains the lost failure, which cannot be proved. It needs batches that are sent only once, which the
+fourth checker had added, and power loss or a destroyed machine late in a run. It failed three of the first eight records that had both.
+
+On separate machines a *round* now runs three or four clusters side by side, with different settings. Four machines of 4 cores hold a node
+of each, a fifth the blob services, and a sixth one or two copies of the check for each cluster. A machine's faults strike
+every cluster. On top of them each process is frozen, killed, stopped, wiped or cut from its bucket at random, so faults overlap.
+
+| run | commit | records | batches acknowledged | checkpoints | verdict |
+| --- | --- | --- | --- | --- | --- |
+| a round: partitions, pauses, power loss on the blob service | `29a2afc` | 6 | 167,364 | 16,387 | passed |
+| a round: clocks 600 s off, packet loss, partitions, pauses, power loss | `29a2afc` | 8 | 185,272 | 17,186 | **3 failed**: unrecorded requests |
+| the same faults, with the wider load | `5d5ed49` | 8 | 188,577 | 15,560 | **6 failed**: `bad_rows` in 4, empty scans in 5 |
+| a round: slow links, delay, packet loss, late power loss | `90d73ff` | 6 | 149,248 | 11,677 | passed; 4 shards were shed |
+| one machine, 330 s each | `29a2afc` | 6 | 146,876 | 13,806 | passed |
+| one machine, 330 s each, with the wider load | `5d5ed49` | 4 | 106,614 | 9,563 | **2 failed**: `bad_rows` |
+
 The check still leaves out TLS, tokens other than an admin's, MinIO, the Java client, readers other than PyIceberg, lists of
-structs, partitions by time, the table routes for streams, rival creations of one name, more than five nodes, and batches or
-backlogs near a limit.
+structs, partitions by time, the table routes that create, alter and drop, how long a version from the catalog stays readable, more than
+five nodes, and batches or backlogs near a limit.
 
 ## A long wait in churn
 
