@@ -19,6 +19,7 @@ final class Request<T> {
 
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
     private static final long SLOWEST_BYTES_PER_MILLI = 2_000;
+    private static final Duration LOOK_AGAIN = Duration.ofMillis(500);
     private static final int MOST_RACING = 3;
     /** A few refusals are the ordinary price of working at the limit. More mean that the store is in trouble. */
     private static final int THROTTLES_WITHOUT_BACKOFF = 5;
@@ -32,6 +33,7 @@ final class Request<T> {
     private final Predicate<T> conclusive;
     private final Lane lane;
     private final Hedging hedging;
+    private final FairShare link;
     private final Responsiveness responsiveness;
     private final long number;
     private final long dueNanos;
@@ -72,6 +74,7 @@ final class Request<T> {
         this.conclusive = plan.conclusive();
         this.lane = traffic.lane(purpose, plan.key());
         this.hedging = traffic.hedging(purpose, sizeBytes);
+        this.link = traffic.link(purpose);
         this.number = traffic.begin();
         this.responsiveness = traffic.responsivenessAt(key);
         responsiveness.begin(purpose.verb);
@@ -133,6 +136,7 @@ final class Request<T> {
         if (!retire(attempt)) {
             return;
         }
+        link.carried(attempt.through);
         if (racing.isEmpty() || conclusive.test(value)) {
             succeed(value);
         } else {
@@ -207,7 +211,11 @@ final class Request<T> {
     private boolean retire(Attempt attempt) {
         attempt.timer.cancel();
         attempt.reply.cancel(true);
-        return racing.remove(attempt);
+        if (!racing.remove(attempt)) {
+            return false;
+        }
+        link.leave();
+        return true;
     }
 
     private final class Attempt {
@@ -217,6 +225,8 @@ final class Request<T> {
         final Duration timeout =
                 TIMEOUT.plusMillis(sizeBytes / SLOWEST_BYTES_PER_MILLI).multipliedBy(1L << Math.min(timeouts, 3));
 
+        final double through = link.join(sizeBytes);
+        final boolean sentToALiveStore = storeAnswers();
         Scheduler.Timer timer;
 
         Attempt(long sentNanos) {
@@ -246,12 +256,23 @@ final class Request<T> {
         }
 
         private void timeOut() {
-            if (!reply.isDone()) {
-                if (purpose == Purpose.GET) {
-                    timeouts++;
-                }
-                failed(this, new TimeoutException("no answer in " + timeout.toMillis() + " ms"));
+            if (reply.isDone()) {
+                return;
             }
+            if (sentToALiveStore && storeAnswers() && !link.hasReached(through)) {
+                timer = scheduler.schedule(LOOK_AGAIN, this::timeOut);
+                return;
+            }
+            if (purpose == Purpose.GET) {
+                timeouts++;
+            }
+            long millis = (scheduler.nanoTime() - sentNanos) / 1_000_000;
+            failed(this, new TimeoutException("no answer in " + millis + " ms"));
+        }
+
+        /** Small requests get through a slow link, but not a broken one. */
+        private boolean storeAnswers() {
+            return responsiveness.longestSilence().compareTo(TIMEOUT) < 0;
         }
     }
 }

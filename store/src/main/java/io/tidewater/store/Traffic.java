@@ -26,6 +26,8 @@ final class Traffic {
     private final Map<Limit, Lane> lanes = new HashMap<>();
     private final Map<Kind, Hedging> hedging = new HashMap<>();
     private final List<Responsiveness> stripes;
+    private final FairShare outward;
+    private final FairShare inward;
     private long begun;
     private volatile long throttledUntilNanos;
 
@@ -37,6 +39,8 @@ final class Traffic {
         this.scheduler = scheduler;
         this.throttledUntilNanos = scheduler.nanoTime();
         this.bucket = bucket;
+        this.outward = new FairShare(scheduler);
+        this.inward = new FairShare(scheduler);
         this.stripes = Stream.generate(() -> new Responsiveness(scheduler))
                 .limit(bucket.stripes())
                 .toList();
@@ -51,6 +55,10 @@ final class Traffic {
     Hedging hedging(Purpose purpose, long sizeBytes) {
         var kind = new Kind(purpose, Long.SIZE - Long.numberOfLeadingZeros(sizeBytes >> 20));
         return hedging.computeIfAbsent(kind, _ -> new Hedging(purpose.hedgeQuantile, sizeBytes));
+    }
+
+    FairShare link(Purpose purpose) {
+        return purpose.writes() ? outward : inward;
     }
 
     /** Gives the new request's place in the order of arrival. */
