@@ -57,9 +57,8 @@ One run each, on the same 60 VMs but for one that was replaced. The kill takes t
 ## Relief is not a cure
 
 After the first run with relief I took the collapse for ended. The second showed otherwise. One node held two sibling shards of double width, was behind from
-the first seconds, and measured a third of the usual capacity, yet neither shard moved or split. I did not confirm why. A shard moves or splits only just after a
-snapshot, while its log is short, and that node could hardly store a pack: the rule that makes a move cheap seems to forbid it when it is most needed.
-Letting a log that has long been behind move at any moment is the next thing to try.
+the first seconds, and measured a third of the usual capacity, yet neither shard moved or split. I guessed that the
+rule which lets a shard move only just after a snapshot was forbidding it. That was a small part at most: see [shedding](shedding.md).
 
 ## Not built
 
