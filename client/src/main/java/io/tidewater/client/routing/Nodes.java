@@ -43,6 +43,15 @@ final class Nodes {
     void answered(String address) {
         everAnswered = true;
         failuresInARow.remove(address);
+        favour(address);
+    }
+
+    private void favour(String address) {
+        favourites.remove(address);
+        favourites.addFirst(address);
+        if (favourites.size() > FAVOURITES) {
+            favourites.removeLast();
+        }
     }
 
     /** Returns how many times in a row the node has now failed. */
@@ -60,8 +69,8 @@ final class Nodes {
     }
 
     /**
-     * The likeliest node to answer that has not been tried, or null when all have been. Equals are chosen at random, so
-     * that a crowd of clients spreads over them. The choice is kept, or each client would end up connected to all.
+     * The likeliest node to answer that has not been tried, or null when all have been. Of equals, one that answered
+     * lately has a connection to spare. Otherwise one is drawn, so that a crowd of clients spreads over them.
      */
     @Nullable
     String choose(Set<String> tried, Predicate<String> doubted, RandomGenerator random) {
@@ -85,10 +94,7 @@ final class Nodes {
             }
         }
         String drawn = best.get(random.nextInt(best.size()));
-        favourites.addLast(drawn);
-        if (favourites.size() > FAVOURITES) {
-            favourites.removeFirst();
-        }
+        favour(drawn);
         return drawn;
     }
 
