@@ -60,7 +60,6 @@ class Nodes:
         self._random = random
         self._doubted = doubted
         self._failures_in_a_row: Counter[str] = Counter()
-        self._last_to_answer: str | None = None
 
     async def send(self, address: str, calls: list[Message], timeout: float) -> list[Message]:
         wait = max(map(wait_of, calls))
@@ -71,7 +70,6 @@ class Nodes:
         except TimeoutError:
             raise TidewaterError(ErrorCode.UNAVAILABLE, f"{address} did not answer") from None
         self.ever_answered = True
-        self._last_to_answer = address
         self.patience.answered(now() - due)
         del self._failures_in_a_row[address]
         return replies
@@ -92,9 +90,8 @@ class Nodes:
         rounds = itertools.count(1)
         while True:
             untried = list(dict.fromkeys(self.live + self.seeds))
-            # Of equals, the last to answer has a connection to spare. The rest are drawn, so that a crowd spreads out.
+            # Equals are chosen at random, so that a crowd of clients spreads over them.
             self._random.shuffle(untried)
-            untried.sort(key=lambda address: address != self._last_to_answer)
             while untried:
                 address = min(untried, key=self.risks)
                 untried.remove(address)

@@ -15,15 +15,12 @@ _SUSPECT_AFTER = 3.5
 _WARY_WAIT_MILLIS = 500
 _QUICK_ANSWER = 0.25
 _QUICK_SUCCESSION = 2.0
-_MOST_DEFERRAL = 0.4
 
 
 class Listener(Protocol):
     def in_doubt(self, address: str | None = None) -> bool: ...
 
     def overdue(self) -> bool: ...
-
-    def expects_acknowledgement(self) -> bool: ...
 
     def routes_changed(self) -> None: ...
 
@@ -41,7 +38,6 @@ class RouteFinder:
         self._polling: asyncio.Task[None] | None = None
         self._trusted: str | None = None
         self._suspicion: asyncio.TimerHandle | None = None
-        self._deferral: asyncio.TimerHandle | None = None
         self._listed: int | None = None
         self._quick_polls = 0
         self._fruitless_polls = 0
@@ -52,17 +48,7 @@ class RouteFinder:
         too_narrow = self._listed not in (None, len(self._table.used_starts)) and self._listener.in_doubt()
         if too_narrow or (self._trusted is not None and self._listener.in_doubt(self._trusted)):
             self.stop()
-        if (self._polling is None or self._polling.done()) and self._deferral is None and self._listener.in_doubt():
-            if self._listener.expects_acknowledgement():
-                self._deferral = asyncio.get_running_loop().call_later(_MOST_DEFERRAL, self.end_deferral)
-            else:
-                self._polling = asyncio.create_task(self._poll_while_in_doubt())
-
-    def end_deferral(self) -> None:
-        """A node has answered, so a poll that was waiting for a free connection can go."""
-        if self._deferral is not None:
-            self._deferral.cancel()
-            self._deferral = None
+        if (self._polling is None or self._polling.done()) and self._listener.in_doubt():
             self._polling = asyncio.create_task(self._poll_while_in_doubt())
 
     def stop(self) -> None:

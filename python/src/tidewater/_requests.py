@@ -45,10 +45,6 @@ class Group:
     request: asyncio.Task[None] | None = None
     timer: asyncio.TimerHandle | None = None
 
-    @property
-    def only_appends(self) -> bool:
-        return all(pending.call["op"] == "append" for pending in self.calls)
-
     def add(self, pending: Pending) -> None:
         self.calls.add(pending)
         pending.group = self

@@ -145,7 +145,6 @@ class Router:
                 pending.fail(error)
         if refusals:
             self._retry(address, refusals)
-        self._finder.end_deferral()
 
     def _retry(self, address: str, refusals: dict[Pending, Message]) -> None:
         """Calls that were refused together pause together, so that they come back as one request and in order."""
@@ -169,12 +168,6 @@ class Router:
 
     def in_doubt(self, address: str | None = None) -> bool:
         return any(group.in_doubt and address in (None, group.address) for group in self._groups)
-
-    def expects_acknowledgement(self) -> bool:
-        """Whether only appends are in doubt, and others are under way that are not."""
-        return all(group.only_appends for group in self._groups if group.in_doubt) and any(
-            group.request is not None and not group.in_doubt and group.only_appends for group in self._groups
-        )
 
     def overdue(self) -> bool:
         """Whether a call is in doubt that is no long poll."""

@@ -148,7 +148,6 @@ final class Dispatcher implements RouteFinder.Listener {
         if (!refusals.isEmpty()) {
             retry(address, refusals);
         }
-        finder.endDeferral();
         answers.forEach((pending, reply) -> {
             if (reply instanceof Reply.Failure failure) {
                 pending.result.completeExceptionally(failure.toException());
@@ -252,13 +251,6 @@ final class Dispatcher implements RouteFinder.Listener {
     @Override
     public boolean inDoubt() {
         return !inDoubt.isEmpty();
-    }
-
-    @Override
-    public boolean expectsAcknowledgement() {
-        return inDoubt.stream().allMatch(Group::onlyAppends)
-                && groups.stream()
-                        .anyMatch(group -> group.request != null && !inDoubt.contains(group) && group.onlyAppends());
     }
 
     @Override

@@ -1,7 +1,6 @@
 package io.tidewater.client.routing;
 
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.api.wire.Call;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -27,10 +26,6 @@ final class Group {
     void add(Pending pending) {
         calls.add(pending);
         pending.group = this;
-    }
-
-    boolean onlyAppends() {
-        return calls.stream().allMatch(pending -> pending.call instanceof Call.Append);
     }
 
     /** Stops the timer and the request, and gives back the calls. */

@@ -43,15 +43,6 @@ final class Nodes {
     void answered(String address) {
         everAnswered = true;
         failuresInARow.remove(address);
-        favour(address);
-    }
-
-    private void favour(String address) {
-        favourites.remove(address);
-        favourites.addFirst(address);
-        if (favourites.size() > FAVOURITES) {
-            favourites.removeLast();
-        }
     }
 
     /** Returns how many times in a row the node has now failed. */
@@ -69,8 +60,8 @@ final class Nodes {
     }
 
     /**
-     * The likeliest node to answer that has not been tried, or null when all have been. Of equals, one that answered
-     * lately has a connection to spare. Otherwise one is drawn, so that a crowd of clients spreads over them.
+     * The likeliest node to answer that has not been tried, or null when all have been. Equals are chosen at random, so
+     * that a crowd of clients spreads over them. The choice is kept, or each client would end up connected to all.
      */
     @Nullable
     String choose(Set<String> tried, Predicate<String> doubted, RandomGenerator random) {
@@ -94,7 +85,10 @@ final class Nodes {
             }
         }
         String drawn = best.get(random.nextInt(best.size()));
-        favour(drawn);
+        favourites.addLast(drawn);
+        if (favourites.size() > FAVOURITES) {
+            favourites.removeFirst();
+        }
         return drawn;
     }
 

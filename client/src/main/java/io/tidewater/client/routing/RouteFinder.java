@@ -30,17 +30,8 @@ final class RouteFinder {
     private static final Duration QUICK_SUCCESSION = Duration.ofSeconds(2);
     private static final Duration QUICK_ANSWER = Duration.ofMillis(WARY_WAIT_MILLIS / 2);
 
-    /**
-     * A job finds a node dead in the middle of a flush, when its other connections are in use. If thousands opened one more
-     * each, the survivors would be accepting them just as they take over.
-     */
-    private static final Duration MOST_DEFERRAL = Duration.ofMillis(400);
-
     interface Listener {
         boolean inDoubt();
-
-        /** Whether only appends are in doubt, and others are under way that are not. */
-        boolean expectsAcknowledgement();
 
         /** Whether a call is in doubt that is no long poll. */
         boolean overdue();
@@ -55,7 +46,6 @@ final class RouteFinder {
     private final Listener listener;
     private @Nullable Inquiry poll;
     private Scheduler.@Nullable Timer suspicion;
-    private Scheduler.@Nullable Timer deferral;
     private boolean pollIsWary;
     private boolean pausing;
     private int listedWidth;
@@ -79,23 +69,8 @@ final class RouteFinder {
             if (asked != null && !pollIsWary && context.doubted().test(asked)) {
                 poll.askNext();
             }
-        } else if (!pausing && deferral == null && listener.inDoubt()) {
-            if (listener.expectsAcknowledgement()) {
-                deferral = context.scheduler().schedule(MOST_DEFERRAL, this::endDeferral);
-            } else {
-                start();
-            }
-        }
-    }
-
-    /** A node has answered, so a poll that was waiting for a free connection can go. */
-    void endDeferral() {
-        if (deferral != null) {
-            deferral.cancel();
-            deferral = null;
-            if (listener.inDoubt()) {
-                start();
-            }
+        } else if (!pausing && listener.inDoubt()) {
+            start();
         }
     }
 

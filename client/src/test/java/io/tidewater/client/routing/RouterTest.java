@@ -15,11 +15,8 @@ import io.tidewater.client.fake.FakeNodes;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.ValueSource;
 
 class RouterTest {
     private static final TableName CLICKS = TableName.parse("web.clicks");
@@ -133,43 +130,6 @@ class RouterTest {
                 .extracting(poll -> ((Call.GetRoutes) poll.calls().get(0)).doubted())
                 .containsExactly(List.of(routes.get(3)), List.of(routes.get(3), routes.get(9)));
         assertThat(many.polls.get(0).response()).isCancelled();
-    }
-
-    @ParameterizedTest
-    @ValueSource(booleans = {true, false})
-    void aJobThatFindsANodeDeadAsksTheFirstOtherToAnswerOrAnyAfterAWhile(boolean oneAnswers) {
-        long quarter = HashSpace.SIZE / 4;
-        List<String> addresses = List.of("a", "b", "c", "d");
-        List<Route> routes = IntStream.range(0, 4)
-                .mapToObj(i -> new Route("s" + i, i * quarter, (i + 1) * quarter, addresses.get(i)))
-                .toList();
-        var four = new FakeNodes(new Reply.Routes(routes, addresses));
-        var job = new Router(List.of("a"), four, clock);
-        for (int tablet = 0; tablet < 4; tablet++) {
-            job.call(new Call.Append(CLICKS, "t1", tablet, "job", 1, 0, 1, 0, null, RowFormat.NATIVE, new byte[1]));
-        }
-        run(0);
-        List<FakeNodes.Request> flush = List.copyOf(four.requests);
-        flush.get(0).response().completeExceptionally(new Transport.ConnectionRefused("dead"));
-        run(90);
-        assertThat(four.polls).isEmpty();
-
-        if (oneAnswers) {
-            flush.get(2).answer(new Reply.Appended(1));
-            run(0);
-            assertThat(four.polls)
-                    .extracting(FakeNodes.Request::address)
-                    .containsExactly(flush.get(2).address());
-        } else {
-            for (int millis = 0; millis < 315; millis++) {
-                four.requests.stream()
-                        .skip(4)
-                        .forEach(retry ->
-                                retry.response().completeExceptionally(new Transport.ConnectionRefused("dead")));
-                run(1);
-            }
-            assertThat(four.polls).hasSize(1);
-        }
     }
 
     @Test
