@@ -49,6 +49,19 @@ Found by the history check, on separate machines, once it used the table routes 
 route joined the handle's table id to the new table's schema number. A node that remembered the old table checked the rows against
 the wrong one of its schemas, and answered `bad_rows`. Nothing was stored. The route now compares the ids, and answers `no_such_table`.
 
+## A schema change deadlocked with the calls that waited for it
+
+Found by the history check, on separate machines. A table of five tablets answered no seal or scan for over four minutes after the
+last fault, until its clients left.
+
+1. A home carries a change to its other tablets through its node's router, which also forwards clients' calls.
+2. The router put both kinds for one node in one request, and a request is answered when its slowest call is.
+3. The forwarded call was for that home, and waited for the change to be carried. The change waited for the request.
+4. After the timeout they were sent again together, with whatever had been forwarded since.
+
+Creations and drops could meet the same. The simulator's clients go straight to the owners, so no seed could. A home's calls to its tablets
+now travel apart, as offers already did. Both tests of `ForwardedCallsTest` fail without that.
+
 ## Slow readers were told that the store was corrupt
 
 Found by the history check. A node stood still during a scan or a catalog look-up until what it had planned to read was

@@ -22,7 +22,10 @@ final class Requests {
         QUICK,
         HOME_WATCH,
         TABLET_WATCH,
-        OFFER
+        OFFER,
+
+        /** A home's calls to its other tablets. Calls for that home wait for them, and would deadlock beside them. */
+        INTENT
     }
 
     private static final ClassValue<Class<?>> REPLY_TYPES = new ClassValue<>() {
@@ -83,6 +86,9 @@ final class Requests {
     private static Lane laneOf(Call<?> call) {
         if (call instanceof Call.Watch watch) {
             return watch.tablet() == 0 ? Lane.HOME_WATCH : Lane.TABLET_WATCH;
+        }
+        if (call instanceof Call.InstallTablet || call instanceof Call.RemoveTablet) {
+            return Lane.INTENT;
         }
         return call instanceof Call.Offer ? Lane.OFFER : Lane.QUICK;
     }

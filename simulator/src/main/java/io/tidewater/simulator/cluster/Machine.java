@@ -2,6 +2,7 @@ package io.tidewater.simulator.cluster;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.client.routing.Caller;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.node.Node;
@@ -48,6 +49,11 @@ public final class Machine {
 
     public long count(Counters.Count what) {
         return node.counters().get(what);
+    }
+
+    /** What the node's HTTP routes would forward their calls through. */
+    public Caller forwarder() {
+        return node.caller();
     }
 
     /** Starts the process, unless it is running. */
