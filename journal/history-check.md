@@ -175,10 +175,11 @@ It searched for that lost failure, and read the source to do so. Against the man
 streams and tickets, rival creations of one name, rival schema changes, paged listings, `snapshots=refs`, a count with a filter,
 and the Python client's `seal`, `finish` and checkpoints of several tables.
 
-The product was wrong twice, and both are in [bugs-found.md](bugs-found.md). Neither lost or doubled a row.
+The product was wrong three times, as [bugs-found.md](bugs-found.md) tells. No row was lost or doubled.
 
 - An owner could refuse a batch that it had stored itself. That was found by reading, and no run showed it.
 - The table route told a dropped table's writer `bad_rows`. The first runs that used the route showed it.
+- A schema change deadlocked with forwarded calls, and its table stood still. One record of the 42 from separate machines before the fix showed it.
 
 The check was wrong twice:
 
@@ -191,6 +192,7 @@ The check was wrong twice:
 
 The first of these probably explains the lost failure, which cannot be proved. It needs batches that are sent only once, which the
 fourth checker had added, and power loss or a destroyed machine late in a run. It failed three of the first eight records that had both.
+The deadlock is the other candidate, and is much rarer.
 
 On separate machines a *round* now runs three or four clusters side by side, with different settings. Four machines of 4 cores hold a node
 of each, a fifth the blob services, and a sixth one or two copies of the check for each cluster. A machine's faults strike
@@ -202,8 +204,24 @@ every cluster. On top of them each process is frozen, killed, stopped, wiped or 
 | a round: clocks 600 s off, packet loss, partitions, pauses, power loss | `29a2afc` | 8 | 185,272 | 17,186 | **3 failed**: unrecorded requests |
 | the same faults, with the wider load | `5d5ed49` | 8 | 188,577 | 15,560 | **6 failed**: `bad_rows` in 4, empty scans in 5 |
 | a round: slow links, delay, packet loss, late power loss | `90d73ff` | 6 | 149,248 | 11,677 | passed; 4 shards were shed |
+| a round: slow links, partitions, power loss, a node destroyed | `90d73ff` | 6 | 121,371 | 8,903 | passed; 17 were shed, and the one bucket that was awaited emptied |
+| a round: 33 quick partitions, pauses, spells of packet loss and losses of power | `90d73ff` | 8 | 113,495 | 8,898 | **1 failed**: the deadlock |
 | one machine, 330 s each | `29a2afc` | 6 | 146,876 | 13,806 | passed |
 | one machine, 330 s each, with the wider load | `5d5ed49` | 4 | 106,614 | 9,563 | **2 failed**: `bad_rows` |
+| one machine, 330 s each | `90d73ff` | 6 | 138,052 | 11,366 | passed |
+
+These are all the runs of `784315f`, which has the three fixes. All passed. Faults are those of machines, then those of processes.
+
+| run | faults | records | batches acknowledged | checkpoints | notes |
+| --- | --- | --- | --- | --- | --- |
+| a round of 400 s, with the machines' faults that showed the deadlock | 33, 89 | 8 | 94,861 | 7,480 | one cluster began with two shards, and one had two buckets |
+| a round of 240 s: clocks 600 s ahead and behind, packet loss, partitions, pauses, all power lost at once | 10, 51 | 8 | 71,962 | 5,543 | the clocks' error hid `ReceiptsStayReadable`, except under the default retention |
+| a round of 240 s: links of 8 and 12 Mbit/s, partitions, power loss, a node destroyed | 7, 47 | 5 | 63,852 | 4,055 | 16 shards were shed, and the one bucket that was awaited emptied |
+| one machine, four nodes, 330 s, `s3`, ballast | 82 | 3 | 58,574 | 5,258 | the buckets emptied |
+| one machine, three nodes, 330 s, `s3-bad`; defaults, but 2 workers | 110 | 4 | 81,906 | 6,397 | |
+
+The later rounds acknowledged about half as many batches a second as the first. Their machines had no idle processor time, and the fall
+began between two rounds of one commit, but its cause was not isolated. The deadlock is too rare for these runs to show that it is gone; its tests do.
 
 The check still leaves out TLS, tokens other than an admin's, MinIO, the Java client, readers other than PyIceberg, lists of
 structs, partitions by time, the table routes that create, alter and drop, how long a version from the catalog stays readable, more than
