@@ -64,7 +64,8 @@ public final class GenerationReader {
                 .thenCompose(Futures::all);
     }
 
-    private CompletableFuture<CheckedRange> fetch(PackRange range) {
+    /** Reads the disk on the caller's thread if the range is cached. */
+    CompletableFuture<CheckedRange> fetch(PackRange range) {
         Optional<byte[]> cached = cache.read(range.key(), range.offset(), range.length());
         if (cached.isPresent()) {
             try {
@@ -73,10 +74,6 @@ public final class GenerationReader {
                 cache.evict(range.key());
             }
         }
-        return fetchFromStore(range);
-    }
-
-    CompletableFuture<CheckedRange> fetchFromStore(PackRange range) {
         return store.getRange(range.key(), range.offset(), range.length())
                 .thenApply(bytes -> new CheckedRange(range.key(), bytes));
     }

@@ -42,7 +42,7 @@ public final class ReadAhead {
                     && !cache.holds(range.key())
                     && !begun.containsKey(range)) {
                 bytes += range.length();
-                begun.put(range, reader.fetchFromStore(range));
+                begun.put(range, reader.fetch(range));
                 loop.schedule(KEEP, () -> take(range));
             }
         }

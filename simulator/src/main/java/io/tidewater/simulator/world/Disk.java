@@ -14,6 +14,7 @@ public final class Disk implements PackCache {
     private Map<String, byte[]> packs = new HashMap<>();
     private Map<String, byte[]> backup = new HashMap<>();
     private double tearRate;
+    private int misses;
 
     public Disk(World world) {
         this.world = world;
@@ -28,6 +29,11 @@ public final class Disk implements PackCache {
         Map<String, byte[]> current = packs;
         packs = backup;
         backup = current;
+    }
+
+    /** What a real node reports as its cache's misses. */
+    public int misses() {
+        return misses;
     }
 
     public void setTearRate(double rate) {
@@ -66,6 +72,7 @@ public final class Disk implements PackCache {
 
     @Override
     public Optional<byte[]> read(String key, long offset, int length) {
+        misses += holds(key) ? 0 : 1;
         return Optional.ofNullable(packs.get(key))
                 .map(pack -> Arrays.copyOfRange(pack, (int) offset, (int) offset + length));
     }

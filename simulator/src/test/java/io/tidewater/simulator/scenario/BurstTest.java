@@ -40,6 +40,7 @@ class BurstTest {
         var burst = Futures.all(tables.stream().map(story.client::checkpoint).toList());
         story.pass(1);
         assertThat(reads.hits()).as("reads under way, with three workers").isGreaterThanOrEqualTo(60);
+        assertThat(story.owner().disk().misses()).isGreaterThanOrEqualTo(60);
         reads.lift();
         assertThat(story.await(burst)).hasSize(60);
         assertThat(story.count(Count.PASSES_FAILED)).isZero();
