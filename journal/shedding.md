@@ -42,6 +42,23 @@ What it costs: a node cannot tell that its link has mended without trying. In th
 their writers waited 2 to 4 s. The pause doubles up to five minutes. With three nodes on one core each and one killed, nothing was shed in two runs. Their
 append p99 was 1.2 s against 0.4 and 0.5 s before, in slow spells that came before the kill and moved no shard; I put that down to the busy machine, and did not prove it.
 
+## At thirty nodes
+
+One run each at ten times the load, on 60 VMs. The earlier ones were on another day, when the machines were slower, so the rows do not show the change alone.
+
+| first shards, heap | build | shards shed | p99 of the first burst | with three killed | longest write gap |
+| --- | --- | --- | --- | --- | --- |
+| 12, default | `ae63d71` | | 69 s | 89 s | 271 s |
+| | `784315f` | 47 | 17 s | 31 s | 165 s |
+| 120, fixed | `ae63d71` | | 6.4 s | 11.4 s | 19 s |
+| | `784315f` | 4 | 4.9 s | 6.7 s | 6.8 s |
+
+I had hoped that shedding would rescue the default. It does not. With nodes at 3.2 of 4 cores and one link each, a taker has no room for a shard and its
+backlog, and soon sheds in its turn: a third of the nodes were not steady at any time, and some stood empty while others held five shards. Shedding cures one bad node
+among good ones, not a cluster that is too small. I had feared the same cascade with 120 shards, above all in a burst, when up to 15 nodes were strained at once. None shed during one, and three shards were shed in the half minute after the kill.
+
+Shedding a node down to nothing is the part that I would change next. It gives up a shard every 6 s for as long as it is behind, and its backlog can take longer than that to clear.
+
 ## The link itself collapsed
 
 The slow node's goodput did not stay at the link's rate. It fell to nothing. A request timed out after 5 s plus 1 s for each 2 MB, as if it had the

@@ -20,7 +20,9 @@ and about 107 objects each.
 | 50 minutes, with the fix | the same, and `metadata-memory` 64 MiB | The heap after a collection still rose by 1 MB a minute |
 | 9 minutes, half the size, on 2 cores | the same, and 32 MiB | Passes fell behind for good. The three nodes, the store and the load need about 2.5 cores at that size |
 | 73 minutes, half the size, on shared cores | the same | The live heap by quarter: 73, 101, 118 and 130 MB. Heap dumps gave the cause |
-| 61 minutes, with that fixed | the same | In [Operations](../docs/operations.md#the-soak) |
+| 61 minutes, with that fixed | the same | All level but resident memory, which gained 0.6 MB a minute |
+| 104 minutes, with native memory given back; cut short | the same | The live heap level at 110 to 125 MB from minute 20, and memory outside it level |
+| 121 minutes | the same | In [Operations](../docs/operations.md#the-soak) |
 
 ![The third round, whose heap does not level off](soak-leaking.png)
 
@@ -77,8 +79,24 @@ and the first then serves alone until it has handed shards on.
 The longest append of each minute is about 15 s throughout, because preempted jobs stay down that long while their rows
 fall due. The report's write gap leaves that time out.
 
-## Still open
+## Outside the heap
 
-In the last round resident memory rose from 1,550 to 1,567 MB over the second half. The JVM accounts for 5 MB of compiled
-code and 3 MB of direct buffers. The other 9 MB may be Zstandard's contexts or the allocator's fragments. An hour cannot
-tell a slow approach to a bound from a leak of that size, which would be about 400 MB a day at the soak's pace.
+With the heap level, resident memory still rose from 1,550 to 1,567 MB in half an hour, and the JVM accounted for only 8 MB of that. We
+suspected Zstandard's contexts. The soak now also saves the C library's own accounts, and they show that what libraries hold is constant, at 14 MB.
+What grew was memory that had been *freed*: glibc keeps each thread's greatest need in that thread's arena, and the JDK keeps each thread's largest
+transfer buffer. With 137 threads the sum of those peaks takes hours to reach.
+
+Fewer arenas would have had the loops wait for locks that low-priority threads hold. Instead the node fixes the allocator's thresholds at 1 MiB, trims every
+30 s, and keeps no transfer buffer over 64 kB. Resident memory fell by about 160 MB, and its slope from 0.6 to 0.13 MB a minute.
+
+## Two hours
+
+The longer run raised three doubts.
+
+- **CPU doubled.** So did the load generator's and the blob service's, for the same work, while requests to the store stayed at 478 PUTs a second.
+- **The live heap went from 101 to 130 MB,** by quarter, and was level for the last 40 minutes. The gain is all in byte arrays, whose number did not grow. Four or five Parquet
+  workspaces were in use throughout, and compaction met larger files, so 6 MB more in each would explain it, within their limit of 8 MiB. No heap dump was taken to confirm that.
+- **Two counts rose.** Ended epochs in the upload ledger went from 38 to 259: they are kept for 24 retention periods, which is 96 minutes here. Cached packs went from 74 to 213: those
+  of a shard that has moved away stay until `cache-size` pushes them out.
+
+Two hours are 30 hours of merging at the default pace. They cannot rule out a leak of 0.05 MB a minute.
