@@ -87,7 +87,7 @@ What grew was memory that had been *freed*: glibc keeps each thread's greatest n
 transfer buffer. With 137 threads the sum of those peaks takes hours to reach.
 
 Fewer arenas would have had the loops wait for locks that low-priority threads hold. Instead the node fixes the allocator's thresholds at 1 MiB, trims every
-30 s, and keeps no transfer buffer over 64 kB. Resident memory fell by about 160 MB, and its slope from 0.6 to 0.13 MB a minute.
+30 s, and keeps no transfer buffer over 64 kB. Resident memory is now about 1,400 MB, and its floor gains 0.2 MB a minute in place of 0.6. Neither the JVM's own memory nor the libraries' grows.
 
 ## Two hours
 
@@ -99,4 +99,4 @@ The longer run raised three doubts.
 - **Two counts rose.** Ended epochs in the upload ledger went from 38 to 259: they are kept for 24 retention periods, which is 96 minutes here. Cached packs went from 74 to 213: those
   of a shard that has moved away stay until `cache-size` pushes them out.
 
-Two hours are 30 hours of merging at the default pace. They cannot rule out a leak of 0.05 MB a minute.
+Two hours are 30 hours of merging at the default pace. They cannot rule out a leak of 0.1 MB a minute.
