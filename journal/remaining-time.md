@@ -8,14 +8,14 @@ come from node logs and profiles of several runs, and are rounded.
 A checkpoint needs four objects: the data file, a manifest, a manifest list and the metadata file. Iceberg v2 has no way to
 put two in one object, and a receipt must be readable with every node down, so [none can wait](fewer-puts.md). The bucket takes 3,500 at
 once and 3,500 a second after that. With log writes and hedges, 2,000 checkpoints therefore need about 1.45 s, plus a seal
-before and a commit after. `quiet-burst`, and `full` without disk stalls, are at 1.7 s and are throttled hundreds of times,
-so they are at that floor.
+before and a commit after. `quiet-burst` is at 1.7 s and is throttled hundreds of times, so it is at that floor, as `full` was
+at 5169163. The run of `full` that gave 2.2 s was never throttled, and [was short of CPU](standing-back.md#whole-runs) by its host's count.
 
 ## Two seconds while a node dies
 
-The burst's 5 s target is met. The project's aim of 2 s is met in two runs of `dense-kill` out of three, and `full-kill` misses it by
-0.14 s. The dead node's third of the tables waits for a chain. In `full-kill` their seals were answered at about 1.4 s, and the
-rest is passes, uploads and the commit:
+The aim of 2 s is met in [the last four runs](standing-back.md#whole-runs) of `full-kill` that ended, by 0.1 to 0.3 s. The dead node's third of
+the tables waits for a chain. Their seals are answered at about 1.4 s, and the rest is passes, uploads and the commit. The steps
+were timed in a run that gave 2.1 s:
 
 | step | ms |
 | --- | --- |

@@ -32,6 +32,33 @@ chosen build was throttled 110 to 376 times a run, and the first row 0 to 51 tim
 shorter. On 30 nodes, one run each, the third row took a burst's p99 from 6.0 s to 5.0, though with three nodes killed it gave
 8.1 s against 7.6.
 
+The last row defers the clients' poll for routes until a connection is free. It gained nothing, so it was left out; its code is commit 2ee578b.
+
+## Whole runs
+
+On the quiet machine with the store in memory, in the order run. The first four alternated, in pairs with one seed. *Waited* is the
+seconds that the machine's cores waited for their host, in a run of about 760 s. Every run that ended passed its checks.
+
+| commit | workload | seed | checkpoint p50 | p99 | hot table | append p99 | write gap | waited |
+| --- | --- | --- | --- | --- | --- | --- | --- | --- |
+| ec79bf3, before | `full-kill` | 60611 | 1,041 | 1,843 | 1,878 | 299 | 1,161 | 59 |
+| 29a2afc, after | `full-kill` | 60611 | 1,279 | 1,808 | 2,314 | 303 | 1,477 | 70 |
+| ec79bf3, before | `full-kill` | 60612 | 1,282 | 2,134 | 2,404 | 301 | 1,475 | 74 |
+| 29a2afc, after | `full-kill` | 60612 | 1,138 | 1,864 | 2,101 | 304 | 1,382 | 60 |
+| 42882c4 | `full` | 60621 | 1,698 | 2,175 | 1,937 | 316 | 1,895 | 886 |
+| 42882c4 | `full-kill` | 60622 | 1,004 | 1,703 | 1,787 | 295 | 1,275 | 141 |
+| 42882c4 | `full-pause` | 60623 | 854 | 2,599 | 3,275 | 296 | 2,219 | 214 |
+| 42882c4 | `full-kill` | 60624 | 838 | 1,801 | 1,762 | 518 | 2,123 | 339 |
+| 784315f | `full` | 60631 | 10,183 | 22,299 | 43,516 | 11,567 | 20,771 | 4,451 |
+| 784315f | `full-kill` | 60632 | | | | | | 6,007 |
+
+Both pairs favour the changes, by 35 and 270 ms, but the old code's own runs differ by 291, so two pairs do not prove a gain.
+All four later runs of `full-kill` that ended are under 2,000, against one of three before.
+
+`full` gave 1,627 at 5169163, where `full-pause` gave 2,583. Neither later run of `full` had a calm host, so a regression is not
+ruled out. The last `full-kill` ended after about 540 s of load, when a load process exited with 137; its logs were not kept.
+Straight afterwards the host was calm, and `quiet-burst` on the same build gave 1,668 and 1,686.
+
 ## What was kept
 
 - **A rush.** Packing and mirroring used to wait while passes were queued. Since passes copy pages, that is about half of a burst.
