@@ -241,6 +241,22 @@ The fix, `044a453`, came after every run above. On it 16,000 new seeds passed, a
 (200 s, 12 faults, 12,299 batches, 753 checkpoints). Seed 744805 of `churn` then gave a gap of 6.1 s, and a new seed 7.4 s.
 The runs on separate machines and the patches were not repeated.
 
+## The repeat on `71cbfac`
+
+These are all its runs, of 200 s each. Faults are those of machines, then those of processes. None waited for an empty bucket.
+
+| run | faults | records | batches acknowledged | checkpoints | verdict |
+| --- | --- | --- | --- | --- | --- |
+| one machine, four nodes, `s3` | 41 | 3 | 26,899 | 2,346 | passed |
+| a round: a link of 10 Mbit/s, partitions, pauses, power loss on a node and the blob service | 7, 48 | 7 | 74,020 | 5,225 | **7 failed**: no time zone files |
+| the same round, with the files | 7, 48 | 7 | 72,050 | 5,582 | passed |
+| a round: clocks 600 s ahead and behind, a link of 8 Mbit/s, partitions, a pause, power loss on a node and the blob service | 8, 45 | 5 | 72,389 | 6,197 | passed; the clocks' error hid `ReceiptsStayReadable` |
+
+The failed round ran the check in a copy of Python that had been moved, and so could not find its time zone files. pyarrow then
+could not convert a timestamp with a zone, which failed `StockReadersCanRead`, `ReceiptsStayReadable` and `EverythingFinishes`.
+Every unreadable version and every job that died had that error, and the other checks held. One line without Tidewater
+reproduced it, and `PYTHONTZPATH` cured it.
+
 ## Does it notice a broken product?
 
 Eight of the simulator's patches were applied unread, and `check-local` ran on each for 75 s. Those that it did not catch, and
