@@ -4,12 +4,14 @@ import resource
 import signal
 import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from contextlib import contextmanager
 
+import pyarrow as pa
 import pytest
+import tidewater
 
-from flood import flooding
+from flood import COLUMNS, flooding
 from frail import FrailCluster, behave
 from harness import PATIENCE_S, wait_until
 
@@ -63,7 +65,19 @@ def test_nodes_whose_disks_are_full_do_without_their_caches(frail: FrailCluster)
     with full_disk(*(node.pid for node in frail.nodes)):
         with flooding(frail) as flood:
             flood.start()
-        assert frail.metric("tidewater_cache_misses_total") > 0
+        # The flood's passes may all have taken their rows from memory, so these rows are left until they are in a pack.
+        with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
+            client.create_table("hard.packed", COLUMNS)
+            with client.stream("hard.packed", "writer") as stream:
+                stream.append([{"id": 7}])
+
+            def misses_the_cache(read: Callable[[str], pa.Table]) -> bool:
+                before = frail.metric("tidewater_cache_misses_total")
+                assert read("hard.packed")["id"].to_pylist() == [7]
+                return frail.metric("tidewater_cache_misses_total") > before
+
+            wait_until(lambda: misses_the_cache(lambda table: client.scan(table).to_arrow()), "a scan of the pack")
+            assert misses_the_cache(lambda table: client.checkpoint(table, timeout=PATIENCE_S).scan().to_arrow())
 
 
 def test_a_throttled_table_says_so(frail: FrailCluster) -> None:

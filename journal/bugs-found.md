@@ -225,3 +225,10 @@ holds them to it. The cause was inferred from the logs and reproduced in a test,
 
 Found by the damage tests on a busy machine. The acceptance harness took its ports from the range that the system gives
 to outgoing connections, and one of those took a port before its node bound it. It now draws from below that range.
+
+## A test that needed a pack to be read
+
+The test of nodes with full disks failed twice with no cache miss counted. Reading ahead did leave its misses out of the count, and `71cbfac`
+mends that, but I took it for the cause without checking, and the test failed again. Ten runs side by side had 1 to 13 misses: a flood's passes mostly take
+their rows from memory before the pack is stored, and sometimes all do. The test now also leaves a row until it is packed, and requires a miss of
+both a scan and a pass.
