@@ -51,12 +51,13 @@ seconds that the machine's cores waited for their host, in a run of about 760 s.
 | 42882c4 | `full-kill` | 60624 | 838 | 1,801 | 1,762 | 518 | 2,123 | 339 |
 | 784315f | `full` | 60631 | 10,183 | 22,299 | 43,516 | 11,567 | 20,771 | 4,451 |
 | 784315f | `full-kill` | 60632 | | | | | | 6,007 |
+| 71cbfac | `full` | 71931 | 1,166 | 1,871 | 1,824 | 299 | 1,857 | 58 |
 
 Both pairs favour the changes, by 35 and 270 ms, but the old code's own runs differ by 291, so two pairs do not prove a gain.
 All four later runs of `full-kill` that ended are under 2,000, against one of three before.
 
-`full` gave 1,627 at 5169163, where `full-pause` gave 2,583. Neither later run of `full` had a calm host, so a regression is not
-ruled out. The last `full-kill` ended after about 540 s of load, when a load process exited with 137; its logs were not kept.
+`full` gave 1,627 at 5169163, where `full-pause` gave 2,583. The one later run of `full` on a calm host gave 1,871. Single runs differ by as
+much, so a regression is neither shown nor ruled out. The last `full-kill` ended after about 540 s of load, when a load process exited with 137; its logs were not kept.
 Straight afterwards the host was calm, and `quiet-burst` on the same build gave 1,668 and 1,686.
 
 ## What was kept
