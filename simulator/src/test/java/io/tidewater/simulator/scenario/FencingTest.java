@@ -191,9 +191,7 @@ class FencingTest {
         story.estrange(old);
         story.freezeOwner();
         story.write(5);
-        story.cluster.machines().stream()
-                .filter(machine -> !machine.equals(old))
-                .forEach(Machine::kill);
+        story.peersOf(old).forEach(Machine::kill);
         story.pass(30);
 
         story.cluster.heal();
@@ -241,9 +239,7 @@ class FencingTest {
         story.write(5);
         story.untilHit(lastWrite);
         String position = Keys.log(story.manifest().shard(), story.manifest().position() + 1);
-        List<Machine> rivals = story.cluster.machines().stream()
-                .filter(machine -> !machine.equals(owner))
-                .toList();
+        List<Machine> rivals = story.peersOf(owner);
         var claims = rivals.stream()
                 .map(rival -> story.hold(sentBy(rival).and(story.logging(LogRecord.Claim.class))))
                 .toList();

@@ -30,9 +30,7 @@ class ForwardedCallsTest {
     /** The home's call to the other tablet and the forwarded call time out together, and so are sent again together. */
     private void assertBothEnd(CompletableFuture<?> change, Class<? extends LogRecord> carried, Call.Routed<?> call) {
         Machine owner = story.owner();
-        story.cluster.machines().stream()
-                .filter(machine -> !machine.equals(owner))
-                .forEach(Machine::kill);
+        story.peersOf(owner).forEach(Machine::kill);
         var slow = story.hold(story.logging(carried));
         story.untilHit(slow);
         var forwarded = owner.forwarder().call(call);

@@ -99,10 +99,7 @@ class LostBucketTest {
     @ParameterizedTest
     @EnumSource(names = {"VANISHES", "FAILS"})
     void theOneNodeThatCanWriteTakesEveryShard(Fate fate) {
-        Machine able = story.cluster.machines().stream()
-                .filter(machine -> !machine.equals(story.owner()))
-                .findFirst()
-                .orElseThrow();
+        Machine able = story.peersOf(story.owner()).getFirst();
         story.cluster
                 .store()
                 .when(request -> request.puts() && !request.sender().equals(able.host()), fate);

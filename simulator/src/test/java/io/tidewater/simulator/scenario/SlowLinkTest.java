@@ -8,8 +8,10 @@ import io.tidewater.core.Counters;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -40,23 +42,19 @@ class SlowLinkTest {
 
     @Test
     void nothingMovesWhenNoNodeCanKeepUp() {
-        long takeovers = story.count(Counters.Count.TAKEOVERS);
-        var choked = story.hold(story.logging(LogRecord.Append.class));
-        var written = writeEverywhere();
-        story.pass(60);
-        choked.lift();
-        story.await(written);
-        story.pass(30);
-
-        assertThat(story.count(Counters.Count.TAKEOVERS)).isEqualTo(takeovers);
+        assertNothingMovesWhenHeld(story.logging(LogRecord.Append.class), 60);
     }
 
     @Test
     void aStallOfAFewSecondsMovesNothing() {
+        assertNothingMovesWhenHeld(sentBy(story.owner()).and(story.logging(LogRecord.Append.class)), 4);
+    }
+
+    private void assertNothingMovesWhenHeld(Predicate<StoreRequest> writes, int seconds) {
         long takeovers = story.count(Counters.Count.TAKEOVERS);
-        var choked = story.hold(sentBy(story.owner()).and(story.logging(LogRecord.Append.class)));
+        var choked = story.hold(writes);
         var written = writeEverywhere();
-        story.pass(4);
+        story.pass(seconds);
         choked.lift();
         story.await(written);
         story.pass(30);

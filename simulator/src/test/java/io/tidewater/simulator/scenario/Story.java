@@ -129,6 +129,12 @@ final class Story implements AutoCloseable {
         return cluster.ownerOf(ORDERS, 0).orElseThrow();
     }
 
+    List<Machine> peersOf(Machine machine) {
+        return cluster.machines().stream()
+                .filter(other -> !other.equals(machine))
+                .toList();
+    }
+
     long count(Counters.Count what) {
         return cluster.machines().stream()
                 .mapToLong(machine -> machine.count(what))

@@ -28,9 +28,7 @@ class UnknownOutcomeTest {
     @Test
     void nothingPassesALogWriteThatKeepsFailing() {
         // With a peer up, the owner would shed the shard before the store's retries had run out.
-        var peers = story.cluster.machines().stream()
-                .filter(machine -> !machine.equals(story.owner()))
-                .toList();
+        var peers = story.peersOf(story.owner());
         peers.forEach(Machine::kill);
         Client.Writer first = story.open("first");
         Client.Writer second = story.open("second");
@@ -159,11 +157,7 @@ class UnknownOutcomeTest {
     void storedBatchIsNotRefusedByAnOwnerThatLosesItsShardAndTakesItStraightBack() {
         Call<?> append = interceptAppend(story.open("job"));
         Machine old = story.owner();
-        story.cluster.machines().stream()
-                .filter(machine -> !machine.equals(old))
-                .findFirst()
-                .orElseThrow()
-                .kill();
+        story.peersOf(old).getFirst().kill();
         story.pass(5);
         var unanswered = story.when(sentBy(old).and(story.logging(LogRecord.Append.class)), Fate.LANDS_UNANSWERED);
         var reply = story.ask(old, append);
