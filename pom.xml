@@ -9,20 +9,20 @@
 
   <!-- Each module depends only on modules above it. -->
   <modules>
-    <module>api</module>
-    <module>client</module>
-    <module>formats</module>
-    <module>store</module>
-    <module>core</module>
-    <module>lake</module>
-    <module>server</module>
-    <module>blob</module>
-    <module>simulator</module>
-    <module>cluster</module>
-    <module>verify</module>
-    <module>bench</module>
-    <module>cli</module>
-    <module>scenarios</module>
+    <module>product/api</module>
+    <module>product/client</module>
+    <module>product/formats</module>
+    <module>product/store</module>
+    <module>product/core</module>
+    <module>product/lake</module>
+    <module>product/server</module>
+    <module>product/blob</module>
+    <module>proof/simulator</module>
+    <module>product/cluster</module>
+    <module>product/verify</module>
+    <module>proof/bench</module>
+    <module>product/cli</module>
+    <module>proof/scenarios</module>
   </modules>
 
   <properties>

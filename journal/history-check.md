@@ -3,7 +3,7 @@
 ## The problem
 
 The simulator and the bench were written by authors who knew the code, and they reach it through its own client. They
-share its assumptions, such as which requests a client would ever send. [The history check](../history/README.md) was
+share its assumptions, such as which requests a client would ever send. [The history check](../proof/history/README.md) was
 written by a model that saw only the promises and `docs/`, and none of the product's source.
 
 ## Choices

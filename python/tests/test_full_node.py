@@ -14,7 +14,7 @@ from tidewater._pipeline import Pipeline
 from tidewater._protocol import Message
 from tidewater._router import Router
 
-FIXTURES = json.loads((Path(__file__).parents[2] / "protocol-scenarios/fixtures.json").read_text())
+FIXTURES = json.loads((Path(__file__).parents[2] / "proof/protocol-scenarios/fixtures.json").read_text())
 
 
 class Node:

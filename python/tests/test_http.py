@@ -14,7 +14,7 @@ import pytest
 import tidewater
 from tidewater import ErrorCode, TidewaterError
 
-FIXTURES = json.loads((Path(__file__).parents[2] / "protocol-scenarios/fixtures.json").read_text())
+FIXTURES = json.loads((Path(__file__).parents[2] / "proof/protocol-scenarios/fixtures.json").read_text())
 
 
 class Node(ThreadingHTTPServer):

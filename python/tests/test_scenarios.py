@@ -19,7 +19,7 @@ from tidewater._router import Router
 from tidewater._tables import Tables
 from tidewater._timing import now, together
 
-DIRECTORY = Path(__file__).parents[2] / "protocol-scenarios"
+DIRECTORY = Path(__file__).parents[2] / "proof/protocol-scenarios"
 SEEDS = 20
 
 

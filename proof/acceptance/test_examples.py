@@ -1,0 +1,74 @@
+"""The tutorial prints what it says it does, and the examples and packages work outside the checkout."""
+
+import os
+import re
+import subprocess
+import sys
+import tarfile
+import zipfile
+from pathlib import Path
+
+from harness import CLEAN_ENV, JDK_17, ROOT, SPARK_ENV, DevCluster, iceberg_jars
+
+SEPARATOR = "--- next step"
+
+
+def run(*command: object, cwd: Path, env: dict[str, str]) -> str:
+    done = subprocess.run(
+        list(map(str, command)),
+        cwd=cwd,
+        env={**CLEAN_ENV, **env},
+        capture_output=True,
+        text=True,
+        timeout=900,
+        check=False,
+    )
+    assert done.returncode == 0, done.stdout + done.stderr
+    return done.stdout
+
+
+def test_the_tutorial(dev: DevCluster, tmp_path: Path) -> None:
+    tutorial = (ROOT / "docs/tutorial.md").read_text()
+    start, *steps = re.findall(r"```sh\n(.*?)```\n(?:\n```text\n(.*?)```)?", tutorial, re.DOTALL)
+    assert start == ("./tidewater dev\n", ""), "the fixture does this step, on free ports"
+    (tmp_path / ".tidewater").symlink_to(dev.directory)
+    for name in ("tidewater", "examples", "python"):
+        (tmp_path / name).symlink_to(ROOT / name)
+    # pip installs the client, and finds the other packages in this environment instead of an index.
+    run(sys.executable, "-m", "venv", "--system-site-packages", ".venv", cwd=tmp_path, env={})
+    offline = {"PIP_NO_INDEX": "1", "PIP_NO_BUILD_ISOLATION": "0", "PATH": f"{tmp_path}/.venv/bin:{os.environ['PATH']}"}
+
+    script = f"echo {SEPARATOR}\n".join(commands for commands, _ in steps)
+    printed = run("bash", "-euo", "pipefail", "-c", script, cwd=tmp_path, env=offline).split(f"{SEPARATOR}\n")
+
+    for (commands, shown), actual in zip(steps, printed, strict=True):
+        pattern = ".*".join(map(re.escape, (shown or "…\n").replace("\n…\n", "…\n").split("…\n")))
+        assert re.fullmatch(pattern, actual, re.DOTALL), f"{commands}printed:\n{actual}"
+    [quoted] = re.findall(r"```python\n(.*?)```", tutorial, re.DOTALL)
+    assert quoted in (ROOT / "examples/ingest.py").read_text()
+
+
+def test_the_client_jar_writes_on_jdk_17_and_spark_reads_it(cluster: DevCluster, tmp_path: Path) -> None:
+    [jar] = (ROOT / "product/client/target").glob("tidewater-client-*-shaded.jar")
+    with zipfile.ZipFile(jar) as archive:
+        packages = {tuple(name.split("/")[:3]) for name in archive.namelist() if name.endswith(".class")}
+    assert packages == {("io", "tidewater", package) for package in ("api", "client", "shaded")}
+    cluster.run("table", "create", "web.clicks", "--columns", "id long not null, url string")
+    env = cluster.env | SPARK_ENV | {"PYTHONPATH": str(ROOT / "python/src")}
+    tools = Path(sys.prefix) / "bin"
+
+    for _ in range(2):
+        run(JDK_17 / "bin/java", "-cp", jar, ROOT / "examples/Ingest.java", "web.clicks", cwd=tmp_path, env=env)
+    submit = [tools / "spark-submit", "--master", "local[2]", "--jars", iceberg_jars()]
+
+    assert "Spark read 100 rows" in run(
+        *submit, ROOT / "examples/read_with_spark.py", "web.clicks", cwd=tmp_path, env=env
+    )
+
+
+def test_the_tarball_runs_the_demo(tmp_path: Path) -> None:
+    with tarfile.open(run(ROOT / "scripts/package", cwd=tmp_path, env={}).strip()) as archive:
+        archive.extractall(tmp_path, filter="tar")
+    [launcher] = tmp_path.glob("tidewater-*/tidewater")
+
+    assert "Every acknowledged row was found exactly once" in run(launcher, "demo", cwd=tmp_path, env={})

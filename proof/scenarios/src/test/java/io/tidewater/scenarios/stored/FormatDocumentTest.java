@@ -1,0 +1,123 @@
+package io.tidewater.scenarios.stored;
+
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.databind.JavaType;
+import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Wire;
+import io.tidewater.core.cluster.Heartbeat;
+import io.tidewater.core.layout.ClusterFile;
+import io.tidewater.core.layout.Trash;
+import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+import org.junit.jupiter.api.Test;
+
+/** The stored types are plain records, so a rename in one would change the format unnoticed. */
+class FormatDocumentTest {
+    private static final Map<Class<?>, String> LEAVES = Map.ofEntries(
+            Map.entry(int.class, "int"),
+            Map.entry(Integer.class, "int"),
+            Map.entry(long.class, "int"),
+            Map.entry(Long.class, "int"),
+            Map.entry(double.class, "float"),
+            Map.entry(boolean.class, "bool"),
+            Map.entry(String.class, "text"),
+            Map.entry(byte[].class, "bytes"),
+            Map.entry(ByteBuffer.class, "bytes"),
+            Map.entry(TableName.class, "text"),
+            Map.entry(Schema.class, "schema"));
+
+    private final Map<String, String> rules = new LinkedHashMap<>();
+
+    @Test
+    void theDocumentDefinesExactlyWhatIsStored() throws IOException {
+        Stream.of(ClusterFile.class, Heartbeat.class, LogObject.class, Snapshot.class, Trash.class)
+                .forEach(root -> nameOf(Wire.CBOR.constructType(root)));
+
+        List<String> documented = Pattern.compile("(?s)```cddl\n(.*?)```")
+                .matcher(Files.readString(Path.of("../../docs/format.md")))
+                .results()
+                .flatMap(block ->
+                        Arrays.stream(block.group(1).replaceAll(";.*", "").split("\n(?=[a-z-]+ =)")))
+                .map(FormatDocumentTest::normalize)
+                .filter(rule -> !rule.isEmpty() && !rule.startsWith("schema ="))
+                .toList();
+
+        assertThat(documented)
+                .as("the rules of docs/format.md. After a release, a change needs a new format version")
+                .containsExactlyInAnyOrderElementsOf(rules.entrySet().stream()
+                        .map(rule -> normalize(rule.getKey() + " = " + rule.getValue()))
+                        .toList());
+    }
+
+    private static String normalize(String rule) {
+        return rule.replaceAll("\\s+", " ")
+                .replaceAll("([\\[{]) ", "$1")
+                .replaceAll(",? ([]}])", "$1")
+                .strip();
+    }
+
+    private String nameOf(JavaType type) {
+        Class<?> raw = type.getRawClass();
+        if (LEAVES.containsKey(raw)) {
+            return LEAVES.get(raw);
+        }
+        if (type.isCollectionLikeType()) {
+            return "[* " + nameOf(type.getContentType()) + "]";
+        }
+        String name = raw.getSimpleName().replaceAll("(?<=.)([A-Z])", "-$1").toLowerCase(Locale.ROOT);
+        rules.put(name, raw.isRecord() ? fieldsOf(type) : choicesOf(raw));
+        return tagged(raw, name);
+    }
+
+    /** A member of a sealed type is stored with its tag, even in a field that can hold no other. */
+    private static String tagged(Class<?> type, String name) {
+        return Arrays.stream(LogRecord.class.getAnnotation(JsonSubTypes.class).value())
+                .filter(choice -> choice.value() == type)
+                .map(choice -> "[\"%s\", %s]".formatted(choice.name(), name))
+                .findFirst()
+                .orElse(name);
+    }
+
+    private String choicesOf(Class<?> sealed) {
+        return Arrays.stream(sealed.getAnnotation(JsonSubTypes.class).value())
+                .map(choice -> nameOf(Wire.CBOR.constructType(choice.value())))
+                .collect(joining(" / "));
+    }
+
+    private String fieldsOf(JavaType record) {
+        JsonFormat format = record.getRawClass().getAnnotation(JsonFormat.class);
+        boolean array = format != null && format.shape() == JsonFormat.Shape.ARRAY;
+        return Wire.CBOR.getSerializationConfig().introspect(record).findProperties().stream()
+                .map(property -> {
+                    String field = property.getName() + ": " + nameOf(property.getPrimaryType());
+                    if (!isNullable(property)) {
+                        return field;
+                    }
+                    return array ? field + " / null" : "? " + field;
+                })
+                .collect(joining(", ", array ? "[" : "{", array ? "]" : "}"));
+    }
+
+    private static boolean isNullable(BeanPropertyDefinition property) {
+        return property.getGetter().getAnnotated().getAnnotatedReturnType().isAnnotationPresent(Nullable.class);
+    }
+}
