@@ -39,7 +39,7 @@ import org.junit.jupiter.api.Test;
 
 /** Damages a bucket that a real node wrote. */
 class DamageTest {
-    private static final Path FIXTURE = Path.of("../../proof/fixtures/format-" + Envelope.FORMAT_VERSION);
+    private static final Path FIXTURE = Path.of("../../proof/fixtures/format-1");
     private static final String TYPES = "sample.types";
     private static final String SPREAD = "sample.spread";
 
@@ -155,7 +155,7 @@ class DamageTest {
     void aNewerFormatVersionIsNamed() {
         String key = inUse(name -> name.contains("/log/")).getLast();
         byte[] bytes = bucket.objects().get(key).clone();
-        bytes[3]++;
+        bytes[3] = Envelope.FORMAT_VERSION + 1;
         bucket.put(key, bytes);
 
         assertFault(key, "upgrade Tidewater");

@@ -1,5 +1,8 @@
 package io.tidewater.core.layout;
 
+import com.fasterxml.jackson.annotation.JsonSetter;
+import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
@@ -10,6 +13,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
 import java.util.concurrent.ConcurrentLinkedDeque;
@@ -27,7 +31,15 @@ public enum Envelope {
     PACK_BLOCK('P'),
     TRASH('T');
 
-    public static final int FORMAT_VERSION = 1;
+    /** The version that is written. It and every earlier one are read. */
+    public static final int FORMAT_VERSION = 2;
+
+    /** A field that an earlier version lacks is read as null, zero, false or an empty list. */
+    private static final ObjectMapper CBOR = Wire.CBOR.copy();
+
+    static {
+        CBOR.configOverride(List.class).setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
+    }
 
     private static final short MAGIC = 'T' << 8 | 'W';
     private static final int HEADER_BYTES = 12;
@@ -45,7 +57,7 @@ public enum Envelope {
     /** Stores a value as CBOR. */
     public byte[] write(Object value) {
         try {
-            return wrap(Wire.CBOR.writeValueAsBytes(value));
+            return wrap(CBOR.writeValueAsBytes(value));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -59,10 +71,15 @@ public enum Envelope {
             throw corrupt(key, "has bytes after its end");
         }
         try {
-            return Objects.requireNonNull(Wire.CBOR.readValue(payload, type));
+            return Objects.requireNonNull(CBOR.readValue(payload, type));
         } catch (IOException | RuntimeException e) {
             throw unreadable(key, e);
         }
+    }
+
+    /** The format version of the envelope at the buffer's position, which stays. {@link #open} checks the rest. */
+    public static int versionAt(ByteBuffer buffer) {
+        return buffer.remaining() < HEADER_BYTES ? 0 : Byte.toUnsignedInt(buffer.get(buffer.position() + 3));
     }
 
     /** For an object whose envelope is sound and whose payload is not. */
@@ -129,11 +146,11 @@ public enum Envelope {
             throw corrupt(
                     key, "is not a Tidewater " + name().toLowerCase(Locale.ROOT).replace('_', ' ') + " object");
         }
-        int version = Byte.toUnsignedInt(buffer.get(start + 3));
-        if (version != FORMAT_VERSION) {
+        int version = versionAt(buffer);
+        if (version < 1 || version > FORMAT_VERSION) {
             throw corrupt(
                     key,
-                    "has format version " + version + ", and this release reads version " + FORMAT_VERSION
+                    "has format version " + version + ", and this release reads versions 1 to " + FORMAT_VERSION
                             + ": upgrade Tidewater");
         }
         int stored = buffer.getInt(start + 4);

@@ -5,7 +5,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -39,7 +41,18 @@ class EnvelopeTest {
     void aNewerFormatIsRefusedWithWhatToDo() {
         byte[] stored = Envelope.TRASH.write(VALUE);
         stored[3] = Envelope.FORMAT_VERSION + 1;
-        assertCorrupt(stored, "has format version 2, and this release reads version 1: upgrade");
+        assertCorrupt(stored, "has format version 3, and this release reads versions 1 to 2: upgrade");
+    }
+
+    @Test
+    void anEarlierFormatIsReadAndItsMissingListsAreEmpty() {
+        var stored = ByteBuffer.wrap(Envelope.TRASH.write(Map.of()));
+        assertThat(Envelope.versionAt(stored)).isEqualTo(2);
+        int end = stored.limit() - Integer.BYTES;
+        stored.put(3, (byte) 1).putInt(end, Checksums.crc32c(stored.array(), 0, end));
+
+        assertThat(Envelope.versionAt(stored)).isEqualTo(1);
+        assertThat(Envelope.TRASH.read(KEY, stored.array(), Trash.class).keys()).isEmpty();
     }
 
     @Test
