@@ -159,9 +159,17 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("remove_tablet")
     record RemoveTablet(TableName table, String tableId, int tablet) implements ToTablet<Reply.Done>, BetweenNodes {}
 
-    /** A tablet offers its committed merges to the home, which answers once they are published. */
+    /**
+     * A tablet offers its committed merges to the home, which answers once they are published.
+     *
+     * @param listKey the object that holds the merges instead, if they are too large for a call
+     */
     @JsonTypeName("offer")
-    record Offer(TableName table, String tableId, List<Merge> merges) implements ToTablet<Reply.Done>, BetweenNodes {}
+    record Offer(
+            TableName table,
+            String tableId,
+            List<Merge> merges,
+            @Nullable String listKey) implements ToTablet<Reply.Done>, BetweenNodes {}
 
     /** Asks whether the shard that holds {@code position} still has rows in any of a split ancestor's packs. */
     @JsonTypeName("uses_packs")

@@ -29,6 +29,7 @@ public enum Envelope {
     SNAPSHOT('S'),
     /** A pack is a row of these, so that any range of it can be checked alone. Its pages are compressed already. */
     PACK_BLOCK('P'),
+    MERGE_LIST('M'),
     TRASH('T');
 
     /** The version that is written. It and every earlier one are read. */

@@ -1,13 +1,17 @@
 package io.tidewater.core.merge;
 
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.Environment;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.record.LogRecord;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 
 /** Keeps offering the merges of tablets away from home until their base tables hold them, and then retires them. */
 final class Offerer {
@@ -36,17 +40,30 @@ final class Offerer {
             return;
         }
         long through = merges.getLast().to();
-        tenure.call(new Call.Offer(tablet.ref().table(), tablet.definition().id(), merges))
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        tenure.report("offering " + tablet, failure);
-                        tenure.retry(failures, () -> offerAfter(tablet, published, failures + 1));
-                        return;
-                    }
-                    tenure.log()
-                            .commit(new LogRecord.Retired(tablet.ref(), through), waiters.paceFor(tablet))
-                            .thenRun(() -> waiters.changed(tablet));
-                    offerAfter(tablet, through, 0);
-                });
+        offer(tablet.definition(), merges).whenComplete((_, failure) -> {
+            if (failure != null) {
+                tenure.report("offering " + tablet, failure);
+                tenure.retry(failures, () -> offerAfter(tablet, published, failures + 1));
+                return;
+            }
+            tenure.log()
+                    .commit(new LogRecord.Retired(tablet.ref(), through), waiters.paceFor(tablet))
+                    .thenRun(() -> waiters.changed(tablet));
+            offerAfter(tablet, through, 0);
+        });
+    }
+
+    /** A list's upload is never committed, so it is swept like any orphan once the offer has ended. */
+    private CompletableFuture<Reply.Done> offer(TableDefinition table, List<Merge> merges) {
+        if (MergeList.fitsACall(merges)) {
+            return tenure.call(new Call.Offer(table.name(), table.id(), merges, null));
+        }
+        Environment env = tenure.env();
+        return tenure.uploads().withLot(lot -> {
+            String key = lot.keyPrefix() + "merges.list";
+            return tenure.resume(CompletableFuture.supplyAsync(new MergeList(merges)::encode, env.background())
+                            .thenCompose(bytes -> env.store().upload(key, bytes)))
+                    .thenCompose(_ -> tenure.call(new Call.Offer(table.name(), table.id(), List.of(), key)));
+        });
     }
 }

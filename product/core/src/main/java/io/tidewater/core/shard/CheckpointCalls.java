@@ -14,6 +14,7 @@ import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Generations;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.manifest.Views;
+import io.tidewater.core.merge.MergeList;
 import io.tidewater.core.merge.Merger;
 import io.tidewater.core.merge.Publisher;
 import io.tidewater.core.merge.Waiters;
@@ -128,7 +129,7 @@ final class CheckpointCalls {
     CompletableFuture<Reply> offer(Call.Offer call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         return lookup.expected(ref, _ -> true)
-                .thenCompose(home -> publisher.offer(home, call.merges()))
+                .thenCompose(home -> MergeList.fetch(tenure, call).thenCompose(merges -> publisher.offer(home, merges)))
                 .thenApply(_ -> {
                     lookup.existing(ref);
                     return new Reply.Done();

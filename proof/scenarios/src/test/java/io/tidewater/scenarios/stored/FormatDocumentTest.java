@@ -14,6 +14,7 @@ import io.tidewater.core.cluster.Heartbeat;
 import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.Trash;
 import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.merge.MergeList;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
 import java.io.IOException;
@@ -49,7 +50,7 @@ class FormatDocumentTest {
 
     @Test
     void theDocumentDefinesExactlyWhatIsStored() throws IOException {
-        Stream.of(ClusterFile.class, Heartbeat.class, LogObject.class, Snapshot.class, Trash.class)
+        Stream.of(ClusterFile.class, Heartbeat.class, LogObject.class, MergeList.class, Snapshot.class, Trash.class)
                 .forEach(root -> nameOf(Wire.CBOR.constructType(root)));
 
         List<String> documented = Pattern.compile("(?s)```cddl\n(.*?)```")
