@@ -4,7 +4,6 @@ import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import java.nio.ByteBuffer;
-import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -27,7 +26,6 @@ public final class Holdings {
     private final String ownUploads;
     private final Garbage garbage;
     private final Map<String, Use> packs = new LinkedHashMap<>();
-    private final List<String> spent = new ArrayList<>();
     private final Slabs slabs = new Slabs();
     private long unmergedBytes;
     private long loggedBytes;
@@ -52,13 +50,6 @@ public final class Holdings {
 
     public long liveBytesIn(Pack pack) {
         return useOf(pack.key()).liveBytes;
-    }
-
-    /** The packs that have gone out of use since the last call, for the cache to forget. */
-    public List<String> takeSpent() {
-        List<String> taken = List.copyOf(spent);
-        spent.clear();
-        return taken;
     }
 
     Garbage garbage() {
@@ -90,7 +81,6 @@ public final class Holdings {
     void dropIfUnused(Pack pack) {
         if (liveBytesIn(pack) == 0) {
             packs.remove(pack.key());
-            spent.add(pack.key());
             if (owns(pack)) {
                 garbage.addPack(pack.key());
             }

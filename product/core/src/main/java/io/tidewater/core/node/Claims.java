@@ -230,9 +230,7 @@ final class Claims {
 
     void tick(Placement placement, Directory directory) {
         node.rush().observe(node.pool().hasBurstUnderWay() || !isQuiet(), loop.nanoTime());
-        if (node.settings().standby()) {
-            standby.tick(placement, directory, served());
-        }
+        standby.tick(placement, directory, served());
     }
 
     /** Reads shards and forgets them, so that the first real takeover does not run in code that is not compiled yet. */

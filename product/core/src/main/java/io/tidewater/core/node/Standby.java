@@ -9,6 +9,7 @@ import io.tidewater.core.cluster.Placement;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.manifest.Holdings;
+import io.tidewater.core.pack.CacheSweeper;
 import io.tidewater.core.pack.PackMirror;
 import io.tidewater.core.shard.NodeResources;
 import io.tidewater.core.shard.Shard;
@@ -19,6 +20,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,6 +36,9 @@ final class Standby {
 
     /** In a burst a live owner can be late again and again, when there is least time to read its log. */
     private static final int TIMEOUTS_BETWEEN_ALARMS = 5;
+
+    /** Longer than a shard takes to change hands, and than a pack takes from the cache to the log. */
+    private static final int TIMEOUTS_BETWEEN_SWEEPS = 5;
 
     private static final class Watch {
         final long sinceNanos;
@@ -64,8 +69,11 @@ final class Standby {
     private final Membership membership;
     private final Replay replay;
     private final PackMirror mirror;
+    private final CacheSweeper sweeper;
+    private final boolean enabled;
     private final Map<ShardId, Watch> watches = new LinkedHashMap<>();
     private long nextPlanNanos;
+    private long nextSweepNanos;
     private boolean packsChanged;
 
     Standby(
@@ -87,12 +95,19 @@ final class Standby {
                 () -> hurried.getAsBoolean()
                         || node.backlog().memoryIsShort()
                         || node.backlog().shareBehind() > 0);
+        this.sweeper = new CacheSweeper(env);
+        this.enabled = node.settings().standby();
         this.nextPlanNanos = env.loop().nanoTime();
+        this.nextSweepNanos = nextPlanNanos;
     }
 
     void tick(Placement placement, Directory directory, List<Shard> served) {
         long now = env.loop().nanoTime();
-        if (now - nextPlanNanos >= 0) {
+        if (now - nextSweepNanos >= 0) {
+            nextSweepNanos = now + TIMEOUTS_BETWEEN_SWEEPS * timeoutNanos;
+            sweepCache(served);
+        }
+        if (enabled && now - nextPlanNanos >= 0) {
             nextPlanNanos = now + timeoutNanos;
             packsChanged = true;
             placement.inheritance(address, map).forEach((shard, owner) -> {
@@ -110,21 +125,24 @@ final class Standby {
         });
         if (packsChanged) {
             packsChanged = false;
-            mirrorPacks(served);
+            mirrorPacks();
         }
         mirror.advance();
     }
 
-    private void mirrorPacks(List<Shard> served) {
-        mirror.keep(
-                watches.values().stream()
-                        .flatMap(watch -> watch.packs.reversed().stream())
-                        .sorted(Comparator.comparingInt(Holdings.Pack::level))
-                        .toList(),
-                served.stream()
-                        .flatMap(shard -> shard.manifest().holdings().packs().stream())
-                        .map(Holdings.Pack::key)
-                        .collect(Collectors.toSet()));
+    private void mirrorPacks() {
+        mirror.keep(watches.values().stream()
+                .flatMap(watch -> watch.packs.reversed().stream())
+                .sorted(Comparator.comparingInt(Holdings.Pack::level))
+                .toList());
+    }
+
+    private void sweepCache(List<Shard> served) {
+        sweeper.sweep(Stream.concat(
+                        watches.values().stream().flatMap(watch -> watch.packs.stream()),
+                        served.stream().flatMap(shard -> shard.manifest().holdings().packs().stream()))
+                .map(Holdings.Pack::key)
+                .collect(Collectors.toSet()));
     }
 
     private void follow(ShardId shard, Watch watch, long snapshotPosition, long now) {

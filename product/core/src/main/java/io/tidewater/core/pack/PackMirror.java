@@ -37,17 +37,10 @@ public final class PackMirror {
         this.mustWait = mustWait;
     }
 
-    /** Names the packs to copy, in order. Earlier copies are evicted, unless they have become the node's {@code own}. */
-    public void keep(List<Holdings.Pack> packs, Set<String> own) {
+    /** Names the packs to copy, in order. */
+    public void keep(List<Holdings.Pack> packs) {
         wanted = packs;
-        Set<String> keys = packs.stream().map(Holdings.Pack::key).collect(Collectors.toSet());
-        List<String> spent = tried.stream()
-                .filter(key -> !keys.contains(key) && !own.contains(key))
-                .toList();
-        tried.retainAll(keys);
-        if (!spent.isEmpty()) {
-            env.chores().execute(() -> spent.forEach(env.cache()::evict));
-        }
+        tried.retainAll(packs.stream().map(Holdings.Pack::key).collect(Collectors.toSet()));
     }
 
     /** Goes on copying, unless it must wait. */

@@ -84,7 +84,6 @@ public final class Packer {
     }
 
     private CompletableFuture<Void> round() {
-        forgetSpentPacks();
         long now = env.loop().nanoTime();
         long interval = tenure.settings().packInterval().toNanos();
         boolean hasRows = manifest.holdings().loggedBytes() > 0;
@@ -213,12 +212,5 @@ public final class Packer {
                 tenure.report("a snapshot", failure);
             }
         });
-    }
-
-    private void forgetSpentPacks() {
-        List<String> spent = manifest.holdings().takeSpent();
-        if (!spent.isEmpty()) {
-            env.background().execute(() -> spent.forEach(env.cache()::evict));
-        }
     }
 }

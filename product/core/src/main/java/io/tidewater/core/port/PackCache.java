@@ -10,6 +10,9 @@ public interface PackCache {
     /** This one never blocks. */
     boolean holds(String key);
 
+    /** This one never blocks either. */
+    List<String> keys();
+
     /** Whether the pack is not here, and would fit without displacing another. */
     boolean wantsSpare(String key, long sizeBytes);
 

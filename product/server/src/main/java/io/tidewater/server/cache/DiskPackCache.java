@@ -91,6 +91,11 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     }
 
     @Override
+    public synchronized List<String> keys() {
+        return List.copyOf(packs.keySet());
+    }
+
+    @Override
     public boolean wantsSpare(String key, long sizeBytes) {
         return !holds(key) && sizeBytes <= Math.min(capacity - sizeBytes(), freeOnDisk());
     }

@@ -71,6 +71,11 @@ final class Archive implements PackCache {
     }
 
     @Override
+    public List<String> keys() {
+        return List.of();
+    }
+
+    @Override
     public boolean wantsSpare(String key, long sizeBytes) {
         return false;
     }

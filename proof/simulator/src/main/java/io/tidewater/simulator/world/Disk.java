@@ -57,6 +57,11 @@ public final class Disk implements PackCache {
     }
 
     @Override
+    public List<String> keys() {
+        return List.copyOf(packs.keySet());
+    }
+
+    @Override
     public boolean wantsSpare(String key, long sizeBytes) {
         return !holds(key);
     }

@@ -69,6 +69,22 @@ class StandbyTest {
         assertThat(story.rowsInBase()).isEqualTo(15);
     }
 
+    @Test
+    void aNodeThatIsNeitherOwnerNorHeirAnyMoreEvictsTheShardsPacks() {
+        String pack = story.manifest().holdings().packs().getFirst().key();
+
+        // The heir is picked by a hash, so after enough moves each node has been the owner.
+        for (int move = 0; move < 4; move++) {
+            Machine old = story.freezeOwner();
+            old.wake();
+            story.pass(30);
+
+            assertThat(story.cluster.machines())
+                    .filteredOn(machine -> machine.disk().holds(pack))
+                    .hasSizeBetween(1, 2);
+        }
+    }
+
     private static Predicate<StoreRequest> reading(String partOfKey) {
         return request ->
                 request.verb() == StoreRequest.Verb.GET && request.key().contains(partOfKey);
