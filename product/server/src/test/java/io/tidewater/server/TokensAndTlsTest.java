@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.Tidewater;
 import java.io.IOException;
+import java.net.Socket;
+import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -17,6 +19,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLSession;
+import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -35,13 +39,14 @@ class TokensAndTlsTest {
 
     private static TestCluster cluster;
     private static String peer;
+    private static KeyStore keys;
     private static Http stranger;
     private static Http admin;
     private static Http reader;
 
     @BeforeAll
     static void start() throws Exception {
-        KeyStore keys = selfSigned();
+        keys = selfSigned();
         Path tokens = Files.writeString(
                 dir.resolve("tokens"),
                 String.join(
@@ -163,6 +168,35 @@ class TokensAndTlsTest {
                 .build()) {
             assertThat(client.listTables()).extracting(Object::toString).containsExactly("docs.pages", "web.clicks");
             assertThat(client.checkpoint("docs.pages").snapshotId()).isNull();
+        }
+    }
+
+    @Test
+    void aSessionOfOneNodeIsResumedAtAnother() throws Exception {
+        SSLContext tls = trusting(keys).sslContext();
+        long first = askOver(tls, "TLSv1.3", admin.address()).getCreationTime();
+        TestCluster.eventually("the clock has moved", () -> System.currentTimeMillis() > first);
+
+        assertThat(askOver(tls, "TLSv1.3", peer).getCreationTime()).isEqualTo(first);
+    }
+
+    @Test
+    void theOlderVersionOfTlsIsServedAndPlainHttpIsNot() throws Exception {
+        assertThat(askOver(trusting(keys).sslContext(), "TLSv1.2", peer).getProtocol())
+                .isEqualTo("TLSv1.2");
+
+        try (Socket plain = stranger.open("GET /healthz HTTP/1.1", "Host: localhost")) {
+            assertThat(plain.getInputStream().read()).isEqualTo(-1);
+        }
+    }
+
+    /** Every node is called by one name and port, as it is behind a load balancer. */
+    private static SSLSession askOver(SSLContext tls, String version, String address) throws IOException {
+        var plain = new Socket("127.0.0.1", URI.create(address).getPort());
+        try (var socket = (SSLSocket) tls.getSocketFactory().createSocket(plain, "127.0.0.1", 443, true)) {
+            socket.setEnabledProtocols(new String[] {version});
+            assertThat(Http.statusOn(BarePort.send(socket, "GET", "/healthz"))).isEqualTo(200);
+            return socket.getSession();
         }
     }
 

@@ -4,21 +4,22 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
-import io.netty.handler.ssl.SslProvider;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** Checks each node's certificate and host name. It is a class apart so that plain HTTP never loads it. */
+/**
+ * Checks each node's certificate and host name, in BoringSSL if Netty's build of it is on the class path. It is a class
+ * apart so that plain HTTP never loads it.
+ */
 final class Tls {
     private final SslContext context;
 
     Tls(@Nullable Path caFile) {
         try {
-            var builder =
-                    SslContextBuilder.forClient().sslProvider(SslProvider.JDK).endpointIdentificationAlgorithm("HTTPS");
+            var builder = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
             if (caFile != null) {
                 builder.trustManager(caFile.toFile());
             }

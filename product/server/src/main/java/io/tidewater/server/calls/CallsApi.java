@@ -6,6 +6,7 @@ import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.server.calls.StrictReader.Parsed;
@@ -13,6 +14,8 @@ import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.vertx.core.http.HttpHeaders;
+import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,6 +33,9 @@ public final class CallsApi {
     private static final int INLINE_BYTES = 64 << 10;
 
     private static final int INLINE_REPLIES = 200;
+
+    /** How long ready replies wait for the others of their request. Clients give a request up after ten seconds. */
+    private static final Duration COMPANY = Duration.ofSeconds(5);
 
     /** A refusal may quote text that is not valid Unicode, and must not take the other replies down with it. */
     private static final ObjectWriter CBOR_WRITER =
@@ -81,18 +87,41 @@ public final class CallsApi {
                 exchange.countWaiting(Math.max(0, calls.size() - 1));
                 replies = new Reply[calls.size()];
                 unanswered.addAndGet(calls.size());
+                var submitted = new ArrayList<CompletableFuture<? extends Reply>>();
                 var lastAppends = new HashMap<StreamId, CompletableFuture<? extends Reply>>();
                 for (int i = 0; i < calls.size(); i++) {
                     int index = i;
-                    submit(calls.get(i), lastAppends).whenComplete((reply, thrown) -> {
-                        replies[index] = thrown == null ? reply : Reply.Failure.of(thrown);
+                    var reply = submit(calls.get(i), lastAppends);
+                    submitted.add(reply);
+                    reply.whenComplete((value, thrown) -> {
+                        replies[index] = thrown == null ? value : Reply.Failure.of(thrown);
                         answered();
                     });
+                }
+                if (direct) {
+                    limit(submitted, calls);
                 }
                 answered();
             } catch (RuntimeException e) {
                 exchange.fail(e);
             }
+        }
+
+        /**
+         * A client sends calls that time out again together, so one that is stuck would hold the others for ever. But a
+         * request in which nothing is ready has the full deadline, or a shard that is merely slow would answer nothing.
+         */
+        private void limit(List<CompletableFuture<? extends Reply>> submitted, List<Parsed> calls) {
+            long waitMillis = calls.stream()
+                    .mapToLong(parsed -> parsed instanceof Parsed.Valid(var call) ? Deadlines.waitMillis(call) : 0)
+                    .max()
+                    .orElse(0);
+            Runnable giveUp = () -> submitted.forEach(reply -> reply.completeExceptionally(Deadlines.missed()));
+            exchange.unlessAnsweredIn(COMPANY.plusMillis(waitMillis), () -> {
+                CompletableFuture.anyOf(submitted.toArray(CompletableFuture[]::new))
+                        .whenCompleteAsync((_, _) -> giveUp.run(), exchange.eventLoop());
+                exchange.unlessAnsweredIn(Deadlines.CALL.minus(COMPANY), giveUp);
+            });
         }
 
         private CompletableFuture<? extends Reply> submit(

@@ -14,6 +14,7 @@ import java.util.SequencedSet;
 import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.Consumer;
 
 /**
  * Keeps connections below a limit, because a node out of descriptors also loses its store, its cache and its peers. At
@@ -62,7 +63,7 @@ public final class Connections {
     }
 
     /** The handler for the listening socket. It counts connections as they are accepted, before any loop sees them. */
-    ChannelHandler newDoor() {
+    ChannelHandler newDoor(Consumer<Channel> equip) {
         return new ChannelInboundHandlerAdapter() {
             @Override
             public void channelRead(ChannelHandlerContext context, Object accepted) {
@@ -74,6 +75,7 @@ public final class Connections {
                         port.eventLoop().execute(() -> acceptIfRoom(port));
                     }
                 });
+                equip.accept((Channel) accepted);
                 context.fireChannelRead(accepted);
             }
         };

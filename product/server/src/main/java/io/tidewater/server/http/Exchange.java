@@ -50,6 +50,7 @@ public final class Exchange {
 
     // Confined to the event loop.
     private @Nullable Long bodyTimer;
+    private @Nullable Long answerTimer;
     private boolean finished;
 
     // Guarded by this.
@@ -100,6 +101,15 @@ public final class Exchange {
         share.addPlaces(more);
     }
 
+    /** Runs the task on the event loop if the request is still open by then. One such task can wait at a time. */
+    public void unlessAnsweredIn(Duration delay, Runnable task) {
+        onEventLoop(() -> {
+            if (!finished) {
+                answerTimer = context.owner().setTimer(delay.toMillis(), _ -> task.run());
+            }
+        });
+    }
+
     /** Has the future cancelled if the sender leaves. */
     public <T> CompletableFuture<T> tie(CompletableFuture<T> future) {
         synchronized (this) {
@@ -146,10 +156,14 @@ public final class Exchange {
     }
 
     public void answer(Answer answer) {
+        onEventLoop(() -> send(answer, null));
+    }
+
+    private void onEventLoop(Runnable task) {
         if (loopThread.equals(Thread.currentThread())) {
-            send(answer, null);
+            task.run();
         } else {
-            eventLoop().execute(() -> send(answer, null));
+            eventLoop().execute(task);
         }
     }
 
@@ -260,6 +274,9 @@ public final class Exchange {
         boolean first = !finished;
         finished = true;
         cancelBodyTimer();
+        if (answerTimer != null) {
+            context.owner().cancelTimer(answerTimer);
+        }
         share.release();
         return first;
     }

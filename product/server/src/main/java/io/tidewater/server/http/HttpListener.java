@@ -1,5 +1,6 @@
 package io.tidewater.server.http;
 
+import io.netty.channel.Channel;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
@@ -21,6 +22,7 @@ import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.X509KeyManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,20 +45,21 @@ public final class HttpListener implements AutoCloseable {
 
     private final Vertx vertx;
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+    private @Nullable PortTls encryption;
     private volatile @Nullable Dispatch dispatch;
 
     /** Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses requests. */
     public HttpListener(
             InetSocketAddress address, @Nullable KeyCertOptions tls, int eventLoops, Connections connections) {
         vertx = Vertx.builder()
-                .withTransport(new PortTransport(connections))
+                .withTransport(new PortTransport(connections, this::equip))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(eventLoops)
                         .setFileSystemOptions(new FileSystemOptions()
                                 .setClassPathResolvingEnabled(false)
                                 .setFileCachingEnabled(false)))
                 .build();
-        HttpServerOptions options = options().setSsl(tls != null).setKeyCertOptions(tls);
+        HttpServerOptions options = options();
         String host = address.getAddress().getHostAddress();
         var shared = address.getPort() == 0
                 ? SocketAddress.sharedRandomPort(1, host)
@@ -64,11 +67,15 @@ public final class HttpListener implements AutoCloseable {
         Supplier<Deployable> oneLoop =
                 () -> _ -> newServer(options, connections.newLoop()).listen(shared);
         try {
+            if (tls != null) {
+                encryption = new PortTls(
+                        (X509KeyManager) tls.getKeyManagerFactory(vertx).getKeyManagers()[0], eventLoops);
+            }
             vertx.deployVerticle(oneLoop, new DeploymentOptions().setInstances(eventLoops))
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
-        } catch (RuntimeException e) {
+        } catch (Exception e) {
             vertx.close();
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
             throw new TidewaterException(
@@ -94,6 +101,15 @@ public final class HttpListener implements AutoCloseable {
                 .toList()
                 .forEach(stopped -> stopped.otherwiseEmpty().await());
         vertx.close().await();
+        if (encryption != null) {
+            encryption.close();
+        }
+    }
+
+    private void equip(Channel accepted) {
+        if (encryption != null) {
+            accepted.pipeline().addFirst(encryption.newHandler());
+        }
     }
 
     private HttpServer newServer(HttpServerOptions options, Connections.OfLoop connections) {

@@ -12,14 +12,18 @@ import io.netty.channel.socket.InternetProtocolFamily;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.spi.transport.Transport;
 import java.util.concurrent.ThreadFactory;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** Epoll where there is one, and otherwise NIO, with two hooks that Vert.x's options lack: on accepting, and on polling. */
 final class PortTransport implements Transport, io.vertx.core.transport.Transport {
     private final Transport base;
     private final Connections connections;
+    private final Consumer<Channel> equip;
 
-    PortTransport(Connections connections) {
+    /** {@code equip} sees each accepted connection before Vert.x does. */
+    PortTransport(Connections connections, Consumer<Channel> equip) {
+        this.equip = equip;
         var preferred = io.vertx.core.transport.Transport.nativeTransport();
         this.base = (preferred != null && preferred.available() ? preferred : NIO).implementation();
         this.connections = connections;
@@ -28,7 +32,7 @@ final class PortTransport implements Transport, io.vertx.core.transport.Transpor
     @Override
     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
         base.configure(config, domainSocket, bootstrap);
-        bootstrap.handler(connections.newDoor());
+        bootstrap.handler(connections.newDoor(equip));
     }
 
     @Override

@@ -1,0 +1,191 @@
+package io.tidewater.server.http;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelHandler;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.ByteToMessageDecoder;
+import io.netty.handler.ssl.OpenSsl;
+import io.netty.handler.ssl.OpenSslSessionContext;
+import io.netty.handler.ssl.OpenSslSessionTicketKey;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.ssl.SslProvider;
+import io.netty.util.ReferenceCountUtil;
+import java.io.ByteArrayOutputStream;
+import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
+import java.security.PrivateKey;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.stream.Stream;
+import javax.crypto.Mac;
+import javax.crypto.spec.SecretKeySpec;
+import javax.net.ssl.SSLEngine;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.X509KeyManager;
+import org.jspecify.annotations.Nullable;
+import org.slf4j.LoggerFactory;
+
+/**
+ * TLS on the node's port, in BoringSSL where it loads. The answer to a client's first message holds the key exchange
+ * and the signature, which are most of a handshake's cost. It is worked out on threads of its own, so that thousands of
+ * new connections do not hold up the calls and pings of the old ones.
+ */
+final class PortTls implements AutoCloseable {
+    /** A few seconds of signing. A connection that finds the queue full is closed, and its client tries again. */
+    private static final int MOST_WAITING = 8192;
+
+    private static final int RECORD_HEADER_BYTES = 5;
+    private static final int HANDSHAKE_RECORD = 22;
+
+    private final SslContext current;
+    private final SslContext older;
+    private final ThreadPoolExecutor signers;
+
+    /** A handshake that is under way, and what to send for it. */
+    private record Begun(SslHandler handler, byte[] answer) {}
+
+    PortTls(X509KeyManager keys, int threads) throws SSLException, GeneralSecurityException {
+        String alias = Stream.of("RSA", "EC")
+                .map(kind -> keys.chooseServerAlias(kind, null, null))
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow(() -> new SSLException("tls-key must be an RSA or an EC key"));
+        PrivateKey key = keys.getPrivateKey(alias);
+        var builder = SslContextBuilder.forServer(key, keys.getCertificateChain(alias))
+                .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK);
+        current = builder.protocols("TLSv1.3").build();
+        older = builder.protocols("TLSv1.2").build();
+        // Only in TLS 1.3 does a resumed session get fresh keys, so only there may a ticket's key be a lasting one.
+        if (current.sessionContext() instanceof OpenSslSessionContext sessions) {
+            sessions.setTicketKeys(ticketKeyFrom(key));
+        }
+        signers = new ThreadPoolExecutor(
+                threads,
+                threads,
+                0,
+                TimeUnit.SECONDS,
+                new ArrayBlockingQueue<>(MOST_WAITING),
+                Thread.ofPlatform().name("handshake-", 0).daemon().factory());
+    }
+
+    /** The first handler of an accepted connection. */
+    ChannelHandler newHandler() {
+        return new FirstMessage();
+    }
+
+    @Override
+    public void close() {
+        signers.shutdownNow();
+        ReferenceCountUtil.release(current);
+        ReferenceCountUtil.release(older);
+    }
+
+    /** Nodes that share a private key resume each other's sessions, and a node resumes its own after a restart. */
+    private static OpenSslSessionTicketKey ticketKeyFrom(PrivateKey key) throws GeneralSecurityException {
+        var mac = Mac.getInstance("HmacSHA384");
+        mac.init(new SecretKeySpec(key.getEncoded(), mac.getAlgorithm()));
+        byte[] secret = mac.doFinal("Tidewater session tickets".getBytes(UTF_8));
+        return new OpenSslSessionTicketKey(
+                Arrays.copyOfRange(secret, 0, 16),
+                Arrays.copyOfRange(secret, 16, 32),
+                Arrays.copyOfRange(secret, 32, 48));
+    }
+
+    private @Nullable Begun begin(byte[] hello, ByteBufAllocator allocator) {
+        for (SslContext context : List.of(current, older)) {
+            SslHandler handler = context.newHandler(allocator);
+            try {
+                return new Begun(handler, answer(handler.engine(), ByteBuffer.wrap(hello)));
+            } catch (SSLException refused) {
+                ReferenceCountUtil.release(handler.engine());
+                LoggerFactory.getLogger(PortTls.class).debug("A handshake failed", refused);
+            }
+        }
+        return null;
+    }
+
+    private static byte[] answer(SSLEngine engine, ByteBuffer hello) throws SSLException {
+        var answer = new ByteArrayOutputStream();
+        var part = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+        engine.unwrap(hello, part);
+        while (!engine.isOutboundDone()) {
+            switch (engine.getHandshakeStatus()) {
+                case NEED_TASK -> {
+                    for (Runnable task = engine.getDelegatedTask(); task != null; task = engine.getDelegatedTask()) {
+                        task.run();
+                    }
+                    engine.unwrap(hello, part.clear());
+                }
+                case NEED_WRAP -> {
+                    engine.wrap(ByteBuffer.allocate(0), part.clear());
+                    answer.write(part.array(), 0, part.position());
+                }
+                default -> {
+                    return answer.toByteArray();
+                }
+            }
+        }
+        throw new SSLException("the handshake was refused");
+    }
+
+    /** Gathers the first record, and gives way to the {@link SslHandler} that has answered it. */
+    private final class FirstMessage extends ByteToMessageDecoder {
+        private boolean handedOver;
+
+        @Override
+        protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
+            if (handedOver) {
+                // A client may follow its first record with a few bytes, but then it has to wait for the answer.
+                if (in.readableBytes() > 1 << 16) {
+                    context.close();
+                }
+            } else if (in.getByte(in.readerIndex()) != HANDSHAKE_RECORD) {
+                context.close();
+            } else if (in.readableBytes() >= RECORD_HEADER_BYTES) {
+                int length = RECORD_HEADER_BYTES + in.getUnsignedShort(in.readerIndex() + 3);
+                if (in.readableBytes() >= length) {
+                    handedOver = true;
+                    handOver(context, ByteBufUtil.getBytes(in.readSlice(length)));
+                }
+            }
+        }
+
+        private void handOver(ChannelHandlerContext context, byte[] hello) {
+            try {
+                CompletableFuture.supplyAsync(
+                                () -> context.channel().isActive() ? begin(hello, context.alloc()) : null, signers)
+                        .whenCompleteAsync((begun, _) -> carryOn(context, begun), context.executor());
+            } catch (RejectedExecutionException full) {
+                context.close();
+            }
+        }
+
+        private void carryOn(ChannelHandlerContext context, @Nullable Begun begun) {
+            if (begun == null) {
+                context.close();
+            } else if (!context.channel().isActive()) {
+                ReferenceCountUtil.release(begun.handler().engine());
+            } else {
+                context.writeAndFlush(Unpooled.wrappedBuffer(begun.answer()));
+                if (context.isRemoved()) {
+                    ReferenceCountUtil.release(begun.handler().engine());
+                } else {
+                    context.pipeline().replace(this, "ssl", begun.handler());
+                }
+            }
+        }
+    }
+}
