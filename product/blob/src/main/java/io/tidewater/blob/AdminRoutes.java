@@ -36,6 +36,7 @@ record AdminRoutes(ObjectDisk disk, Conditions conditions, Clients clients) {
                 disk.objects().size(),
                 disk.liveBytes(),
                 disk.diskBytes(),
+                conditions.lateAnswers(),
                 clients.requests());
     }
 

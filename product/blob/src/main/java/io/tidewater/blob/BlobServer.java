@@ -8,27 +8,36 @@ import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Path;
-import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
 import java.util.concurrent.Executors;
+import java.util.stream.Collectors;
 import org.eclipse.jetty.http.UriCompliance;
+import org.eclipse.jetty.server.ConnectionFactory;
 import org.eclipse.jetty.server.HttpConfiguration;
 import org.eclipse.jetty.server.HttpConnectionFactory;
 import org.eclipse.jetty.server.Server;
 import org.eclipse.jetty.server.ServerConnector;
+import org.eclipse.jetty.util.HostPort;
 import org.eclipse.jetty.util.component.LifeCycle;
 import org.eclipse.jetty.util.thread.QueuedThreadPool;
 import org.jspecify.annotations.Nullable;
 
 /** A disk-backed stand-in for S3, for development, tests and benchmarks. */
 public final class BlobServer implements AutoCloseable {
-    /** Longer than clients keep an idle connection, so that they never send on one that is just being closed. */
-    private static final Duration IDLE_TIMEOUT = Duration.ofMinutes(10);
-
     private static final int ACCEPT_QUEUE = 4096;
+    private static final int MOST_SELECTORS = 8;
 
     private final ObjectDisk disk;
     private final BlobService service;
-    private final ServerConnector connector;
+    private final Server jetty;
+
+    /** Serves plain HTTP alone. */
+    public static BlobServer start(
+            Path directory, InetSocketAddress listen, Profile profile, @Nullable String secretKey) {
+        return start(directory, listen, null, profile, secretKey);
+    }
 
     /**
      * Returns once the service is listening.
@@ -36,7 +45,37 @@ public final class BlobServer implements AutoCloseable {
      * @param secretKey what requests must be signed with, under any access key id. Only loopback may go without
      */
     public static BlobServer start(
-            Path directory, InetSocketAddress listen, Profile profile, @Nullable String secretKey) {
+            Path directory,
+            InetSocketAddress listen,
+            @Nullable Https https,
+            Profile profile,
+            @Nullable String secretKey) {
+        requireSafe(listen, secretKey);
+        var ports = new ArrayList<>(List.of(new Port(listen, List.of(http()))));
+        if (https != null) {
+            requireSafe(https.listen(), secretKey);
+            ports.add(new Port(https.listen(), List.of(https.connections(), http())));
+        }
+        BlobServer server;
+        try {
+            server = new BlobServer(new ObjectDisk(directory), ports, profile, secretKey);
+        } catch (IOException e) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "cannot open " + directory + ": " + e.getMessage(), e);
+        }
+        try {
+            server.jetty.start();
+        } catch (Exception e) {
+            server.close();
+            String reason = (e.getCause() == null ? e : e.getCause()).getMessage();
+            String where = ports.stream()
+                    .map(port -> port.address.getHostString() + ":" + port.address.getPort())
+                    .collect(Collectors.joining(" and "));
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "cannot listen on " + where + ": " + reason, e);
+        }
+        return server;
+    }
+
+    private static void requireSafe(InetSocketAddress listen, @Nullable String secretKey) {
         if (listen.isUnresolved()) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "cannot resolve the host " + listen.getHostString());
         }
@@ -45,26 +84,11 @@ public final class BlobServer implements AutoCloseable {
                     ErrorCode.BAD_REQUEST,
                     "the blob service needs a secret key to listen on " + listen.getHostString());
         }
-        BlobServer server;
-        try {
-            server = new BlobServer(new ObjectDisk(directory), listen, profile, secretKey);
-        } catch (IOException e) {
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "cannot open " + directory + ": " + e.getMessage(), e);
-        }
-        try {
-            server.connector.getServer().start();
-        } catch (Exception e) {
-            server.close();
-            String reason = (e.getCause() == null ? e : e.getCause()).getMessage();
-            throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE,
-                    "cannot listen on %s:%d: %s".formatted(listen.getHostString(), listen.getPort(), reason),
-                    e);
-        }
-        return server;
     }
 
-    private BlobServer(ObjectDisk disk, InetSocketAddress listen, Profile profile, @Nullable String secretKey) {
+    private record Port(InetSocketAddress address, List<ConnectionFactory> protocols) {}
+
+    private BlobServer(ObjectDisk disk, List<Port> ports, Profile profile, @Nullable String secretKey) {
         this.disk = disk;
         this.service = new BlobService(disk, profile, secretKey);
 
@@ -72,6 +96,21 @@ public final class BlobServer implements AutoCloseable {
         threads.setName("blob-http");
         threads.setVirtualThreadsExecutor(Executors.newVirtualThreadPerTaskExecutor());
         threads.setReservedThreads(0);
+        jetty = new Server(threads);
+        for (Port port : ports) {
+            // A selector for each core, because handshakes run on them.
+            int selectors = Math.min(MOST_SELECTORS, Runtime.getRuntime().availableProcessors());
+            var connector = new ServerConnector(jetty, 1, selectors, port.protocols.toArray(ConnectionFactory[]::new));
+            connector.setHost(port.address.getAddress().getHostAddress());
+            connector.setPort(port.address.getPort());
+            connector.setAcceptQueueSize(ACCEPT_QUEUE);
+            connector.setIdleTimeout(profile.idleTimeout().toMillis());
+            jetty.addConnector(connector);
+        }
+        jetty.setHandler(new HttpEdge(service));
+    }
+
+    private static HttpConnectionFactory http() {
         var http = new HttpConfiguration();
         http.setSendServerVersion(false);
         // To S3, "//" and ".." are just characters of a key, and here no key becomes a file's path.
@@ -81,26 +120,29 @@ public final class BlobServer implements AutoCloseable {
         http.setHeaderCacheSize(0);
         var connections = new HttpConnectionFactory(http);
         connections.setInputBufferSize(64 << 10);
-
-        var jetty = new Server(threads);
-        connector = new ServerConnector(jetty, connections);
-        connector.setHost(listen.getAddress().getHostAddress());
-        connector.setPort(listen.getPort());
-        connector.setAcceptQueueSize(ACCEPT_QUEUE);
-        connector.setIdleTimeout(IDLE_TIMEOUT.toMillis());
-        jetty.addConnector(connector);
-        jetty.setHandler(new HttpEdge(service));
+        return connections;
     }
 
     public URI endpoint() {
-        String host = connector.getHost();
-        return URI.create("http://" + (host.contains(":") ? "[" + host + "]" : host) + ":" + connector.getLocalPort());
+        return endpoints().getFirst();
+    }
+
+    /** The plain one, and then the one with TLS if there is one. */
+    public List<URI> endpoints() {
+        return Arrays.stream(jetty.getConnectors())
+                .map(ServerConnector.class::cast)
+                .map(connector -> URI.create("%s://%s:%d"
+                        .formatted(
+                                connector.getProtocols().contains("ssl") ? "https" : "http",
+                                HostPort.normalizeHost(connector.getHost()),
+                                connector.getLocalPort())))
+                .toList();
     }
 
     @Override
     public void close() {
         try (disk) {
-            LifeCycle.stop(connector.getServer());
+            LifeCycle.stop(jetty);
             service.stop();
         } catch (IOException e) {
             throw new UncheckedIOException(e);

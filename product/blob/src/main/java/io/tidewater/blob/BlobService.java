@@ -55,6 +55,10 @@ final class BlobService {
         return reply;
     }
 
+    Profile profile() {
+        return conditions.profile();
+    }
+
     void stop() {
         clients.healAll();
     }

@@ -12,6 +12,7 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.LongAdder;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,12 +23,14 @@ final class Conditions {
     private static final int READS_PER_SECOND = 5500;
     private static final long LATEST_LANDING_NANOS = Duration.ofSeconds(30).toNanos();
     private static final long DISK_NANOS = Duration.ofMillis(100).toNanos();
+    private static final long LATE_NANOS = Duration.ofMillis(100).toNanos();
     private static final int MOST_BYTES_BEFORE_CUT = 1 << 20;
 
     private final Map<Limited, RateLimit> limits = new ConcurrentHashMap<>();
+    private final LongAdder lateAnswers = new LongAdder();
     private volatile Profile profile;
 
-    private record Limited(String bucket, boolean writes) {}
+    private record Limited(String bucket, boolean writes, Duration allowance) {}
 
     Conditions(Profile profile) {
         this.profile = profile;
@@ -35,6 +38,11 @@ final class Conditions {
 
     Profile profile() {
         return profile;
+    }
+
+    /** Answers that this machine's disk or cores held up for over 100 ms beyond the profile's delay. */
+    long lateAnswers() {
+        return lateAnswers.sum();
     }
 
     void change(Profile next) {
@@ -45,7 +53,7 @@ final class Conditions {
     S3Reply run(String bucket, Operation operation, long arrivalNanos) throws IOException, InterruptedException {
         Profile now = profile;
         Verb verb = operation.verb();
-        Fault fault = !now.limitsRate() || admits(bucket, operation)
+        Fault fault = !now.limitsRate() || admits(bucket, operation, now.allowance())
                 ? now.drawFault(verb, operation.conditional(), ThreadLocalRandom.current())
                 : Fault.SLOW_DOWN;
         if (fault == Fault.LANDS_LATE) {
@@ -73,11 +81,12 @@ final class Conditions {
         }
     }
 
-    private boolean admits(String bucket, Operation operation) {
+    private boolean admits(String bucket, Operation operation, Duration allowance) {
         long now = System.nanoTime();
         return limits.computeIfAbsent(
-                        new Limited(bucket, operation.verb().writes()),
-                        limited -> new RateLimit(limited.writes() ? WRITES_PER_SECOND : READS_PER_SECOND, now))
+                        new Limited(bucket, operation.verb().writes(), allowance),
+                        limited ->
+                                new RateLimit(limited.writes() ? WRITES_PER_SECOND : READS_PER_SECOND, allowance, now))
                 .tryTake(operation.rateCost(), now);
     }
 
@@ -85,21 +94,21 @@ final class Conditions {
      * A usual write starts at once, to leave its whole delay to the disk. A slow one takes effect at a random point, so
      * it is sometimes stored long before its answer and sometimes overtaken, and clients meet both cases.
      */
-    private static S3Reply write(Profile profile, Operation operation, long arrivalNanos)
+    private S3Reply write(Profile profile, Operation operation, long arrivalNanos)
             throws IOException, InterruptedException {
         long bytes = operation.content() == null ? 0 : operation.content().length();
         long delay = drawDelay(profile, operation.verb(), bytes);
         sleepUntil(arrivalNanos + ThreadLocalRandom.current().nextLong(Math.max(1, delay - DISK_NANOS)));
         S3Reply reply = operation.run();
-        sleepUntil(arrivalNanos + delay);
+        answerAt(arrivalNanos + delay);
         return reply;
     }
 
-    private static S3Reply read(Profile profile, Operation operation, long arrivalNanos)
+    private S3Reply read(Profile profile, Operation operation, long arrivalNanos)
             throws IOException, InterruptedException {
         S3Reply reply = operation.run();
         long bytes = operation.verb() == Verb.HEAD ? 0 : reply.length();
-        sleepUntil(arrivalNanos + drawDelay(profile, operation.verb(), bytes));
+        answerAt(arrivalNanos + drawDelay(profile, operation.verb(), bytes));
         return reply;
     }
 
@@ -132,6 +141,13 @@ final class Conditions {
 
     private static long drawDelay(Profile profile, Verb verb, long bytes) {
         return profile.drawDelay(verb, bytes, ThreadLocalRandom.current()).toNanos();
+    }
+
+    private void answerAt(long dueNanos) throws InterruptedException {
+        sleepUntil(dueNanos);
+        if (System.nanoTime() - dueNanos > LATE_NANOS) {
+            lateAnswers.increment();
+        }
     }
 
     private static void sleepUntil(long nanos) throws InterruptedException {

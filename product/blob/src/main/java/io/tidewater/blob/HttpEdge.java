@@ -10,7 +10,9 @@ import java.nio.ByteBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import org.eclipse.jetty.http.HttpField;
+import org.eclipse.jetty.http.HttpFields;
 import org.eclipse.jetty.http.HttpHeader;
+import org.eclipse.jetty.io.Connection;
 import org.eclipse.jetty.io.Content;
 import org.eclipse.jetty.io.EofException;
 import org.eclipse.jetty.server.Handler;
@@ -33,7 +35,10 @@ final class HttpEdge extends Handler.Abstract {
 
     @Override
     public boolean handle(Request request, Response response, Callback done) {
+        // A connection is not idle while its request waits for the profile's delay or the end of a cut.
+        request.addIdleTimeoutListener(_ -> false);
         try (S3Reply reply = answer(request)) {
+            limitConnection(request.getConnectionMetaData().getConnection(), reply, response);
             response.setStatus(reply.status());
             reply.headers().forEach(response.getHeaders()::put);
             response.getHeaders().put(HttpHeader.CONTENT_LENGTH, reply.length());
@@ -46,6 +51,14 @@ final class HttpEdge extends Handler.Abstract {
             done.failed(new EofException(noAnswer));
         }
         return true;
+    }
+
+    private void limitConnection(Connection connection, S3Reply reply, Response response) {
+        Profile profile = service.profile();
+        connection.getEndPoint().setIdleTimeout(profile.idleTimeout().toMillis());
+        if (profile.closesAfter(reply.status(), connection.getMessagesIn())) {
+            response.getHeaders().put(HttpFields.CONNECTION_CLOSE);
+        }
     }
 
     private S3Reply answer(Request request) throws EOFException, InterruptedException, CutOffException {

@@ -14,11 +14,14 @@ public enum Profile {
     NONE(new Latency(0, 0), new Latency(0, 0)),
     /** S3 on a usual day, on a bucket that it has not yet partitioned. */
     S3(new Latency(40, 150), new Latency(20, 90)),
+    /** The same, with nothing that S3 does not promise: little saved-up allowance, and connections that do not last. */
+    S3_STRICT(new Latency(40, 150), new Latency(20, 90)),
     /** S3 on a very bad day. */
     S3_BAD(new Latency(80, 1000), new Latency(40, 500));
 
     private static final double BYTES_PER_MILLI = 80_000;
     private static final double STALL_CHANCE = 0.001;
+    private static final int STRICT_REQUESTS_A_CONNECTION = 100;
 
     private final Latency slowVerbs;
     private final Latency fastVerbs;
@@ -55,7 +58,8 @@ public enum Profile {
             }
         }
         throw new TidewaterException(
-                ErrorCode.BAD_REQUEST, "there is no blob profile \"" + name + "\": choose none, s3 or s3-bad");
+                ErrorCode.BAD_REQUEST,
+                "there is no blob profile \"" + name + "\": choose none, s3, s3-strict or s3-bad");
     }
 
     @Override
@@ -65,6 +69,21 @@ public enum Profile {
 
     boolean limitsRate() {
         return this != NONE;
+    }
+
+    /** How much of its rate a quiet bucket can save up. */
+    Duration allowance() {
+        return Duration.ofMillis(this == S3_STRICT ? 100 : 1000);
+    }
+
+    /** The long one outlasts clients' own, so that they never send on a connection that is just being closed. */
+    Duration idleTimeout() {
+        return this == S3_STRICT ? Duration.ofSeconds(5) : Duration.ofMinutes(10);
+    }
+
+    /** Whether a connection ends with this answer to the last of the requests that it has carried. */
+    boolean closesAfter(int status, long requests) {
+        return this == S3_STRICT && (status == 503 || requests >= STRICT_REQUESTS_A_CONNECTION);
     }
 
     Duration drawDelay(Verb verb, long bytes, RandomGenerator random) {

@@ -114,10 +114,31 @@ class BlobServerTest {
             assertThat(send(server, put.formatted("x-amz-content-sha256: STREAMING-UNSIGNED-PAYLOAD-TRAILER")))
                     .contains("IncompleteBody");
             assertThat(send(server, put.formatted("Content-MD5: AAAA"))).contains("BadDigest");
+            assertThat(send(server, put.formatted("x-amz-checksum-crc32c: AAAAAA==")))
+                    .contains("BadDigest");
+            assertThat(
+                            send(
+                                    server,
+                                    "PUT /lake/b HTTP/1.0\r\nContent-Length: 9\r\nx-amz-checksum-crc32c: 4waSgw==\r\n\r\n123456789"))
+                    .contains(" 200 ");
             assertThat(send(server, "PUT /lake/a HTTP/1.0\r\nContent-Length: 400\r\n\r\nhalf"))
                     .doesNotContain(" 200 ");
             assertThat(send(server, "GET /lake/a HTTP/1.0\r\n\r\n")).contains("NoSuchKey");
         }
+    }
+
+    @Test
+    void theStrictProfileEndsAConnectionAfterAHundredRequestsOrASlowDown() throws IOException {
+        try (var server = BlobServer.start(directory, FREE_PORT, Profile.S3_STRICT, null)) {
+            String undelayed = "GET /_admin/stats HTTP/1.1\r\nHost: localhost\r\n\r\n";
+
+            assertThat(send(server, undelayed.repeat(100)).split("HTTP/1.1 200", -1))
+                    .hasSize(101)
+                    .satisfies(answers -> assertThat(answers[99]).doesNotContain("Connection: close"))
+                    .satisfies(answers -> assertThat(answers[100]).contains("Connection: close"));
+        }
+        assertThat(Profile.S3_STRICT.closesAfter(503, 1)).isTrue();
+        assertThat(Profile.S3.closesAfter(503, 1000)).isFalse();
     }
 
     private static String send(BlobServer server, String request) throws IOException {

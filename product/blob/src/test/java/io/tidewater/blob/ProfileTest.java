@@ -59,13 +59,25 @@ class ProfileTest {
 
     @Test
     void theRateLimitAllowsOneSecondsBurstAndThenItsRate() {
-        var limit = new RateLimit(3500, 0);
+        var limit = new RateLimit(3500, Profile.S3.allowance(), 0);
         long idleNanos = 60_000_000_000L;
 
         assertThat(LongStream.range(0, 9000).filter(_ -> limit.tryTake(1, idleNanos)))
                 .hasSize(3500);
         assertThat(limit.tryTake(351, idleNanos + 100_000_000)).isFalse();
         assertThat(limit.tryTake(350, idleNanos + 100_000_000)).isTrue();
+    }
+
+    @Test
+    void aStrictBucketSavesUpATenthOfASecondAndStillAdmitsABulkDelete() {
+        var limit = new RateLimit(3500, Profile.S3_STRICT.allowance(), 0);
+        long second = 1_000_000_000L;
+
+        assertThat(LongStream.range(0, 9000).filter(_ -> limit.tryTake(1, 60 * second)))
+                .hasSize(350);
+        assertThat(limit.tryTake(1000, 61 * second)).isTrue();
+        assertThat(limit.tryTake(1, 61 * second + second / 10)).isFalse();
+        assertThat(limit.tryTake(1, 61 * second + second / 5)).isTrue();
     }
 
     private Map<Fault, Long> faults(Profile profile, Verb verb) {

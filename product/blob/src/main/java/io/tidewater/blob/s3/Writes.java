@@ -6,6 +6,7 @@ import io.tidewater.blob.disk.StoredObject;
 import io.tidewater.blob.s3.Operation.Verb;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
@@ -13,6 +14,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Predicate;
+import java.util.zip.CRC32C;
+import java.util.zip.CheckedInputStream;
+import java.util.zip.Checksum;
 
 /** PutObject, DeleteObject and DeleteObjects. */
 final class Writes {
@@ -34,18 +38,31 @@ final class Writes {
         if (request.header("content-length").map(Long::parseLong).orElse(0L) > MOST_BYTES) {
             throw new S3Error(400, "EntityTooLarge", "One PUT may have 5 GiB at most.");
         }
-        Content content = disk.receive(request.body());
+        var body = new CheckedInputStream(request.body(), new CRC32C());
+        Content content = disk.receive(body);
         return new Operation(Verb.PUT, 1, isConditional(request), content, () -> {
             checkDigest(request, content);
+            checkCrc(request, body.getChecksum());
             store(diskKey, content, condition);
             return S3Reply.empty(200, Map.of("ETag", Reads.etag(content.md5())));
         });
     }
 
     private static void checkDigest(S3Request request, Content body) {
-        String actual = Base64.getEncoder().encodeToString(HexFormat.of().parseHex(body.md5()));
-        if (!request.header("content-md5").orElse(actual).equals(actual)) {
-            throw new S3Error(400, "BadDigest", "The body does not have the declared Content-MD5.");
+        check(request, "content-md5", HexFormat.of().parseHex(body.md5()));
+    }
+
+    private static void checkCrc(S3Request request, Checksum crc) {
+        check(
+                request,
+                "x-amz-checksum-crc32c",
+                ByteBuffer.allocate(4).putInt((int) crc.getValue()).array());
+    }
+
+    private static void check(S3Request request, String header, byte[] digest) {
+        String actual = Base64.getEncoder().encodeToString(digest);
+        if (!request.header(header).orElse(actual).equals(actual)) {
+            throw new S3Error(400, "BadDigest", "The body does not have the declared " + header + ".");
         }
     }
 
