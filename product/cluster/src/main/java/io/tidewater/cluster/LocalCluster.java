@@ -20,10 +20,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.BooleanSupplier;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -50,6 +52,7 @@ public final class LocalCluster implements AutoCloseable {
     private final Member blob;
     private final List<Member> nodes = new ArrayList<>();
     private final List<Integer> spareCpus;
+    private final @Nullable Credentials credentials;
     private @Nullable FileChannel lock;
 
     public LocalCluster(ClusterOptions options) {
@@ -59,24 +62,44 @@ public final class LocalCluster implements AutoCloseable {
                 : IntStream.concat(IntStream.range(0, options.nodes()), IntStream.of(ClusterOptions.BLOB_PORT_OFFSET))
                         .mapToObj(offset -> options.port() + offset)
                         .toList();
+        credentials = options.tls() ? new Credentials(options.dir().resolve("tls")) : null;
         var cores = Cores.ofThisProcess();
+        List<String> blobCommand = Jvm.command(blobJvmFlags(), Services.class.getName(), List.of("blob"));
         blob = new Member(
                         "blob",
                         ports.getLast(),
                         options.dir(),
-                        command("blob", options.blobCores(), cores, List.of()),
+                        pinned(blobCommand, cores.take(options.blobCores())),
                         Map.of())
                 .set("profile", options.blobProfile());
+        String endpoint = credentials == null ? blob.url() : serveTls(blob, credentials, ports);
+        List<String> nodeCommand =
+                Jvm.nodeCommand(options.nodeBuild(), nodeJvmFlags(), Services.class.getName(), List.of("node"));
         for (int i = 0; i < options.nodes(); i++) {
             String name = "node-" + i;
-            List<String> command = command("node", options.nodeCores(), cores, nodeJvmFlags());
+            List<String> command = pinned(nodeCommand, cores.take(options.nodeCores()));
             Member node = new Member(name, ports.get(i), options.dir(), command, storeVariables(name))
-                    .set("store", STORE)
-                    .set("endpoint", blob.url());
+                    .set("store", store())
+                    .set("endpoint", endpoint);
+            if (credentials != null) {
+                credentials.nodeSettings().forEach(node::set);
+            }
             options.nodeSettings().forEach(node::set);
             nodes.add(node);
         }
         spareCpus = cores.spare();
+    }
+
+    /** Returns the blob service's second URL, which only nodes use. */
+    private static String serveTls(Member blob, Credentials credentials, List<Integer> taken) {
+        int port = Ports.free(taken.size() + 1).stream()
+                .filter(free -> !taken.contains(free))
+                .findFirst()
+                .orElseThrow();
+        blob.set("tls-listen", HOST + ":" + port)
+                .set("tls-cert", credentials.certificate().toString())
+                .set("tls-key", credentials.key().toString());
+        return "https://" + HOST + ":" + port;
     }
 
     /** Starts every process, and returns once all nodes share the shards. A failed start leaves nothing running. */
@@ -114,7 +137,7 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every node sees all the others, and no shard is unserved or about to move. */
     public void awaitSettled() {
-        try (var transport = new HttpTransport(HttpOptions.defaults())) {
+        try (var transport = new HttpTransport(httpOptions())) {
             await(
                     "the nodes to share the shards",
                     members(),
@@ -124,6 +147,30 @@ public final class LocalCluster implements AutoCloseable {
 
     public Path dir() {
         return options.dir();
+    }
+
+    /** Absent without TLS. */
+    public Optional<Credentials> credentials() {
+        return Optional.ofNullable(credentials);
+    }
+
+    /** The token and the certificate that a client needs, if any. */
+    public HttpOptions httpOptions() {
+        return credentials == null
+                ? HttpOptions.defaults()
+                : HttpOptions.defaults().withToken(credentials.token()).withCaFile(credentials.certificate());
+    }
+
+    /** {@link #STORE}, and then any further buckets. */
+    public String store() {
+        return IntStream.range(0, options.buckets())
+                .mapToObj(i -> i == 0 ? STORE : "s3://" + BUCKET + "-" + i + "/dev")
+                .collect(Collectors.joining(","));
+    }
+
+    /** How many cores the members are not confined to, or all of them if that leaves none. */
+    public int spareCores() {
+        return spareCpus.isEmpty() ? Runtime.getRuntime().availableProcessors() : spareCpus.size();
     }
 
     public Member blob() {
@@ -156,7 +203,11 @@ public final class LocalCluster implements AutoCloseable {
     public Map<String, String> environment() {
         var variables = new TreeMap<>(storeVariables("client"));
         variables.put("TIDEWATER_URL", String.join(",", urls()));
-        variables.put("TIDEWATER_STORE", STORE);
+        variables.put("TIDEWATER_STORE", store());
+        if (credentials != null) {
+            variables.put("TIDEWATER_TOKEN", credentials.token());
+            variables.put("TIDEWATER_CA_FILE", credentials.certificate().toString());
+        }
         return variables;
     }
 
@@ -179,31 +230,37 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private List<String> command(String role, int coreCount, Cores cores, List<String> extraFlags) {
-        var flags = new ArrayList<String>();
-        if (coreCount > 0) {
-            // Two fifths are left for buffers, code and stacks outside the heap.
-            flags.add("-Xmx" + coreCount * MEBIBYTES_A_CORE * 3 / 5 + "m");
-        } else {
-            flags.add("-XX:MaxRAMPercentage=" + Math.clamp(60 / (options.nodes() + 1), 1, 25));
-        }
-        flags.addAll(extraFlags);
-        var command = new ArrayList<>(Cores.pinTo(cores.take(coreCount)));
-        command.addAll(Jvm.command(flags, Services.class.getName(), List.of(role)));
-        return command;
+    private static List<String> pinned(List<String> command, List<Integer> cpus) {
+        return Stream.concat(Cores.pinTo(cpus).stream(), command.stream()).toList();
     }
 
-    /** The launcher says where the nodes' ahead-of-time cache is. */
+    private String heapLimit(int cores) {
+        // Two fifths are left for buffers, code and stacks outside the heap.
+        return cores > 0
+                ? "-Xmx" + cores * MEBIBYTES_A_CORE * 3 / 5 + "m"
+                : "-XX:MaxRAMPercentage=" + Math.clamp(60 / (options.nodes() + 1), 1, 25);
+    }
+
+    /** Its heap holds only an index and the bodies in flight, so more cores bring no more of it. */
+    private List<String> blobJvmFlags() {
+        var flags = new ArrayList<>(List.of(heapLimit(Math.min(options.blobCores(), 3))));
+        if (options.blobCores() > 0) {
+            // It is being measured against, and like a node must not stop to compile when a burst comes.
+            flags.addAll(Jvm.nodeFlags());
+            flags.add("-Xms2g");
+        }
+        return flags;
+    }
+
     private List<String> nodeJvmFlags() {
-        Stream<String> cache =
-                Stream.ofNullable(System.getProperty("tidewater.nodeCache")).map("-XX:AOTCache="::concat);
-        // A heap that starts small is collected in the middle of a burst, again and again, before it has grown.
-        Stream<String> heap = options.nodeCores() > 0
-                ? Stream.of("-Xms" + options.nodeCores() * MEBIBYTES_A_CORE / 3 + "m")
-                : Stream.empty();
-        return Stream.of(Jvm.nodeFlags().stream(), heap, cache, options.nodeJvmFlags().stream())
-                .flatMap(flags -> flags)
-                .toList();
+        var flags = new ArrayList<>(List.of(heapLimit(options.nodeCores())));
+        if (options.nodeCores() > 0) {
+            // A heap that starts small is collected in the middle of a burst, again and again, before it has grown.
+            flags.add("-Xms" + options.nodeCores() * MEBIBYTES_A_CORE / 3 + "m");
+        }
+        credentials().map(Credentials::trustFlags).ifPresent(flags::addAll);
+        flags.addAll(options.nodeJvmFlags());
+        return flags;
     }
 
     /** The blob service counts requests by access key id, and on loopback it checks no signature. */

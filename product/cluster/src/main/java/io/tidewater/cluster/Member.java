@@ -50,8 +50,9 @@ public final class Member {
     }
 
     /** Where it listens. */
-    public String url() {
-        return "http://" + LocalCluster.HOST + ":" + port;
+    public synchronized String url() {
+        boolean onlyTls = settings.containsKey("tls-cert") && !settings.containsKey("tls-listen");
+        return (onlyTls ? "https://" : "http://") + LocalCluster.HOST + ":" + port;
     }
 
     /** Where it tells others to reach it, which is how routes name it. */

@@ -1,6 +1,7 @@
 package io.tidewater.bench;
 
 import io.tidewater.bench.load.Part;
+import io.tidewater.bench.workload.WorkloadFile;
 import io.tidewater.store.s3.S3Store;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -14,10 +15,12 @@ import org.jspecify.annotations.Nullable;
  * What to run, and against what. Start from {@link #builder}.
  *
  * @param seed replaces the workload's
+ * @param rehearsed whether the load warms its own code first, without which its waits are no measure of the cluster
  * @param url an existing cluster's nodes, separated by commas; absent to start a cluster
  * @param stores opens an existing cluster's {@code s3://BUCKET}, to read receipts
  * @param nodeCores confines each node of the bench's own cluster; 0 for no limit
  * @param nodeSettings for the bench's own cluster, by the names of the {@code node} command's flags
+ * @param nodeBuild another build, whose nodes the bench runs in place of its own
  * @param keep a new directory to run in and leave behind; with {@code url}, the tables are left too
  * @param share this machine's, when the load comes from several
  * @param checked the tables that this machine checks, when several share that work
@@ -26,6 +29,8 @@ import org.jspecify.annotations.Nullable;
 public record BenchOptions(
         Path workload,
         @Nullable Long seed,
+        Deployment deployment,
+        boolean rehearsed,
         @Nullable Path report,
         @Nullable String url,
         @Nullable String token,
@@ -34,6 +39,7 @@ public record BenchOptions(
         int nodeCores,
         Map<String, String> nodeSettings,
         List<String> nodeJvmFlags,
+        @Nullable Path nodeBuild,
         @Nullable Path keep,
         @Nullable Share share,
         Part checked,
@@ -47,6 +53,10 @@ public record BenchOptions(
     /** One machine's part of the load. Time 0 is {@code start} on every machine. */
     public record Share(Part part, Instant start, Path file) {}
 
+    WorkloadFile readWorkload() {
+        return deployment.applyTo(WorkloadFile.read(workload, seed));
+    }
+
     public static Builder builder(Path workload) {
         return new Builder(workload);
     }
@@ -55,6 +65,9 @@ public record BenchOptions(
     public static final class Builder {
         private final Path workload;
         private @Nullable Long seed;
+        private Deployment deployment = Deployment.PLAIN;
+        private boolean rehearsed;
+        private @Nullable Path nodeBuild;
         private @Nullable Path report;
         private @Nullable String url;
         private @Nullable String token;
@@ -74,6 +87,21 @@ public record BenchOptions(
 
         public Builder seed(@Nullable Long seed) {
             this.seed = seed;
+            return this;
+        }
+
+        public Builder deployment(Deployment deployment) {
+            this.deployment = deployment;
+            return this;
+        }
+
+        public Builder rehearsed(boolean rehearsed) {
+            this.rehearsed = rehearsed;
+            return this;
+        }
+
+        public Builder nodeBuild(@Nullable Path nodeBuild) {
+            this.nodeBuild = nodeBuild;
             return this;
         }
 
@@ -141,6 +169,8 @@ public record BenchOptions(
             return new BenchOptions(
                     workload,
                     seed,
+                    deployment,
+                    rehearsed,
                     report,
                     url,
                     token,
@@ -149,6 +179,7 @@ public record BenchOptions(
                     nodeCores,
                     nodeSettings,
                     nodeJvmFlags,
+                    nodeBuild,
                     keep,
                     share,
                     checked,

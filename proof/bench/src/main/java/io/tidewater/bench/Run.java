@@ -26,8 +26,9 @@ import io.tidewater.bench.rig.Rig;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.bench.workload.WorkloadFile;
 import io.tidewater.client.Tidewater;
-import io.tidewater.client.http.HttpOptions;
 import io.tidewater.cluster.ClusterOptions;
+import io.tidewater.cluster.LocalCluster;
+import io.tidewater.cluster.Member;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.time.Duration;
@@ -44,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** The steps of one run, and the processes and files that they leave to be cleared away. */
 final class Run implements AutoCloseable {
     /** The blob service must never be what limits a run. */
-    private static final int BLOB_CORES = 4;
+    private static final int BLOB_CORES = 6;
 
     private static final Duration SETUP_LIMIT = Duration.ofMinutes(10);
 
@@ -89,6 +90,9 @@ final class Run implements AutoCloseable {
                 .withBlobProfile(workload.blobProfile())
                 .withNodeSettings(settings)
                 .withNodeJvmFlags(options.nodeJvmFlags())
+                .withTls(options.deployment().tls())
+                .withBuckets(options.deployment().buckets())
+                .withNodeBuild(options.nodeBuild())
                 .withCores(options.nodeCores(), options.nodeCores() == 0 ? 0 : BLOB_CORES);
     }
 
@@ -104,18 +108,13 @@ final class Run implements AutoCloseable {
                 ? OwnRig.NAMESPACE
                 : "bench_" + Objects.requireNonNullElseGet(start, Instant::now).toEpochMilli();
         narrator.preparing(namespace);
-        fleet.launch(plan, file.json(), accessTo(namespace), part, dir.path(), rig.loadPrefix());
-        if (!fleet.awaitReady(start == null ? Instant.now().plus(SETUP_LIMIT) : start.minus(LEAD))) {
-            String limit = start == null ? "after " + SETUP_LIMIT.toMinutes() + " minutes" : "by the start time";
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "the tables and streams were not ready " + limit);
-        }
+        prepare(accessTo(namespace), part, start);
         RunClock clock = start == null ? RunClock.startingIn(LEAD) : RunClock.startingAt(start);
         fleet.start(clock);
         rig.startFaults(clock);
         narrator.offering(fleet.pids().size());
         List<Sample> samples;
-        try (var probe =
-                new Probe(HttpOptions.defaults().withToken(options.token()).withCaFile(options.caFile()))) {
+        try (var probe = new Probe(rig.httpOptions())) {
             samples = new Monitor(rig, probe, fleet.pids()).watch(clock, fleet::isRunning, sample -> {
                 narrator.sampled(sample);
                 fleet.newReceipts().forEach(receipts::watch);
@@ -127,11 +126,27 @@ final class Run implements AutoCloseable {
         return recording;
     }
 
+    /** Returns once the load processes are warm, every table exists and every stream is open. */
+    private void prepare(Access access, Part part, @Nullable Instant start) throws IOException, InterruptedException {
+        var throwaway = ClusterOptions.in(dir.path().resolve("rehearsal"))
+                .withNodes(1)
+                .withTls(rig.urls().getFirst().startsWith("https:"));
+        try (LocalCluster stage = options.rehearsed() ? new LocalCluster(throwaway).start() : null) {
+            Access rehearsal =
+                    stage == null ? null : Access.of(stage.urls(), Map.of(), "rehearsal", stage.httpOptions());
+            fleet.launch(plan, file.json(), access, rehearsal, part, dir.path(), rig.loadPrefix());
+            if (!fleet.awaitReady(start == null ? Instant.now().plus(SETUP_LIMIT) : start.minus(LEAD))) {
+                String limit = start == null ? "after " + SETUP_LIMIT.toMinutes() + " minutes" : "by the start time";
+                throw new TidewaterException(ErrorCode.UNAVAILABLE, "the tables and streams were not ready " + limit);
+            }
+            if (stage != null) {
+                stage.members().forEach(Member::kill);
+            }
+        }
+    }
+
     private Access accessTo(String namespace) {
-        String caFile = options.caFile() == null
-                ? null
-                : options.caFile().toAbsolutePath().toString();
-        return new Access(rig.urls(), rig.shortcuts(), namespace, caFile, options.token());
+        return Access.of(rig.urls(), rig.shortcuts(), namespace, rig.httpOptions());
     }
 
     Report check(List<Recording> recordings) throws IOException {
@@ -194,7 +209,15 @@ final class Run implements AutoCloseable {
             settings.put("nodes", Integer.toString(cluster.nodes()));
             settings.put("node_cores", Integer.toString(cluster.nodeCores()));
             settings.put("blob", cluster.blobProfile());
+            settings.put("buckets", Integer.toString(cluster.buckets()));
             cluster.nodeSettings().forEach((key, value) -> settings.put("node." + key, value));
+        }
+        settings.put("tls", Boolean.toString(rig.urls().getFirst().startsWith("https:")));
+        if (options.deployment().partitionBy() != null) {
+            settings.put("partition_by", String.join(", ", options.deployment().partitionBy()));
+        }
+        if (options.nodeBuild() != null) {
+            settings.put("node_build", options.nodeBuild().toString());
         }
         if (!options.nodeJvmFlags().isEmpty()) {
             settings.put("node_jvm_flags", String.join(" ", options.nodeJvmFlags()));

@@ -30,6 +30,8 @@ class BenchTest {
               'abandon': {'share': 0.3, 'after_ms': [0, 100], 'retry_share': 1, 'retry_after_ms': [0, 100]}}],
             'reads': [{'per_s': 2, 'pick': 'uniform', 'columns': 'all'}, {'per_s': 1, 'pick': 'traffic', 'last_s': 1}]""";
 
+    private static final Deployment DEPLOYED_WITHOUT_DELAYS = new Deployment(true, null, 8, List.of("day(due_at)"));
+
     @TempDir
     Path dir;
 
@@ -48,7 +50,12 @@ class BenchTest {
         Path json = dir.resolve("report.json");
 
         Report report = Bench.run(
-                BenchOptions.builder(workload).nodeCores(0).report(json).build(), _ -> {});
+                BenchOptions.builder(workload)
+                        .deployment(DEPLOYED_WITHOUT_DELAYS)
+                        .nodeCores(0)
+                        .report(json)
+                        .build(),
+                _ -> {});
 
         assertThat(report.problems()).isEmpty();
         assertThat(report.rowsAcknowledged()).isEqualTo(report.rowsOffered()).isBetween(1190L, 1210L);

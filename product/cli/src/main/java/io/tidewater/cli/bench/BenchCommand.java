@@ -21,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 
 @Command(
@@ -31,7 +32,7 @@ import picocli.CommandLine.Option;
         },
         footer = {
             "tidewater bench --workload workloads/small.json",
-            "tidewater bench --workload workloads/short.json --set shards=24 --report short.json",
+            "tidewater bench --workload workloads/dense.json --deployed --report dense.json",
             "tidewater bench --workload workloads/small.json --url http://127.0.0.1:7400"
         })
 public final class BenchCommand extends Action {
@@ -43,6 +44,15 @@ public final class BenchCommand extends Action {
 
     @Option(names = "--seed", paramLabel = "N", description = "Replaces the workload's seed.")
     private @Nullable Long seed;
+
+    @Mixin
+    private DeploymentFlags deploymentFlags = new DeploymentFlags();
+
+    @Option(
+            names = "--node-build",
+            paramLabel = "DIR",
+            description = "Run the nodes of this other built checkout or unpacked tarball.")
+    private @Nullable Path nodeBuild;
 
     @Option(
             names = "--node-cores",
@@ -143,6 +153,9 @@ public final class BenchCommand extends Action {
     private BenchOptions.Builder options(Terminal terminal) {
         return BenchOptions.builder(workload)
                 .seed(seed)
+                .deployment(deploymentFlags.deployment())
+                .rehearsed(true)
+                .nodeBuild(nodeBuild)
                 .report(report)
                 .keep(keep)
                 .nodeCores(nodeCores)
@@ -165,10 +178,13 @@ public final class BenchCommand extends Action {
         needs("--part-file", "--part");
         needs("--merge", "--clock-skew", "--check");
         needs("--endpoint", "--store");
-        excludes("--url", "--node-cores", "--set", "--node-jvm-flag");
+        excludes("--url", "--node-cores", "--set", "--node-jvm-flag", "--node-build", "--blob", "--buckets");
         excludes("--part", "--merge", "--report");
         if (nodeCores < 0) {
             throw badUsage("--node-cores cannot be negative");
+        }
+        if (deploymentFlags.deployment().buckets() < 1) {
+            throw badUsage("--buckets must be at least 1");
         }
         var _ = NodeFlags.resolve(spec, settings, Map.of());
     }

@@ -6,7 +6,6 @@ import io.tidewater.cluster.LocalCluster;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.GeneralSecurityException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,7 +19,7 @@ public final class Rehearsal {
 
     private Rehearsal() {}
 
-    public static void main(String[] arguments) throws IOException, InterruptedException, GeneralSecurityException {
+    public static void main(String[] arguments) throws IOException, InterruptedException {
         List<String> recording = List.of(arguments).subList(1, arguments.length);
         Path dir = Files.createTempDirectory("tidewater-rehearsal");
         try {
@@ -48,8 +47,7 @@ public final class Rehearsal {
     }
 
     /** In a JVM of its own, because every command pays to load each class that was recorded. */
-    private static void trainClient(Path dir, List<String> java)
-            throws IOException, InterruptedException, GeneralSecurityException {
+    private static void trainClient(Path dir, List<String> java) throws IOException, InterruptedException {
         try (LocalCluster cluster = new LocalCluster(ClusterOptions.in(dir).withNodes(1)).start();
                 var doorman = new TlsDoorman(dir)) {
             var command = new ArrayList<>(java);

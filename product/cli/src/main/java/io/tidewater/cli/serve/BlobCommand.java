@@ -1,5 +1,7 @@
 package io.tidewater.cli.serve;
 
+import io.tidewater.blob.BlobServer;
+import io.tidewater.blob.Https;
 import io.tidewater.blob.Profile;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.Exit;
@@ -7,9 +9,11 @@ import io.tidewater.cli.command.Secrets;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cluster.Services;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.nio.file.Path;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
 
@@ -27,7 +31,7 @@ public final class BlobCommand extends Action {
     @Option(
             names = "--profile",
             paramLabel = "NAME",
-            description = "The delays and faults to add: none, s3 or s3-bad. Default: none.")
+            description = "The delays and faults to add: none, s3, s3-strict or s3-bad. Default: none.")
     private Profile profile = Profile.NONE;
 
     @Option(
@@ -37,17 +41,38 @@ public final class BlobCommand extends Action {
                     + " Listening anywhere but on loopback needs one.")
     private @Nullable Path secretKeyFile;
 
+    @ArgGroup(exclusive = false)
+    private @Nullable TlsFlags tls;
+
+    private static final class TlsFlags {
+        @Option(
+                names = "--tls-listen",
+                required = true,
+                paramLabel = "HOST:PORT",
+                description = "A second port, with TLS.")
+        private String listen = "";
+
+        @Option(names = "--tls-cert", required = true, paramLabel = "FILE", description = "Its PEM certificate chain.")
+        private Path certificate = Path.of("");
+
+        @Option(names = "--tls-key", required = true, paramLabel = "FILE", description = "Its PEM private key.")
+        private Path key = Path.of("");
+    }
+
     @Override
     public Exit run(Terminal terminal) throws IOException {
-        if (!listen.matches("([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+]):\\d{1,5}")) {
-            throw badUsage("write --listen as HOST:PORT, such as 127.0.0.1:7499");
-        }
+        Https https = tls == null ? null : new Https(address("--tls-listen", tls.listen), tls.certificate, tls.key);
+        String secretKey = Secrets.read(secretKeyFile, "TIDEWATER_BLOB_SECRET_KEY", terminal);
         Services.runBlob(
-                dir,
-                listen,
-                profile,
-                Secrets.read(secretKeyFile, "TIDEWATER_BLOB_SECRET_KEY", terminal),
+                BlobServer.start(dir, address("--listen", listen), https, profile, secretKey),
                 url -> report(terminal, Map.of("ready", true, "url", url), "ready at " + url));
         return Exit.DONE;
+    }
+
+    private InetSocketAddress address(String flag, String text) {
+        if (!text.matches("([A-Za-z0-9.-]+|\\[[0-9A-Fa-f:]+]):\\d{1,5}")) {
+            throw badUsage("write " + flag + " as HOST:PORT, such as 127.0.0.1:7499");
+        }
+        return Services.socketAddress(text);
     }
 }

@@ -41,7 +41,7 @@ public final class DevCommand extends Action {
     @Option(
             names = "--blob-profile",
             paramLabel = "NAME",
-            description = "The store's delays and faults: none, s3 or s3-bad. Default: none.")
+            description = "The store's delays and faults: none, s3, s3-strict or s3-bad. Default: none.")
     private Profile blobProfile = Profile.NONE;
 
     @Option(

@@ -2,6 +2,7 @@ package io.tidewater.bench.load;
 
 import com.fasterxml.jackson.annotation.JsonIgnore;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.routing.Transport;
 import java.nio.file.Path;
 import java.util.List;
@@ -21,6 +22,20 @@ public record Access(
         String namespace,
         @Nullable String caFile,
         @JsonIgnore @Nullable String token) {
+
+    public static Access of(List<String> urls, Map<String, String> shortcuts, String namespace, HttpOptions http) {
+        Path caFile = http.caFile();
+        return new Access(
+                urls,
+                shortcuts,
+                namespace,
+                caFile == null ? null : caFile.toAbsolutePath().toString(),
+                http.token());
+    }
+
+    Access in(String otherNamespace) {
+        return new Access(urls, shortcuts, otherNamespace, caFile, token);
+    }
 
     Access withToken(@Nullable String bearer) {
         return new Access(urls, shortcuts, namespace, caFile, bearer);

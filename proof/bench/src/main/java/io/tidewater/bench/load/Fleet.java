@@ -23,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /** One machine's load processes, as the bench sees them. */
 public final class Fleet implements AutoCloseable {
@@ -54,9 +55,17 @@ public final class Fleet implements AutoCloseable {
     /**
      * Starts the processes, each with its share of this machine's part.
      *
+     * @param rehearsal a throwaway cluster on which they warm up first
      * @param prefix what goes before each process's command
      */
-    public void launch(Plan plan, String workload, Access access, Part machine, Path dir, List<String> prefix)
+    public void launch(
+            Plan plan,
+            String workload,
+            Access access,
+            @Nullable Access rehearsal,
+            Part machine,
+            Path dir,
+            List<String> prefix)
             throws IOException {
         int count = processesFor(plan, machine);
         // Each stands in for thousands of machines, and like a node must not stop to compile when a burst comes.
@@ -68,17 +77,20 @@ public final class Fleet implements AutoCloseable {
                 "-XX:ActiveProcessorCount="
                         + Math.max(2, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), count)),
                 "-XX:+UseG1GC",
-                "-XX:MaxGCPauseMillis=20",
-                "-Dsun.net.httpserver.nodelay=true");
+                "-XX:MaxGCPauseMillis=20");
         for (int i = 0; i < count; i++) {
             var desk = new Desk(Files.createDirectories(dir.resolve("load-" + i)));
-            CborFiles.write(desk.assignment(), new Assignment(workload, access, machine.divided(i, count)));
+            CborFiles.write(desk.assignment(), new Assignment(workload, access, rehearsal, machine.divided(i, count)));
             var command = new ArrayList<>(prefix);
             command.addAll(Jvm.command(
                     flags, LoadProcess.class.getName(), List.of(desk.dir().toString())));
             Path log = dir.resolve("load-" + i + ".log");
             var builder = new ProcessBuilder(command).redirectErrorStream(true).redirectOutput(log.toFile());
             builder.environment().compute(LoadProcess.TOKEN_VARIABLE, (_, _) -> access.token());
+            builder.environment()
+                    .compute(
+                            LoadProcess.REHEARSAL_TOKEN_VARIABLE,
+                            (_, _) -> rehearsal == null ? null : rehearsal.token());
             members.add(new Member(Tether.start(builder), desk, desk.receipts(), log));
         }
     }

@@ -11,13 +11,16 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 
 /** The main class of a load process. Its one argument is its {@link Desk}. */
 public final class LoadProcess {
     static final String TOKEN_VARIABLE = "TIDEWATER_TOKEN";
+    static final String REHEARSAL_TOKEN_VARIABLE = "TIDEWATER_REHEARSAL_TOKEN";
     static final Duration POLL = Duration.ofMillis(20);
 
-    record Assignment(String workload, Access access, Part part) {}
+    record Assignment(
+            String workload, Access access, @Nullable Access rehearsal, Part part) {}
 
     /** The directory through which one load process and the bench talk. The files appear in this order. */
     record Desk(Path dir) {
@@ -57,7 +60,13 @@ public final class LoadProcess {
         Priority.lowerOptimizingCompiler();
         Assignment assignment = CborFiles.read(desk.assignment(), Assignment.class);
         var plan = new Plan(WorkloadFile.parse(assignment.workload()).workload());
-        Rehearsal.run(plan).failures().forEach(failure -> System.err.println("in rehearsal, " + failure));
+        Access rehearsal = assignment.rehearsal();
+        if (rehearsal != null) {
+            Access own = rehearsal
+                    .withToken(System.getenv(REHEARSAL_TOKEN_VARIABLE))
+                    .in(rehearsal.namespace() + "_" + assignment.part().index());
+            Rehearsal.run(plan, own).failures().forEach(failure -> System.err.println("in rehearsal, " + failure));
+        }
         var load = new Load(
                 plan,
                 assignment.part(),

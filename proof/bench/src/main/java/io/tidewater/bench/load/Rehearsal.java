@@ -7,40 +7,36 @@ import io.tidewater.bench.workload.Range;
 import io.tidewater.bench.workload.Schedule;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.bench.workload.Workload.BackgroundRead;
+import io.tidewater.bench.workload.Workload.BaseRead;
 import io.tidewater.bench.workload.Workload.Burst;
 import io.tidewater.bench.workload.Workload.Group;
 import io.tidewater.bench.workload.Workload.Jobs;
 import io.tidewater.bench.workload.Workload.Pick;
 import io.tidewater.bench.workload.Workload.Scope;
-import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
-import java.util.Map;
 
 /**
- * Runs a quick miniature of a workload against a {@link StandIn}, so that a load process has compiled its generators and
+ * Runs a quick miniature of a workload against a throwaway node, so that a load process has compiled its generators and
  * the client before time 0. In real life each of 2,000 clients starts on a machine of its own, and does not queue behind
  * the others for an interpreter. The cluster under test sees none of this.
  */
 final class Rehearsal {
     private static final int MAX_TABLES = 200;
     private static final int MAX_JOBS = 40;
-    private static final int MAX_ROWS_PER_SECOND = 50_000;
+    private static final int MAX_ROWS_PER_SECOND = 20_000;
     private static final int MAX_CLIENTS_A_BURST = 100;
     private static final long FLUSH_MICROS = 50_000;
-    private static final long BURST_MICROS = 100_000;
+    private static final long BURST_MICROS = 200_000;
 
     private Rehearsal() {}
 
-    static History run(Plan plan) throws IOException, InterruptedException {
-        try (var standIn = new StandIn()) {
-            var access = new Access(List.of(standIn.url()), Map.of(), "rehearsal", null, null);
-            return new Load(new Plan(miniature(plan)), Part.WHOLE, access, _ -> {})
-                    .run(RunClock.startingIn(Duration.ZERO));
-        }
+    static History run(Plan plan, Access throwaway) throws InterruptedException {
+        return new Load(new Plan(miniature(plan)), Part.WHOLE, throwaway, _ -> {})
+                .run(RunClock.startingIn(Duration.ZERO));
     }
 
-    /** From half a second to three, since a small workload needs little and may be on a small machine. */
+    /** From one second to six, since a small workload needs little and may be on a small machine. */
     private static Workload miniature(Plan plan) {
         Workload real = plan.workload();
         int bursts = Math.clamp((plan.arrivals().size() + plan.jobs().size()) / 50, 5, 30);
@@ -58,7 +54,15 @@ final class Rehearsal {
                 Math.min(real.rowsPerSecond(), MAX_ROWS_PER_SECOND),
                 real.groups().stream().limit(4).map(Rehearsal::miniature).toList(),
                 List.of(),
-                List.of(new Burst(schedule, clients, 0, Pick.UNIFORM, null, new Range(1, 1), null, null)),
+                List.of(new Burst(
+                        schedule,
+                        clients,
+                        0,
+                        Pick.UNIFORM,
+                        null,
+                        new Range(1, 1),
+                        null,
+                        new BaseRead(0.1, new Scope(BURST_MICROS, true)))),
                 List.of(new BackgroundRead(20, Pick.UNIFORM, null, new Scope(0L, false))),
                 List.of());
     }
@@ -72,6 +76,7 @@ final class Rehearsal {
                 real.share(),
                 real.skew(),
                 real.columns(),
+                List.of(),
                 jobs == null
                         ? null
                         : new Jobs(

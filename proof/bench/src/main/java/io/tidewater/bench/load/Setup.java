@@ -60,7 +60,7 @@ final class Setup {
                         dataset.nameOf(table),
                         dataset.makerOf(table).schema(),
                         table.group().tablets(),
-                        List.of())
+                        table.group().partitionBy())
                 .thenAccept(reply -> created.put(table.number(), reply.definition()));
     }
 

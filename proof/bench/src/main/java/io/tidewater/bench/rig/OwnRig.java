@@ -14,6 +14,7 @@ import io.tidewater.blob.BlobStats;
 import io.tidewater.blob.Profile;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.cluster.ClusterOptions;
+import io.tidewater.cluster.Credentials;
 import io.tidewater.cluster.LocalCluster;
 import io.tidewater.cluster.Member;
 import io.tidewater.cluster.Ports;
@@ -26,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
+import javax.net.ssl.SSLContext;
 
 /** A cluster that the bench starts for one run, and so can harm and measure. */
 public final class OwnRig implements Rig {
@@ -34,7 +36,7 @@ public final class OwnRig implements Rig {
     private final Plan plan;
     private final LocalCluster cluster;
     private final BlobAdmin blob;
-    private final Probe probe = new Probe(HttpOptions.defaults());
+    private final Probe probe;
     private final List<Victim> nodes = new ArrayList<>();
     private final List<PeerProxy> proxies = new ArrayList<>();
     private final List<ProcessMeter> nodeMeters = new ArrayList<>();
@@ -45,14 +47,17 @@ public final class OwnRig implements Rig {
     public OwnRig(Plan plan, ClusterOptions options, BiConsumer<Long, String> narration) {
         this.plan = plan;
         this.cluster = new LocalCluster(options);
+        this.probe = new Probe(cluster.httpOptions());
         this.blob = new BlobAdmin(URI.create(cluster.blob().url()), null);
         boolean proxied = plan.workload().faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.CUT_PEERS);
         var proxyPorts = new ArrayList<>(proxied ? Ports.free(2 * options.nodes() + 1) : List.<Integer>of());
         cluster.members().forEach(member -> proxyPorts.remove(Integer.valueOf(member.port())));
+        Optional<SSLContext> tls = cluster.credentials().map(Credentials::context);
         var cuts = new Cuts();
         for (Member node : cluster.nodes()) {
-            Optional<PeerProxy> proxy =
-                    proxied ? Optional.of(new PeerProxy(proxyPorts.removeLast(), node.port(), cuts)) : Optional.empty();
+            Optional<PeerProxy> proxy = proxied
+                    ? Optional.of(new PeerProxy(proxyPorts.removeLast(), node.port(), cuts, tls))
+                    : Optional.empty();
             proxy.ifPresent(proxies::add);
             proxy.ifPresent(front -> node.set("advertise", front.address()));
             nodes.add(new Victim(node, blob, cuts, proxy));
@@ -70,6 +75,11 @@ public final class OwnRig implements Rig {
     @Override
     public List<String> urls() {
         return cluster.urls();
+    }
+
+    @Override
+    public HttpOptions httpOptions() {
+        return cluster.httpOptions();
     }
 
     /** Clients go round the proxies, which would otherwise need two descriptors for each of their connections. */

@@ -14,10 +14,12 @@ import java.net.Socket;
 import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
+import javax.net.ssl.SSLContext;
 
 /**
  * Stands at a node's advertised address, and holds back the bytes of connections between nodes while either end is cut
- * off. It knows a peer's connection by the {@code Tidewater-Node} header of its first request.
+ * off. It knows a peer's connection by the {@code Tidewater-Node} header of its first request, so with TLS it opens each connection and
+ * makes another to the node.
  */
 final class PeerProxy implements AutoCloseable {
     private static final Pattern SENDER = Pattern.compile("(?im)^Tidewater-Node:[ \\t]*(\\S+)");
@@ -30,16 +32,18 @@ final class PeerProxy implements AutoCloseable {
     private final int port;
     private final int nodePort;
     private final Cuts cuts;
+    private final Optional<SSLContext> tls;
     private Optional<Listener> listener = Optional.empty();
 
-    PeerProxy(int port, int nodePort, Cuts cuts) {
+    PeerProxy(int port, int nodePort, Cuts cuts, Optional<SSLContext> tls) {
         this.port = port;
         this.nodePort = nodePort;
         this.cuts = cuts;
+        this.tls = tls;
     }
 
     String address() {
-        return "http://" + LOOPBACK.getHostAddress() + ":" + port;
+        return (tls.isPresent() ? "https://" : "http://") + LOOPBACK.getHostAddress() + ":" + port;
     }
 
     synchronized void listen() {
@@ -47,7 +51,8 @@ final class PeerProxy implements AutoCloseable {
             return;
         }
         try {
-            var socket = new ServerSocket();
+            ServerSocket socket =
+                    tls.isPresent() ? tls.get().getServerSocketFactory().createServerSocket() : new ServerSocket();
             socket.setReuseAddress(true);
             socket.bind(new InetSocketAddress(LOOPBACK, port), 4096);
             listener = Optional.of(new Listener(socket, Thread.startVirtualThread(() -> accept(socket))));
@@ -87,7 +92,9 @@ final class PeerProxy implements AutoCloseable {
 
     private void relay(Socket caller) {
         try (caller;
-                var node = new Socket(LOOPBACK, nodePort)) {
+                Socket node = tls.isPresent()
+                        ? tls.get().getSocketFactory().createSocket(LOOPBACK, nodePort)
+                        : new Socket(LOOPBACK, nodePort)) {
             caller.setTcpNoDelay(true);
             node.setTcpNoDelay(true);
             var requests = new BufferedInputStream(caller.getInputStream());

@@ -7,6 +7,7 @@ import io.tidewater.bench.history.Sample;
 import io.tidewater.bench.plan.Strike;
 import io.tidewater.bench.workload.Workload;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.http.HttpOptions;
 import io.tidewater.store.s3.S3Store;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -40,6 +41,11 @@ public record RemoteRig(
                 .filter(one -> !one.isBlank())
                 .map(String::strip)
                 .toList();
+    }
+
+    @Override
+    public HttpOptions httpOptions() {
+        return HttpOptions.defaults().withToken(token).withCaFile(caFile);
     }
 
     @Override

@@ -4,6 +4,7 @@ import io.tidewater.bench.check.Findings;
 import io.tidewater.bench.history.FaultEvent;
 import io.tidewater.bench.history.RunClock;
 import io.tidewater.bench.history.Sample;
+import io.tidewater.client.http.HttpOptions;
 import io.tidewater.store.s3.S3Store;
 import java.util.List;
 import java.util.Map;
@@ -15,6 +16,9 @@ public interface Rig extends AutoCloseable {
     void start();
 
     List<String> urls();
+
+    /** The token and the certificates that clients need. */
+    HttpOptions httpOptions();
 
     /** Where load processes reach a node instead of at its advertised address. */
     Map<String, String> shortcuts();

@@ -32,6 +32,7 @@ public record Workload(
             double share,
             double skew,
             List<ColumnSpec> columns,
+            List<String> partitionBy,
             @Nullable Jobs jobs) {}
 
     public record Jobs(

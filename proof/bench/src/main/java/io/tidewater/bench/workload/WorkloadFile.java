@@ -9,9 +9,12 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.blob.Profile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -50,6 +53,27 @@ public record WorkloadFile(Workload workload, String json) {
             return of(STRICT.readTree(json), null);
         } catch (JsonProcessingException e) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "not valid JSON: " + e.getOriginalMessage(), e);
+        }
+    }
+
+    /** The same on another profile of the blob service. */
+    public WorkloadFile withBlob(Profile profile) {
+        return edited(root -> root.put("blob", profile.toString()));
+    }
+
+    /** The same with every table partitioned in this way. */
+    public WorkloadFile withPartitionBy(List<String> transforms) {
+        return edited(root -> root.withArrayProperty("groups")
+                .forEach(group -> ((ObjectNode) group).set("partition_by", STRICT.valueToTree(transforms))));
+    }
+
+    private WorkloadFile edited(Consumer<ObjectNode> edit) {
+        try {
+            var root = (ObjectNode) STRICT.readTree(json);
+            edit.accept(root);
+            return of(root, null);
+        } catch (JsonProcessingException e) {
+            throw new IllegalStateException("a workload's own JSON is valid", e);
         }
     }
 

@@ -13,9 +13,11 @@ import io.tidewater.bench.workload.Workload.Pick;
 import io.tidewater.bench.workload.Workload.Preempt;
 import io.tidewater.bench.workload.Workload.RateChange;
 import io.tidewater.bench.workload.Workload.Scope;
+import io.tidewater.blob.Profile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a workload's JSON against the format. */
@@ -58,7 +60,10 @@ final class WorkloadParser {
                 root.find("drain_s").map(Entry::secondsAsMicros).orElse(120_000_000L),
                 nodes,
                 root.get("workers").count(100_000),
-                root.get("blob").oneOf(List.of("none", "s3", "s3-bad")),
+                root.get("blob")
+                        .oneOf(Stream.of(Profile.values())
+                                .map(Profile::toString)
+                                .toList()),
                 root.get("rows_per_s").number(0, 1e9),
                 List.copyOf(groups),
                 root.eachOf("rate_changes", this::rateChange),
@@ -87,7 +92,7 @@ final class WorkloadParser {
     }
 
     private Group group(Entry entry) {
-        entry.allowing("name tables tablets share skew columns jobs");
+        entry.allowing("name tables tablets share skew columns partition_by jobs");
         String name = entry.get("name").text();
         int tables = entry.get("tables").count(MAX_ITEMS);
         try {
@@ -109,6 +114,7 @@ final class WorkloadParser {
                 share,
                 entry.find("skew").map(Entry::skew).orElse(0.0),
                 ColumnParser.tableColumns(entry.get("columns")),
+                entry.eachOf("partition_by", Entry::text),
                 share == 0 ? null : jobs(entry.get("jobs")));
     }
 

@@ -12,6 +12,7 @@ import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketTimeoutException;
+import java.util.Optional;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -31,7 +32,7 @@ class PeerProxyTest {
         node = HttpServer.create(
                 new InetSocketAddress(LOOPBACK, 0), 0, "/", exchange -> exchange.sendResponseHeaders(204, -1));
         node.start();
-        proxy = new PeerProxy(port, node.getAddress().getPort(), cuts);
+        proxy = new PeerProxy(port, node.getAddress().getPort(), cuts, Optional.empty());
         proxy.listen();
     }
 

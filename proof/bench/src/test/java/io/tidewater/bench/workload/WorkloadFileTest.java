@@ -85,7 +85,7 @@ class WorkloadFileTest {
             'nodes': 2.5                                      | nodes must be a whole number from 1
             'nodes': '3'                                      | nodes must be a whole number
             'warmup_s': 10                                    | warmup_s must be less than duration_s
-            'blob': 'S3'                                      | blob must be one of none, s3, s3-bad
+            'blob': 'S3'                                      | blob must be one of none, s3, s3-strict, s3-bad
             'drain_s': null                                   | drain_s must be a number
             'groups': []                                      | shares that add up to 1
             'reads': [{'per_s': 1, 'pick': 'distinct'}]       | reads[0].pick must be one of uniform, traffic
