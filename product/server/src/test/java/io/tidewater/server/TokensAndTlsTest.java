@@ -192,7 +192,12 @@ class TokensAndTlsTest {
 
     /** Every node is called by one name and port, as it is behind a load balancer. */
     private static SSLSession askOver(SSLContext tls, String version, String address) throws IOException {
-        var plain = new Socket("127.0.0.1", URI.create(address).getPort());
+        var plain = new Socket("127.0.0.1", URI.create(address).getPort()) {
+            @Override
+            public int getPort() {
+                return 443;
+            }
+        };
         try (var socket = (SSLSocket) tls.getSocketFactory().createSocket(plain, "127.0.0.1", 443, true)) {
             socket.setEnabledProtocols(new String[] {version});
             assertThat(Http.statusOn(BarePort.send(socket, "GET", "/healthz"))).isEqualTo(200);

@@ -134,7 +134,11 @@ final class PortTls implements AutoCloseable {
                     answer.write(part.array(), 0, part.position());
                 }
                 default -> {
-                    return answer.toByteArray();
+                    byte[] records = answer.toByteArray();
+                    if (records.length > 0 && records[0] != HANDSHAKE_RECORD) {
+                        throw new SSLException("the handshake was answered with an alert");
+                    }
+                    return records;
                 }
             }
         }
