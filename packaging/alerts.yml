@@ -8,6 +8,12 @@ groups:
         labels: {severity: page}
         annotations: {summary: "Some tables take no writes. Run `tidewater status`."}
 
+      - alert: TidewaterWorkStalled
+        expr: tidewater_stalled > 0
+        for: 2m
+        labels: {severity: page}
+        annotations: {summary: "Work on {{ $labels.instance }} makes no progress. `tidewater status` names it and its cause."}
+
       - alert: TidewaterStoreUnreachable
         expr: tidewater_store_reachable == 0
         for: 1m

@@ -1,6 +1,7 @@
 package io.tidewater.api.cluster;
 
 import java.util.List;
+import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -22,12 +23,18 @@ public record NodeStatus(
         boolean storeReachable,
         @Nullable Long capacity,
         List<ShardStatus> shards,
-        PoolStatus pool) {
+        PoolStatus pool,
+        Stalled stalled) {
+    public NodeStatus {
+        // A heartbeat in format 1 has none.
+        stalled = Objects.requireNonNullElse(stalled, Stalled.NOTHING);
+    }
+
     /**
      * A shard that the node serves, or is taking over while {@code serving} is false.
      *
      * @param snapshotPosition that of its newest snapshot, or 0
-     * @param load the cost of its recent appends, in bytes a second
+     * @param load the cost of the appends that it is offered, in bytes a second. A peak takes minutes to fade
      * @param unmergedBytes rows that are not in a base table yet, before compression
      * @param problem why it cannot be served, why its appends are told to wait, or why a pass is failing
      */
@@ -43,6 +50,14 @@ public record NodeStatus(
             long unmergedBytes,
             long oldestUnmergedMillis,
             @Nullable String problem) {}
+
+    /** How many pieces of work have made no progress for long, and the few that have waited longest. */
+    public record Stalled(int count, List<Stall> oldest) {
+        public static final Stalled NOTHING = new Stalled(0, List.of());
+    }
+
+    /** One piece of work that has made no progress since a wall time. */
+    public record Stall(String what, long sinceMillis, String cause) {}
 
     /** The node's share of the worker pool. */
     public record PoolStatus(int workers, int running, int committing, int triggered, int background, int failing) {}

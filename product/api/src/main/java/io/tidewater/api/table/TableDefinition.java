@@ -28,6 +28,10 @@ public record TableDefinition(TableName name, String id, int tablets, List<Schem
     public TableDefinition withSchema(Schema next) {
         var all = new ArrayList<>(schemas);
         all.add(next);
-        return new TableDefinition(name, id, tablets, all, partitionBy);
+        return withSchemas(all);
+    }
+
+    public TableDefinition withSchemas(List<Schema> others) {
+        return new TableDefinition(name, id, tablets, others, partitionBy);
     }
 }

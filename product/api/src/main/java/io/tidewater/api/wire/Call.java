@@ -150,9 +150,9 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("split_shard")
     record SplitShard(long position, String shard) implements Routed<Reply.Done> {}
 
-    /** A home gives another tablet the table's definition. */
+    /** A home gives another tablet the table's definition, with only its schemas from {@code firstSchemaId} on. */
     @JsonTypeName("install_tablet")
-    record InstallTablet(TableName table, int tablet, TableDefinition definition)
+    record InstallTablet(TableName table, int tablet, TableDefinition definition, int firstSchemaId)
             implements ToTablet<Reply.Done>, BetweenNodes {}
 
     /** A home tells another tablet that the table is dropped. */

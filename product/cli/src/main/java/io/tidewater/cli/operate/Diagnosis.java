@@ -14,7 +14,9 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.bench.report.Words;
 import io.tidewater.cli.checkpoint.Waits;
 import io.tidewater.cli.operate.Verdict.Reason;
+import io.tidewater.cli.terminal.Units;
 import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 import java.util.stream.Stream;
 
@@ -26,6 +28,7 @@ record Diagnosis(Reply.Status status) {
         var reasons = new ArrayList<Reason>();
         for (NodeStatus node : status.nodes()) {
             cutFromStore(node).ifPresent(reasons::add);
+            stalls(node).forEach(reasons::add);
             if (node.pool().failing() > 0) {
                 String failing = Words.counted(node.pool().failing(), "tablet");
                 reasons.add(new Reason(
@@ -106,6 +109,19 @@ record Diagnosis(Reply.Status status) {
         return shard.serving()
                 ? Optional.empty()
                 : Optional.of(new Reason(UNHEALTHY, name + " is replaying its log on " + address, WATCH));
+    }
+
+    private static Stream<Reason> stalls(NodeStatus node) {
+        List<NodeStatus.Stall> oldest = node.stalled().oldest();
+        int untold = node.stalled().count() - oldest.size();
+        return Stream.concat(
+                        oldest.stream()
+                                .map(stall -> stall.what() + " has made no progress on " + node.address() + " since "
+                                        + Units.instant(stall.sinceMillis()) + ": " + stall.cause()),
+                        untold == 0
+                                ? Stream.empty()
+                                : Stream.of("work has stalled on " + node.address() + " in " + untold + " more places"))
+                .map(text -> new Reason(UNHEALTHY, text, readLog(node.address())));
     }
 
     private static Optional<Reason> cutFromStore(NodeStatus node) {

@@ -39,6 +39,19 @@ class DiagnosisTest {
     }
 
     @Test
+    void workThatHasStalledIsNamedWithItsCause() {
+        var stall = new NodeStatus.Stall("merging shop.orders", 0, "pack 3 is damaged");
+        Verdict verdict =
+                cluster(true, true, new NodeStatus.Stalled(3, List.of(stall))).ofCluster();
+        assertThat(verdict.health()).isEqualTo(Health.UNHEALTHY);
+        assertThat(verdict.toString())
+                .contains(
+                        "merging shop.orders has made no progress on http://a since 1970",
+                        "pack 3 is damaged",
+                        "2 more");
+    }
+
+    @Test
     void theWorstReasonComesFirst() {
         assertThat(cluster(true, false, "http://b").ofCluster()).hasToString("""
                 unhealthy
@@ -65,6 +78,11 @@ class DiagnosisTest {
     }
 
     private static Diagnosis cluster(boolean serving, boolean storeReachable, String... silent) {
+        return cluster(serving, storeReachable, NodeStatus.Stalled.NOTHING, silent);
+    }
+
+    private static Diagnosis cluster(
+            boolean serving, boolean storeReachable, NodeStatus.Stalled stalled, String... silent) {
         var shard = new ShardStatus("7", 1, serving, 0, 0, 1, 0, 0, 0, 0, null);
         var node = new NodeStatus(
                 "http://a",
@@ -76,7 +94,8 @@ class DiagnosisTest {
                 storeReachable,
                 null,
                 List.of(shard),
-                new PoolStatus(4, 0, 0, 0, 0, 0));
+                new PoolStatus(4, 0, 0, 0, 0, 0),
+                stalled);
         var route = new Route("7", 0, HashSpace.SIZE, "http://a");
         return new Diagnosis(new Reply.Status(List.of(node), List.of(silent), List.of(route), serving));
     }

@@ -9,13 +9,19 @@ import io.tidewater.client.routing.Caller;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
+import io.tidewater.core.Stalls;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.port.Lake;
 import io.tidewater.store.Urgency;
 import java.time.Duration;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
@@ -37,7 +43,12 @@ public final class Tenure {
     private final Settings settings;
     private final Counters counters;
     private final Caller caller;
+    private final Stalls stalls;
+    private final String upkeep;
+    private final Map<Integer, Stalls.Work> rounds = new LinkedHashMap<>();
+    private final Map<Tablet, String> failures = new HashMap<>();
     private final Set<CompletableFuture<?>> calls = new LinkedHashSet<>();
+    private int chores;
 
     public Tenure(
             Manifest manifest,
@@ -45,6 +56,7 @@ public final class Tenure {
             Settings settings,
             Counters counters,
             Caller caller,
+            Stalls stalls,
             Supplier<Duration> gather) {
         this.manifest = manifest;
         this.log = new ShardLog(manifest, env, counters, gather);
@@ -53,7 +65,10 @@ public final class Tenure {
         this.settings = settings;
         this.counters = counters;
         this.caller = caller;
+        this.stalls = stalls;
+        this.upkeep = "the upkeep of shard " + manifest.shard();
         log.onClose(() -> List.copyOf(calls).forEach(call -> call.cancel(false)));
+        log.onClose(() -> rounds.values().forEach(Stalls.Work::end));
     }
 
     public Manifest manifest() {
@@ -78,6 +93,10 @@ public final class Tenure {
 
     public Counters counters() {
         return counters;
+    }
+
+    public Stalls stalls() {
+        return stalls;
     }
 
     /** The outcome of work done elsewhere, or {@link ErrorCode#MOVED} if the log has closed meanwhile. */
@@ -130,17 +149,25 @@ public final class Tenure {
                         : Futures.done());
     }
 
-    /** Runs rounds of a chore, an interval apart, from a random start so that shards do not fall into step. */
+    /**
+     * Runs rounds of a chore, an interval apart, from a random start so that shards do not fall into step. A chore that
+     * hangs, or keeps failing, shows as a stall.
+     */
     public void repeat(Duration interval, Supplier<CompletableFuture<Void>> round) {
-        after(spread(interval), () -> runRound(interval, round));
+        int chore = chores++;
+        after(spread(interval), () -> runRound(chore, interval, round));
     }
 
-    private void runRound(Duration interval, Supplier<CompletableFuture<Void>> round) {
+    private void runRound(int chore, Duration interval, Supplier<CompletableFuture<Void>> round) {
+        Stalls.Work work = rounds.computeIfAbsent(chore, _ -> stalls.begin(upkeep));
         Futures.done().thenCompose(_ -> round.get()).whenComplete((_, failure) -> {
-            if (failure != null) {
-                report("a chore", failure);
+            if (failure == null) {
+                rounds.remove(chore);
+                work.end();
+            } else {
+                work.blame(report("a chore", failure));
             }
-            after(interval, () -> runRound(interval, round));
+            after(interval, () -> runRound(chore, interval, round));
         });
     }
 
@@ -157,6 +184,19 @@ public final class Tenure {
                             cause.code() == ErrorCode.INTERNAL ? cause : null);
         }
         return String.valueOf(cause.getMessage());
+    }
+
+    /** Like {@link #report(String, Throwable)}, and the cause is kept until {@link #mended}, in case the tablet stalls. */
+    public void report(String work, Tablet tablet, Throwable failure) {
+        failures.put(tablet, report(work, failure));
+    }
+
+    public void mended(Tablet tablet) {
+        failures.remove(tablet);
+    }
+
+    public Optional<String> failureOf(Tablet tablet) {
+        return Optional.ofNullable(failures.get(tablet));
     }
 
     /** A random time up to the given one. */

@@ -174,6 +174,16 @@ public final class Generations {
         account(0, sizeOf(generation.logged) - before);
     }
 
+    /** Forgets generations that the base table holds although this log has lost their merges. See {@link Mending}. */
+    void skipThrough(long published) {
+        if (published > mergedThrough()) {
+            release(unmerged.subList(0, (int) Math.min(unmerged.size(), published - mergedThrough())));
+            merges.clear();
+            retiredThrough = published;
+            open = Math.max(open, published + 1);
+        }
+    }
+
     /** Lets go of everything, because the table was dropped. */
     void discard() {
         release(unmerged);

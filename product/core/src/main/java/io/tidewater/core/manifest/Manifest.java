@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,11 +28,18 @@ import org.jspecify.annotations.Nullable;
 public final class Manifest {
     private static final Reply DONE = new Reply.Done();
 
+    /** A tombstone stops a late copy of a creation, and none is as late as this many other drops in one shard. */
+    private static final int MOST_TOMBSTONES = 10_000;
+
+    private static final int TOMBSTONE_BYTES = 128;
+    private static final int TABLET_BYTES = 700;
+
     private record Key(TableName table, int index) {}
 
     private final ShardId shard;
     private final Map<Key, Tablet> tablets = new LinkedHashMap<>();
-    private final Set<String> tombstones;
+    private final Schemas schemas = new Schemas();
+    private final LinkedHashSet<String> tombstones;
     private final List<Long> fences;
     private final List<Estate> estates;
     private final Garbage garbage;
@@ -44,16 +50,17 @@ public final class Manifest {
     private long writtenAtMillis;
     private LogRecord.@Nullable Claim claim;
     private boolean split;
-    private Traffic traffic;
+    private @Nullable Long ration;
+    private long streamBytes;
 
     public Manifest(Snapshot saved) {
         shard = saved.shard();
         position = saved.position();
         epoch = saved.epoch();
-        writtenAtMillis = saved.traffic().atMillis();
+        writtenAtMillis = saved.writtenAtMillis();
         claim = saved.claim();
         split = saved.split();
-        traffic = saved.traffic();
+        ration = saved.ration();
         tombstones = new LinkedHashSet<>(saved.tombstones());
         fences = new ArrayList<>(saved.fences());
         estates = new ArrayList<>(saved.estates());
@@ -67,9 +74,9 @@ public final class Manifest {
 
     /** An immutable copy of exactly this state. */
     public Snapshot snapshot() {
-        var schemas = new LinkedHashMap<Schema, Integer>();
+        var indexes = new LinkedHashMap<Schema, Integer>();
         List<SavedTablet> saved = tablets.values().stream()
-                .map(tablet -> SavedTablet.of(tablet, schemas))
+                .map(tablet -> SavedTablet.of(tablet, indexes))
                 .toList();
         return new Snapshot(
                 shard,
@@ -77,7 +84,8 @@ public final class Manifest {
                 epoch,
                 claim,
                 split,
-                traffic,
+                writtenAtMillis,
+                ration,
                 List.copyOf(fences),
                 List.copyOf(tombstones),
                 List.copyOf(estates),
@@ -85,7 +93,7 @@ public final class Manifest {
                 garbage.packs(),
                 garbage.files(),
                 holdings.packs(),
-                List.copyOf(schemas.keySet()),
+                List.copyOf(indexes.keySet()),
                 saved);
     }
 
@@ -108,7 +116,7 @@ public final class Manifest {
         position = object.position();
         epoch = object.epoch();
         writtenAtMillis = object.writtenAtMillis();
-        traffic = traffic.at(writtenAtMillis);
+
         var outcomes = new ArrayList<Reply>(object.records().size());
         for (LogRecord record : object.records()) {
             outcomes.add(apply(record));
@@ -120,7 +128,13 @@ public final class Manifest {
         switch (record) {
             case LogRecord.OfTablet ofTablet -> {
                 Tablet tablet = find(ofTablet.tablet());
-                return tablet == null ? noSuchTable(ofTablet.tablet()) : apply(ofTablet, tablet);
+                if (tablet == null) {
+                    return noSuchTable(ofTablet.tablet());
+                }
+                long before = tablet.streams().sizeBytes();
+                Reply outcome = apply(ofTablet, tablet);
+                streamBytes += tablet.streams().sizeBytes() - before;
+                return outcome;
             }
             case LogRecord.Create create -> {
                 return create(create);
@@ -132,6 +146,7 @@ public final class Manifest {
             case LogRecord.Filed filed -> garbage.apply(filed);
             case LogRecord.Swept swept -> ledger.apply(swept);
             case LogRecord.Released released -> release(released.ancestor());
+            case LogRecord.Ration next -> ration = next.bytes();
         }
         return DONE;
     }
@@ -145,14 +160,14 @@ public final class Manifest {
                 int proper =
                         HashSpace.tabletOf(open.stream(), tablet.definition().tablets());
                 return proper == tablet.index()
-                        ? tablet.streams().open(open)
+                        ? tablet.streams().open(open, writtenAtMillis, rationBytes())
                         : Reply.Failure.of(
                                 ErrorCode.BAD_REQUEST,
                                 "stream \"" + open.stream() + "\" belongs to tablet " + proper + ", not "
                                         + tablet.index());
             }
             case LogRecord.Delete delete -> {
-                return tablet.streams().delete(delete);
+                return tablet.streams().delete(delete, writtenAtMillis);
             }
             case LogRecord.Seal _ -> {
                 tablet.generations().seal();
@@ -169,7 +184,7 @@ public final class Manifest {
                 ledger.commit(merged.upload());
             }
             case LogRecord.Published published -> {
-                if (!tablet.publish(published)) {
+                if (!tablet.publish(published, schemas)) {
                     return outOfTurn("a version", tablet);
                 }
                 published.uploads().forEach(ledger::commit);
@@ -183,7 +198,7 @@ public final class Manifest {
     }
 
     private Reply append(LogRecord.Append append, Tablet tablet) {
-        switch (tablet.streams().append(append)) {
+        switch (tablet.streams().append(append, rationBytes())) {
             case Streams.Refused refused -> {
                 return refused.failure();
             }
@@ -197,7 +212,6 @@ public final class Manifest {
                                     append.rows(),
                                     writtenAtMillis);
                 }
-                traffic = traffic.plus(append);
             }
         }
         return new Reply.Appended(append.offset() + append.rows());
@@ -221,27 +235,43 @@ public final class Manifest {
     }
 
     /** A home keeps a dropped table's name until every tablet is removed, so no other table can be in the way. */
-    private void install(LogRecord.Install install) {
+    void install(LogRecord.Install install) {
         TableDefinition definition = install.definition();
         if (tombstones.contains(definition.id())) {
             return;
         }
         Tablet tablet = named(definition.name(), install.index());
-        if (tablet == null) {
+        int first = install.firstSchemaId();
+        if (tablet == null && first == 0) {
             add(Tablet.empty(definition, install.index(), holdings, null));
-        } else if (tablet.definition().id().equals(definition.id())) {
-            tablet.redefine(definition);
+        } else if (tablet != null && tablet.definition().id().equals(definition.id())) {
+            for (int i = tablet.definition().schemas().size() - first;
+                    i >= 0 && i < definition.schemas().size();
+                    i++) {
+                tablet.addSchema(schemas.share(definition.schemas().get(i)));
+            }
         }
     }
 
-    private void remove(LogRecord.Remove remove) {
+    void remove(LogRecord.Remove remove) {
         tombstones.add(remove.tableId());
+        while (tombstones.size() > MOST_TOMBSTONES) {
+            tombstones.removeFirst();
+        }
         Tablet tablet = named(remove.table(), remove.index());
         if (tablet != null && tablet.definition().id().equals(remove.tableId())) {
             tablet.remove();
+            tablet.definition().schemas().forEach(schemas::release);
+            streamBytes -= tablet.streams().sizeBytes();
             remove.files().forEach(garbage::addFile);
             tablets.remove(new Key(remove.table(), remove.index()));
         }
+    }
+
+    /** See {@link Mending}. */
+    void leap(long toPosition, long toEpoch) {
+        position = toPosition;
+        epoch = toEpoch;
     }
 
     private void fence(LogRecord.Fence fence) {
@@ -293,6 +323,8 @@ public final class Manifest {
     }
 
     private void add(Tablet tablet) {
+        tablet.shareSchemas(schemas);
+        streamBytes += tablet.streams().sizeBytes();
         tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);
     }
 
@@ -377,7 +409,25 @@ public final class Manifest {
         return ledger;
     }
 
-    public Traffic traffic() {
-        return traffic;
+    /** About how much memory its tablets, schemas, streams and tombstones take. Rows are counted by {@link #holdings}. */
+    public long stateBytes() {
+        return (long) TABLET_BYTES * tablets.size()
+                + schemas.sizeBytes()
+                + streamBytes
+                + (long) TOMBSTONE_BYTES * tombstones.size();
+    }
+
+    /** How large a tablet's streams, or a table's schemas, may grow for now. */
+    public long rationBytes() {
+        return ration == null ? Long.MAX_VALUE : ration;
+    }
+
+    /** Whether a table that has these schemas may have another, or with none whether one may be created. */
+    public boolean hasRoomAfter(List<Schema> had) {
+        return ration == null
+                || had.stream()
+                                .mapToLong(schema -> Schemas.sizeOf(schema.fields()))
+                                .sum()
+                        < ration;
     }
 }

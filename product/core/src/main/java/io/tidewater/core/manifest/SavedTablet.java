@@ -23,6 +23,7 @@ record SavedTablet(
         List<String> partitionBy,
         @Nullable Home home,
         List<Streams.Entry> streams,
+        List<FormerWriters.FormerWriter> formerWriters,
         long lastToken,
         long retiredThrough,
         List<Merge> merges,
@@ -43,6 +44,7 @@ record SavedTablet(
                 table.partitionBy(),
                 tablet.isHome() ? tablet.home() : null,
                 tablet.streams().entries(),
+                tablet.streams().formerWriters(),
                 tablet.streams().lastToken(),
                 rows.retiredThrough(),
                 List.copyOf(rows.merges()),
@@ -56,7 +58,7 @@ record SavedTablet(
         return new Tablet(
                 definition,
                 index,
-                new Streams(streams, lastToken),
+                new Streams(streams, formerWriters, lastToken),
                 new Generations(holdings, retiredThrough, merges, generations, openGeneration),
                 home);
     }

@@ -14,8 +14,9 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exactly a manifest's state after {@code position}, with the few rows that were not packed yet.
  *
+ * @param ration see {@link LogRecord.Ration}
  * @param fences the positions of claims and of a split, which trimming must leave
- * @param tombstones the ids of dropped tables
+ * @param tombstones the ids of the tables that were dropped last
  */
 public record Snapshot(
         ShardId shard,
@@ -23,7 +24,8 @@ public record Snapshot(
         long epoch,
         LogRecord.@Nullable Claim claim,
         boolean split,
-        Traffic traffic,
+        long writtenAtMillis,
+        @Nullable Long ration,
         List<Long> fences,
         List<String> tombstones,
         List<Estate> estates,
@@ -48,21 +50,8 @@ public record Snapshot(
 
     private static Snapshot bare(ShardId shard, long position, boolean split, List<Long> fences) {
         return new Snapshot(
-                shard,
-                position,
-                0,
-                null,
-                split,
-                Traffic.NONE,
-                fences,
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of(),
-                List.of());
+                shard, position, 0, null, split, 0, null, fences, List.of(), List.of(), List.of(), List.of(), List.of(),
+                List.of(), List.of(), List.of());
     }
 
     /** Whether this is a split shard's last state, from which its children start. */
@@ -76,14 +65,15 @@ public record Snapshot(
         List<SavedTablet> own = tablets.stream()
                 .filter(tablet -> child.contains(HashSpace.positionOf(tablet.table(), tablet.index())))
                 .toList();
-        var half = new Traffic(traffic.load() / 2, traffic.rowsPerSecond() / 2, traffic.atMillis());
+
         return new Snapshot(
                 child,
                 position,
                 epoch,
                 null,
                 false,
-                half,
+                writtenAtMillis,
+                ration,
                 List.of(),
                 tombstones,
                 heir ? estates : List.of(),

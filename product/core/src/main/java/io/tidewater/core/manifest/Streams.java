@@ -11,6 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /** One tablet's streams, and the checks that make each batch count once (rule R2). */
 public final class Streams {
+    private static final int ENTRY_BYTES = 200;
+
+    /** Cursors are counted in steps, so that one that gains a digit is hardly ever refused for it. */
+    private static final int CURSOR_STEP = 256;
+
     /**
      * @param writer names the open that got the token
      * @param savedAt where in the stream the cursor was saved
@@ -25,6 +30,10 @@ public final class Streams {
             @Nullable String cursor) {
         StreamState state() {
             return new StreamState(name, token, nextOffset, cursor, epoch);
+        }
+
+        long sizeBytes() {
+            return ENTRY_BYTES + name.length() + writer.length() + sizeOf(cursor);
         }
     }
 
@@ -51,11 +60,23 @@ public final class Streams {
     record Refused(Reply.Failure failure) implements Verdict {}
 
     private final TreeMap<String, Entry> entries = new TreeMap<>();
+    private final FormerWriters formerWriters;
     private long lastToken;
+    private long entryBytes;
 
-    Streams(List<Entry> saved, long lastToken) {
-        saved.forEach(entry -> entries.put(entry.name(), entry));
+    Streams(List<Entry> saved, List<FormerWriters.FormerWriter> formerWriters, long lastToken) {
+        saved.forEach(this::put);
+        this.formerWriters = new FormerWriters(formerWriters);
         this.lastToken = lastToken;
+    }
+
+    /** About how much memory they take. */
+    long sizeBytes() {
+        return entryBytes + formerWriters.sizeBytes();
+    }
+
+    List<FormerWriters.FormerWriter> formerWriters() {
+        return formerWriters.saved();
     }
 
     public List<StreamState> states() {
@@ -66,14 +87,26 @@ public final class Streams {
         return List.copyOf(entries.values());
     }
 
+    void skipTokens(long count) {
+        lastToken += count;
+    }
+
     long lastToken() {
         return lastToken;
     }
 
-    Reply open(LogRecord.Open open) {
+    /** The streams may not grow past {@code ration} bytes. */
+    Reply open(LogRecord.Open open, long atMillis, long ration) {
         Entry old = entries.get(open.stream());
         if (old != null && old.writer().equals(open.writer())) {
             return new Reply.Opened(old.state());
+        }
+        if (open.once() && formerWriters.include(open.stream(), open.writer())) {
+            return refuse(
+                    ErrorCode.STREAM_FENCED,
+                    open,
+                    open.stream(),
+                    "was opened by this writer, and has been opened again or deleted since");
         }
         if (old != null && open.epoch() < old.epoch()) {
             return refuse(
@@ -89,6 +122,12 @@ public final class Streams {
                     open.stream(),
                     "would pass the limit of " + Limits.MAX_STREAMS_PER_TABLET + " streams a tablet; delete some");
         }
+        if (old == null && sizeBytes() >= ration) {
+            return noRoom(open, open.stream());
+        }
+        if (old != null) {
+            formerWriters.add(old.name(), old.writer(), atMillis, entries.size());
+        }
         long nextOffset = old == null ? 0 : old.nextOffset();
         var entry = new Entry(
                 open.stream(),
@@ -98,11 +137,11 @@ public final class Streams {
                 nextOffset,
                 new Place(nextOffset, 0),
                 old == null ? null : old.cursor());
-        entries.put(entry.name(), entry);
+        put(entry);
         return new Reply.Opened(entry.state());
     }
 
-    Reply delete(LogRecord.Delete delete) {
+    Reply delete(LogRecord.Delete delete, long atMillis) {
         Entry entry = entries.get(delete.stream());
         if (entry != null && entry.token() != delete.token()) {
             return refuse(
@@ -111,12 +150,16 @@ public final class Streams {
                     delete.stream(),
                     "has been opened again since, so it was not deleted");
         }
-        entries.remove(delete.stream());
+        if (entry != null) {
+            entries.remove(entry.name());
+            entryBytes -= entry.sizeBytes();
+            formerWriters.add(entry.name(), entry.writer(), atMillis, entries.size());
+        }
         return new Reply.Done();
     }
 
     /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
-    Verdict append(LogRecord.Append append) {
+    Verdict append(LogRecord.Append append, long ration) {
         Entry entry = entries.get(append.stream());
         if (entry == null) {
             return new Refused(
@@ -138,17 +181,37 @@ public final class Streams {
             return new Duplicate();
         }
         boolean saves = append.cursor() != null;
-        entries.put(
+        if (sizeOf(append.cursor()) > sizeOf(entry.cursor()) && sizeBytes() >= ration) {
+            return new Refused(noRoom(append, entry.name()));
+        }
+        put(new Entry(
                 entry.name(),
-                new Entry(
-                        entry.name(),
-                        entry.writer(),
-                        entry.token(),
-                        entry.epoch(),
-                        Math.max(end, entry.nextOffset()),
-                        saves ? place : entry.savedAt(),
-                        saves ? append.cursor() : entry.cursor()));
+                entry.writer(),
+                entry.token(),
+                entry.epoch(),
+                Math.max(end, entry.nextOffset()),
+                saves ? place : entry.savedAt(),
+                saves ? append.cursor() : entry.cursor()));
         return new Fresh();
+    }
+
+    private void put(Entry entry) {
+        Entry old = entries.put(entry.name(), entry);
+        entryBytes += entry.sizeBytes() - (old == null ? 0 : old.sizeBytes());
+    }
+
+    /** A short cursor is part of what every stream is charged. */
+    private static long sizeOf(@Nullable String cursor) {
+        return cursor == null ? 0 : (long) cursor.length() / CURSOR_STEP * CURSOR_STEP;
+    }
+
+    private Reply.Failure noRoom(LogRecord.OfTablet record, String stream) {
+        return refuse(
+                ErrorCode.LIMIT_EXCEEDED,
+                record,
+                stream,
+                "needs more room than its node has: the tablet's " + entries.size() + " streams and their cursors take "
+                        + sizeBytes() + " bytes. Delete the streams that are finished");
     }
 
     private static Refused misplaced(ErrorCode code, LogRecord.Append append, Entry entry) {

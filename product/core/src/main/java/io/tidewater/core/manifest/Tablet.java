@@ -1,5 +1,6 @@
 package io.tidewater.core.manifest;
 
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
@@ -29,7 +30,7 @@ public final class Tablet {
         return new Tablet(
                 definition,
                 index,
-                new Streams(List.of(), 0),
+                new Streams(List.of(), List.of(), 0),
                 new Generations(holdings, 0, List.of(), List.of(), 1),
                 home);
     }
@@ -74,15 +75,27 @@ public final class Tablet {
                         || home.installedSchemas() < definition.schemas().size());
     }
 
-    void redefine(TableDefinition newer) {
-        if (newer.schemaId() > definition.schemaId()) {
-            definition = newer;
-        }
+    void addSchema(Schema next) {
+        definition = definition.withSchema(next);
+    }
+
+    /** Swaps the schemas for the shard's own copies. */
+    void shareSchemas(Schemas shared) {
+        definition = definition.withSchemas(
+                definition.schemas().stream().map(shared::share).toList());
     }
 
     void markInstalled(int schemas) {
         Home old = home();
         home = new Home(old.base(), old.published(), Math.max(schemas, old.installedSchemas()), old.dropped());
+    }
+
+    /** See {@link Mending}. */
+    void assumePublished(int tablet, long through) {
+        Home old = home();
+        var published = new ArrayList<>(old.published());
+        published.set(tablet, Math.max(through, published.get(tablet)));
+        home = new Home(old.base(), List.copyOf(published), old.installedSchemas(), old.dropped());
     }
 
     void drop() {
@@ -97,7 +110,7 @@ public final class Tablet {
     }
 
     /** Rule R9: valid only on the current parent, for whole merges that directly follow the parent's. */
-    boolean publish(LogRecord.Published record) {
+    boolean publish(LogRecord.Published record, Schemas shared) {
         Home old = home();
         if (!old.base().metadataKey().equals(record.parent())) {
             return false;
@@ -114,7 +127,7 @@ public final class Tablet {
             published.set(span.tablet(), span.to());
         }
         if (record.schema() != null) {
-            definition = definition.withSchema(record.schema());
+            addSchema(shared.share(record.schema()));
         }
         int installed = definition.tablets() == 1 ? definition.schemas().size() : old.installedSchemas();
         home = new Home(record.base(), List.copyOf(published), installed, false);

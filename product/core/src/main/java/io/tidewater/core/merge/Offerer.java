@@ -42,10 +42,11 @@ final class Offerer {
         long through = merges.getLast().to();
         offer(tablet.definition(), merges).whenComplete((_, failure) -> {
             if (failure != null) {
-                tenure.report("offering " + tablet, failure);
+                tenure.report("offering " + tablet, tablet, failure);
                 tenure.retry(failures, () -> offerAfter(tablet, published, failures + 1));
                 return;
             }
+            tenure.mended(tablet);
             tenure.log()
                     .commit(new LogRecord.Retired(tablet.ref(), through), waiters.paceFor(tablet))
                     .thenRun(() -> waiters.changed(tablet));

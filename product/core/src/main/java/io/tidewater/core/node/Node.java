@@ -11,6 +11,7 @@ import io.tidewater.client.routing.Router;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
+import io.tidewater.core.Stalls;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.cluster.PeerTransport;
 import io.tidewater.core.cluster.Timing;
@@ -26,6 +27,7 @@ import io.tidewater.core.shard.Request;
 import io.tidewater.core.shard.RowChecker;
 import io.tidewater.core.shard.Rush;
 import io.tidewater.core.shard.SlowLane;
+import io.tidewater.core.shard.StateBudget;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -74,6 +76,8 @@ public final class Node {
                 checker,
                 new SlowLane(env.loop(), settings.memoryBytes() / 4),
                 new Backlog(settings),
+                new StateBudget(settings),
+                new Stalls(env.loop()),
                 new Rush(settings.packInterval().dividedBy(2), env.loop().nanoTime()));
         onRush(pool::holdUntriggered);
     }
@@ -133,6 +137,10 @@ public final class Node {
         return Futures.done()
                 .thenComposeAsync(_ -> started ? steward().drain() : Futures.done(), env.loop())
                 .thenCompose(_ -> membership.leave());
+    }
+
+    public Stalls stalls() {
+        return resources.stalls();
     }
 
     public Counters counters() {

@@ -141,7 +141,8 @@ final class Steward implements Claims.Listener {
                 storeReachable,
                 capacity.estimate(),
                 claims.statuses(),
-                node.pool().status(failing));
+                node.pool().status(failing),
+                node.stalls().found());
     }
 
     Reply.Status clusterStatus() {
@@ -414,7 +415,8 @@ final class Steward implements Claims.Listener {
             if (shard == null || !shard.manifest().shard().canSplit()) {
                 continue;
             }
-            int votes = Math.max(0, splitVotes.getOrDefault(split, 0) + (shard.loadIsDivisible() ? 1 : -1));
+            int votes = Math.max(
+                    0, splitVotes.getOrDefault(split, 0) + (shard.load().isDivisible() ? 1 : -1));
             splitVotes.put(split, votes);
             if ((!split.forLoad() || votes >= VOTES_TO_SPLIT) && shard.logIsShort()) {
                 shard.split();

@@ -37,7 +37,8 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Packed.class, name = "packed"),
     @JsonSubTypes.Type(value = LogRecord.Filed.class, name = "filed"),
     @JsonSubTypes.Type(value = LogRecord.Swept.class, name = "swept"),
-    @JsonSubTypes.Type(value = LogRecord.Released.class, name = "released")
+    @JsonSubTypes.Type(value = LogRecord.Released.class, name = "released"),
+    @JsonSubTypes.Type(value = LogRecord.Ration.class, name = "ration")
 })
 public sealed interface LogRecord {
     /** The only record of an object that is never deleted, and after which the owner writes nothing. */
@@ -57,8 +58,8 @@ public sealed interface LogRecord {
     /** Creates a table's home tablet. */
     record Create(TableDefinition definition, BaseTable base, long upload) implements LogRecord {}
 
-    /** Creates another of a table's tablets, or gives it newer schemas. */
-    record Install(TableDefinition definition, int index) implements LogRecord {}
+    /** Creates another of a table's tablets, or gives it newer schemas. The definition's start at {@code firstSchemaId}. */
+    record Install(TableDefinition definition, int index, int firstSchemaId) implements LogRecord {}
 
     /** Forgets a dropped table's tablet and leaves a tombstone. At the home, {@code files} are the base table's. */
     record Remove(TableName table, String tableId, int index, List<String> files) implements LogRecord {}
@@ -69,7 +70,12 @@ public sealed interface LogRecord {
     /** At the home: the table is gone, and its tablets are to be removed. */
     record Drop(TabletRef tablet) implements OfTablet {}
 
-    record Open(TabletRef tablet, String stream, String writer, long epoch) implements OfTablet {}
+    /** Only in format 1 is {@code once} false: a writer that has been replaced could then open the stream again. */
+    record Open(TabletRef tablet, String stream, String writer, long epoch, boolean once) implements OfTablet {
+        public Open(TabletRef tablet, String stream, String writer, long epoch) {
+            this(tablet, stream, writer, epoch, true);
+        }
+    }
 
     record Delete(TabletRef tablet, String stream, long token) implements OfTablet {}
 
@@ -140,6 +146,9 @@ public sealed interface LogRecord {
 
     /** No descendant of this split shard uses its packs any more. */
     record Released(String ancestor) implements LogRecord {}
+
+    /** From here a tablet whose streams take this many bytes gets no new stream and no longer cursor. Absent for no limit. */
+    record Ration(@Nullable Long bytes) implements LogRecord {}
 
     /** Generations {@code from} to {@code to} of one tablet. */
     record Span(int tablet, long from, long to) {

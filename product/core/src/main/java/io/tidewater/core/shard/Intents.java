@@ -2,6 +2,7 @@ package io.tidewater.core.shard;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
@@ -20,6 +21,9 @@ import java.util.stream.IntStream;
 
 /** Carries a table's creation, schema change or drop from its home to every tablet, whoever began it. */
 final class Intents {
+    /** How many columns may be on their way to a table's tablets at once, which keeps any request to a few megabytes. */
+    private static final int COLUMNS_AT_ONCE = 20_000;
+
     private final Tenure tenure;
     private final Map<Tablet, CompletableFuture<Void>> underWay = new LinkedHashMap<>();
 
@@ -55,17 +59,27 @@ final class Intents {
         }
         (home.isDropped() ? remove(home) : install(home)).whenComplete((_, failure) -> {
             if (failure == null) {
+                tenure.mended(home);
                 step(home, 0);
             } else {
-                tenure.report("changing " + home.ref().table(), failure);
+                tenure.report("changing " + home.ref().table(), home, failure);
                 tenure.retry(failures, () -> step(home, failures + 1));
             }
         });
     }
 
+    /** Sends only the schemas that some tablet may lack. */
     private CompletableFuture<Void> install(Tablet home) {
         TableDefinition table = home.definition();
-        return toOtherTablets(table, index -> new Call.InstallTablet(table.name(), index, table))
+        int first = home.home().installedSchemas();
+        TableDefinition news =
+                table.withSchemas(table.schemas().subList(first, table.schemas().size()));
+        int columns = news.schemas().stream().mapToInt(Schema::highestId).sum();
+        return toTablets(
+                        1,
+                        table.tablets(),
+                        Math.ceilDiv(COLUMNS_AT_ONCE, columns),
+                        index -> new Call.InstallTablet(table.name(), index, news, first))
                 .thenCompose(_ -> tenure.log()
                         .submit(
                                 new LogRecord.Installed(
@@ -76,7 +90,11 @@ final class Intents {
 
     private CompletableFuture<Void> remove(Tablet home) {
         TableDefinition table = home.definition();
-        return toOtherTablets(table, index -> new Call.RemoveTablet(table.name(), table.id(), index))
+        return toTablets(
+                        1,
+                        table.tablets(),
+                        table.tablets(),
+                        index -> new Call.RemoveTablet(table.name(), table.id(), index))
                 .thenCompose(_ -> filesOf(home))
                 .thenCompose(files -> tenure.log()
                         .commit(new LogRecord.Remove(table.name(), table.id(), 0, files), ShardLog.Pace.NOW));
@@ -94,9 +112,14 @@ final class Intents {
         });
     }
 
-    private CompletableFuture<Void> toOtherTablets(TableDefinition table, IntFunction<Call.Routed<Reply.Done>> call) {
-        return CompletableFuture.allOf(IntStream.range(1, table.tablets())
-                .mapToObj(index -> tenure.call(call.apply(index)))
-                .toArray(CompletableFuture[]::new));
+    private CompletableFuture<Void> toTablets(
+            int from, int end, int atOnce, IntFunction<Call.Routed<Reply.Done>> call) {
+        if (from >= end) {
+            return Futures.done();
+        }
+        return Futures.all(IntStream.range(from, Math.min(end, from + atOnce))
+                        .mapToObj(index -> tenure.call(call.apply(index)))
+                        .toList())
+                .thenCompose(_ -> toTablets(from + atOnce, end, atOnce, call));
     }
 }

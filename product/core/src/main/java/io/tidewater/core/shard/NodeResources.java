@@ -4,6 +4,7 @@ import io.tidewater.client.routing.Caller;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
+import io.tidewater.core.Stalls;
 import io.tidewater.core.merge.Encoder;
 import io.tidewater.core.merge.WorkerPool;
 import io.tidewater.core.pack.GenerationReader;
@@ -20,6 +21,8 @@ public record NodeResources(
         RowChecker checker,
         SlowLane slowLane,
         Backlog backlog,
+        StateBudget stateBudget,
+        Stalls stalls,
         Rush rush) {
 
     /** Whether checkpoints or a takeover need the node's processors. */

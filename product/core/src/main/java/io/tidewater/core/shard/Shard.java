@@ -5,12 +5,10 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
-import io.tidewater.core.cluster.Placement;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Traffic;
 import io.tidewater.core.manifest.Views;
 import io.tidewater.core.merge.Merger;
 import io.tidewater.core.merge.Patrol;
@@ -23,7 +21,6 @@ import io.tidewater.core.sweep.EstateSettler;
 import io.tidewater.core.sweep.OrphanSweeper;
 import io.tidewater.core.sweep.TrashCollector;
 import java.time.Duration;
-import java.util.LongSummaryStatistics;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -32,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 /** A shard that this node serves: the parts that work on it, wired together, and which of them takes each call. */
 public final class Shard {
     private final Tenure tenure;
+    private final OfferedLoad load;
     private final Merger merger;
     private final Patrol patrol;
     private final Packer packer;
@@ -41,7 +39,10 @@ public final class Shard {
 
     /** Starts serving a manifest whose last claim names this node. */
     public Shard(Manifest manifest, long snapshotPosition, NodeResources node, Supplier<Duration> gather) {
-        tenure = new Tenure(manifest, node.env(), node.settings(), node.counters(), node.caller(), gather);
+        tenure = new Tenure(
+                manifest, node.env(), node.settings(), node.counters(), node.caller(), node.stalls(), gather);
+        load = new OfferedLoad(node.env().loop());
+        node.stateBudget().include(tenure);
         node.backlog().include(tenure);
         manifest.tablets().forEach(node.checker()::remember);
 
@@ -55,12 +56,13 @@ public final class Shard {
         new OrphanSweeper(tenure).start();
         tenure.repeat(tenure.settings().sweepInterval(), tenure::lookForSuccessor);
         new EstateSettler(tenure).start();
+        new Arrears(tenure, merger).start();
 
         var intents = new Intents(tenure);
         var lookup = new Lookup(tenure, intents);
         var views = new Views(manifest, node.env().store(), node.settings().retention());
         tables = new TableCalls(tenure, lookup, intents, views, publisher, waiters);
-        streams = new StreamCalls(tenure, lookup, node, patrol);
+        streams = new StreamCalls(tenure, lookup, node, patrol, load);
         checkpoints = new CheckpointCalls(tenure, lookup, views, merger, publisher, waiters);
     }
 
@@ -106,12 +108,8 @@ public final class Shard {
         return packer.logIsShort();
     }
 
-    /** Whether splitting could spread the rows that were logged since the last pack. */
-    public boolean loadIsDivisible() {
-        LongSummaryStatistics logged = manifest().tablets().stream()
-                .mapToLong(tablet -> tablet.generations().loggedBytes())
-                .summaryStatistics();
-        return logged.getSum() > 0 && Placement.isDivisible(logged.getSum(), logged.getMax());
+    public OfferedLoad load() {
+        return load;
     }
 
     public int failingTablets() {
@@ -120,7 +118,7 @@ public final class Shard {
 
     public NodeStatus.ShardStatus status() {
         Manifest manifest = manifest();
-        Traffic traffic = manifest.traffic().at(tenure.env().loop().wallMillis());
+
         return new NodeStatus.ShardStatus(
                 manifest.shard().name(),
                 manifest.epoch(),
@@ -128,8 +126,8 @@ public final class Shard {
                 manifest.position(),
                 packer.snapshotPosition(),
                 manifest.tablets().size(),
-                (long) traffic.load(),
-                (long) traffic.rowsPerSecond(),
+                load.load(),
+                load.rowsPerSecond(),
                 manifest.holdings().unmergedBytes(),
                 patrol.oldestUnmergedMillis(),
                 problem());

@@ -29,17 +29,19 @@ final class StreamCalls {
     private final SlowLane slowLane;
     private final Backlog backlog;
     private final Patrol patrol;
+    private final OfferedLoad load;
     private boolean provingClaim;
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
 
-    StreamCalls(Tenure tenure, Lookup lookup, NodeResources node, Patrol patrol) {
+    StreamCalls(Tenure tenure, Lookup lookup, NodeResources node, Patrol patrol, OfferedLoad load) {
         this.tenure = tenure;
         this.lookup = lookup;
         this.checker = node.checker();
         this.slowLane = node.slowLane();
         this.backlog = node.backlog();
         this.patrol = patrol;
+        this.load = load;
     }
 
     CompletableFuture<Reply> open(Call.OpenStream call) {
@@ -65,6 +67,7 @@ final class StreamCalls {
 
     /** @param checked the record, if the rows were checked before the call reached the loop */
     CompletableFuture<Reply> append(Call.Append call, LogRecord.@Nullable Append checked) {
+        load.offered(call.position(), checked == null ? call.rows().length : checked.batch().length);
         return lookup.expected(
                         RowChecker.refOf(call),
                         tablet -> call.schemaId() <= tablet.definition().schemaId())
@@ -106,6 +109,7 @@ final class StreamCalls {
             if (outcome instanceof Reply.Appended) {
                 tenure.counters().increment(Counters.Count.APPENDS);
                 tenure.counters().add(Counters.Count.ROWS, record.rows());
+                load.stored(record.rows());
                 patrol.checkSize(tablet);
             }
             return outcome;

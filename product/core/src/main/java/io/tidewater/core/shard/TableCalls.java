@@ -2,6 +2,7 @@ package io.tidewater.core.shard;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
@@ -66,6 +67,7 @@ final class TableCalls {
     }
 
     private CompletableFuture<Void> logCreation(TableDefinition definition) {
+        requireRoom(definition.name(), List.of());
         Environment env = tenure.env();
         return tenure.uploads()
                 .withLot(lot -> tenure.resume(env.lake()
@@ -77,6 +79,15 @@ final class TableCalls {
                                                 Pace.NOW))))
                 .thenRun(() -> Optional.ofNullable(manifest.named(definition.name(), 0))
                         .ifPresent(intents::finish));
+    }
+
+    private void requireRoom(TableName table, List<Schema> schemas) {
+        if (!manifest.hasRoomAfter(schemas)) {
+            throw new TidewaterException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the node of shard " + manifest.shard() + " has no room for another schema of \"" + table
+                            + "\": tables, schemas and streams fill their share of its memory. Drop tables, delete streams or add nodes");
+        }
     }
 
     CompletableFuture<Reply> describe(TabletRef home) {
@@ -95,6 +106,9 @@ final class TableCalls {
                     call.schema()
                             .validate()
                             .checkEvolvesFrom(home.definition().schemas().get(from));
+                    if (from == home.definition().schemaId()) {
+                        requireRoom(call.table(), home.definition().schemas());
+                    }
                     return publisher
                             .alter(home, from, call.schema())
                             // The parent version may be gone because the table or the shard is, which is no damage.
@@ -128,7 +142,8 @@ final class TableCalls {
     }
 
     CompletableFuture<Reply> install(Call.InstallTablet call) {
-        return tenure.log().submit(new LogRecord.Install(call.definition(), call.tablet()), Pace.NOW);
+        return tenure.log()
+                .submit(new LogRecord.Install(call.definition(), call.tablet(), call.firstSchemaId()), Pace.NOW);
     }
 
     CompletableFuture<Reply> remove(Call.RemoveTablet call) {

@@ -289,7 +289,8 @@ class PlacementTest {
                         node.getValue().stream()
                                 .map(held -> shard(held.id(), measured.applyAsLong(held.load())))
                                 .toList(),
-                        idle))
+                        idle,
+                        NodeStatus.Stalled.NOTHING))
                 .toList());
     }
 

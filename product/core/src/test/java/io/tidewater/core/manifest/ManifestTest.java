@@ -21,6 +21,7 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -102,6 +103,54 @@ class ManifestTest {
     }
 
     @Test
+    void aLateCopyOfAnOpenFencesNobodyEvenAfterTheStreamWasDeleted() {
+        var late = new LogRecord.Open(CLICKS, "s", "writer-1", 0);
+        log(new LogRecord.Open(CLICKS, "s", "writer-2", 0));
+        assertRefused(late, ErrorCode.STREAM_FENCED);
+        assertThat(log(append(2, 0, 10))).isEqualTo(new Reply.Appended(10));
+
+        log(new LogRecord.Delete(CLICKS, "s", 2));
+        assertRefused(new LogRecord.Open(CLICKS, "s", "writer-2", 0), ErrorCode.STREAM_FENCED);
+        assertThat(manifest.find(CLICKS).streams().states()).isEmpty();
+    }
+
+    @Test
+    void aFormat1LogReplaysAsItsOwnerAppliedIt() {
+        log(new LogRecord.Open(CLICKS, "s", "writer-2", 0, false));
+        log(new LogRecord.Open(CLICKS, "s", "writer-1", 0, false));
+        assertThat(log(append(3, 0, 10))).isEqualTo(new Reply.Appended(10));
+    }
+
+    @Test
+    void aRationStopsGrowthButNotRowsRepeatsOrReopening() {
+        var longCursor = new LogRecord.Append(CLICKS, "s", 1, 0, 0, 0, "c".repeat(2000), 1, new byte[1]);
+        log(longCursor);
+        log(new LogRecord.Ration(1024L));
+
+        assertRefused(new LogRecord.Open(CLICKS, "new", "writer", 0), ErrorCode.LIMIT_EXCEEDED);
+        assertRefused(
+                new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "c".repeat(4000), 1, new byte[1]),
+                ErrorCode.LIMIT_EXCEEDED);
+        assertThat(log(longCursor)).isEqualTo(new Reply.Appended(1));
+        assertThat(log(new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "d".repeat(2001), 1, new byte[1])))
+                .isEqualTo(new Reply.Appended(2));
+        assertThat(log(new LogRecord.Open(CLICKS, "s", "writer-2", 0))).isInstanceOf(Reply.Opened.class);
+
+        log(new LogRecord.Delete(CLICKS, "s", 2));
+        assertThat(log(new LogRecord.Open(CLICKS, "new", "writer", 0))).isInstanceOf(Reply.Opened.class);
+    }
+
+    @Test
+    void onlyTheNewestTombstonesAreKept() {
+        List<LogRecord> drops = IntStream.range(0, 10_001)
+                .<LogRecord>mapToObj(i -> new LogRecord.Remove(NAME, "old-" + i, 0, List.of()))
+                .toList();
+        manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, manifest.epoch(), 0, drops));
+        assertThat(manifest.hasTombstone("old-0")).isFalse();
+        assertThat(manifest.hasTombstone("old-1")).isTrue();
+    }
+
+    @Test
     void aZombieCannotTakeBackItsSuccessorsStream() {
         log(new LogRecord.Open(CLICKS, "s", "successor", 7));
         assertRefused(new LogRecord.Open(CLICKS, "s", "zombie", 6), ErrorCode.STREAM_FENCED);
@@ -179,7 +228,7 @@ class ManifestTest {
         assertRefused(append(1, 0, 10), ErrorCode.NO_SUCH_TABLE);
         log(new LogRecord.Remove(NAME, "id-1", 0, List.of("v0")));
         assertRefused(new LogRecord.Create(TABLE, base("again"), 1), ErrorCode.NO_SUCH_TABLE);
-        log(new LogRecord.Install(TABLE, 1));
+        log(new LogRecord.Install(TABLE, 1, 0));
         assertThat(manifest.tablets()).isEmpty();
     }
 
@@ -191,7 +240,9 @@ class ManifestTest {
         Reply outcome =
                 manifest.apply(LogObject.decode(SHARD, position, stored)).getFirst();
         byte[] snapshot = manifest.snapshot().encode();
+        long stateBytes = manifest.stateBytes();
         manifest = new Manifest(Snapshot.decode(Keys.snapshot(SHARD, position), snapshot));
+        assertThat(manifest.stateBytes()).isEqualTo(stateBytes);
         assertThat(manifest.snapshot().encode()).isEqualTo(snapshot);
         return outcome;
     }

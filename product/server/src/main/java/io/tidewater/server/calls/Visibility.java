@@ -27,7 +27,7 @@ final class Visibility {
                         .thenApply(pages -> merge(pages, call.limit())));
     }
 
-    /** A shard's problem may name any table. */
+    /** A shard's problem, and a stall, may name any table. */
     static Reply.Status hideProblems(Reply.Status status) {
         List<NodeStatus> nodes = status.nodes().stream()
                 .map(node -> new NodeStatus(
@@ -40,7 +40,8 @@ final class Visibility {
                         node.storeReachable(),
                         node.capacity(),
                         node.shards().stream().map(Visibility::hideProblem).toList(),
-                        node.pool()))
+                        node.pool(),
+                        new NodeStatus.Stalled(node.stalled().count(), List.of())))
                 .toList();
         return new Reply.Status(nodes, status.silent(), status.routes(), status.settled());
     }

@@ -113,6 +113,10 @@ public final class Metrics {
                 all -> all.silent().size());
         gauge("unserved_shards", "Shards that no node serves", Health::unservedShards);
         own(
+                "stalled",
+                "Pieces of work that have made no progress for 30 s",
+                node -> node.stalled().count());
+        own(
                 "store_reachable",
                 "1 while this node's requests to the store succeed",
                 node -> node.storeReachable() ? 1 : 0);

@@ -54,7 +54,10 @@ final class Story implements AutoCloseable {
         }
         client = newClient();
         await(client.createTable(ORDERS, tablets));
-        until(() -> await(client.router().ask(new Call.GetStatus())).settled());
+        until(() -> cluster.machines().stream()
+                .allMatch(machine -> await(ask(machine, new Call.GetStatus())) instanceof Reply.Status status
+                        && status.nodes().size() == 3
+                        && status.settled()));
     }
 
     /** Packs, trims and deletes almost at once, and merges only when asked. */

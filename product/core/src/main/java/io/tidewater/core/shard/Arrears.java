@@ -1,0 +1,86 @@
+package io.tidewater.core.shard;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.Stalls;
+import io.tidewater.core.log.Tenure;
+import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.merge.Merger;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Reads from a shard's manifest what its owner still has to do, and registers that with {@link Stalls}. It goes by the
+ * state and not by the code that should act on it, so work that was forgotten shows as well as work that fails.
+ */
+final class Arrears {
+    private static final Duration INTERVAL = Duration.ofSeconds(3);
+
+    /** Work that is owed, and a number that changes when it gets on. */
+    private record Debt(Stalls.Work work, long mark) {}
+
+    private final Tenure tenure;
+    private final Merger merger;
+    private Map<String, Debt> debts = new LinkedHashMap<>();
+    private Map<String, Debt> earlier = new LinkedHashMap<>();
+
+    Arrears(Tenure tenure, Merger merger) {
+        this.tenure = tenure;
+        this.merger = merger;
+    }
+
+    void start() {
+        tenure.log().onClose(() -> debts.values().forEach(debt -> debt.work().end()));
+        tenure.repeat(INTERVAL, this::look);
+    }
+
+    private CompletableFuture<Void> look() {
+        earlier = debts;
+        debts = new LinkedHashMap<>();
+        Manifest manifest = tenure.manifest();
+        if (tenure.log().waitingForStore().isPositive()) {
+            owe("the log of shard " + manifest.shard(), manifest.position(), "the store has not taken its next object");
+        }
+        for (Tablet tablet : manifest.tablets()) {
+            long retired = tablet.generations().retiredThrough();
+            if (tablet.hasIntent()) {
+                owe(
+                        (tablet.isDropped() ? "dropping " : "giving every tablet the schema of ")
+                                + tablet.ref().table(),
+                        tablet.home().installedSchemas(),
+                        tenure.failureOf(tablet).orElse("it waits for the shards of the table's other tablets"));
+            }
+            if (retired < tablet.generations().sealedThrough()) {
+                owe("merging " + tablet, retired, whyUnmerged(tablet, retired + 1));
+            }
+        }
+        earlier.values().forEach(paid -> paid.work().end());
+        return Futures.done();
+    }
+
+    private String whyUnmerged(Tablet tablet, long generation) {
+        Reply.Progress progress = merger.progressOf(tablet, generation);
+        return Optional.ofNullable(progress.cause())
+                .or(() -> tenure.failureOf(tablet))
+                .orElseGet(() -> switch (progress.state()) {
+                    case QUEUED -> "it is queued behind " + progress.place() + " tablets";
+                    case RUNNING -> "a worker is still reading and encoding it";
+                    case COMMITTING, FAILING, DONE ->
+                        "it waits for its files to be stored, or for the table's home to publish them";
+                });
+    }
+
+    private void owe(String what, long mark, String cause) {
+        Debt old = earlier.remove(what);
+        Stalls.Work work = old == null ? tenure.stalls().begin(what) : old.work();
+        if (old != null && old.mark() != mark) {
+            work.progressed();
+        }
+        work.blame(cause);
+        debts.put(what, new Debt(work, mark));
+    }
+}

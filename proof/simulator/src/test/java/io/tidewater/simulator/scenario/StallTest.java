@@ -1,0 +1,60 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.wire.Call;
+import io.tidewater.core.record.LogRecord;
+import io.tidewater.simulator.world.Fate;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+/** Whatever makes no progress shows in the status with its cause, and leaves it when it gets on. */
+class StallTest {
+    @Test
+    void aMergeWhoseUploadHangsWithoutFailing() {
+        try (var story = new Story()) {
+            story.write(3);
+            var hang = story.hold(Story.uploading(".metadata"));
+            var checkpoint = story.client.checkpoint(ORDERS);
+            story.pass(20);
+            assertThat(stalls(story)).isEmpty();
+            story.pass(20);
+            assertThat(stalls(story)).anyMatch(stall -> stall.what().equals("merging shop.orders"));
+
+            hang.lift();
+            story.await(checkpoint);
+            story.pass(5);
+            assertThat(stalls(story)).isEmpty();
+        }
+    }
+
+    @Test
+    void aSchemaChangeThatAnotherShardDoesNotTake() {
+        try (var story = new Story(Story.hasty().shards(2), 2)) {
+            story.hold(story.logging(LogRecord.Install.class));
+            story.client.addColumn(ORDERS);
+            story.pass(45);
+            assertThat(stalls(story))
+                    .extracting(NodeStatus.Stall::what)
+                    .contains("giving every tablet the schema of shop.orders");
+        }
+    }
+
+    @Test
+    void aChoreThatKeepsFailingIsToldWithItsFailure() {
+        try (var story = new Story()) {
+            story.when(Story.uploading(".pack"), Fate.FAILS);
+            story.write(3);
+            story.pass(120);
+            assertThat(stalls(story)).anyMatch(stall -> stall.cause().contains("500 from the store"));
+        }
+    }
+
+    private static List<NodeStatus.Stall> stalls(Story story) {
+        return story.await(story.client.router().ask(new Call.GetStatus())).nodes().stream()
+                .flatMap(node -> node.stalled().oldest().stream())
+                .toList();
+    }
+}
