@@ -28,7 +28,35 @@ Negative amounts are ordinary, so refusing was no option.
    it was committed. The filter test then still lost every negative row in four of the eight decimal cases: Polars reads an absent
    decimal bound as 0. That was worse than before, since a loud failure had become a silent one.
 2. **Tell users to pass `use_metadata_statistics=False`.** Not tried: it protects only those who read the docs.
-3. **Sign-extend to 16 bytes.** The specification asks for the fewest bytes, so this departs from it. But Java's
-   `BigInteger` and Python's `int.from_bytes` read any length, Polars has nothing left to pad, and pruning is kept. All 24
-   cases of decimal filters pass in the three engines. A reader that insisted on the shortest form would fail; none of
-   these does.
+3. **Sign-extend to 16 bytes.** Released first. Java and Python read any length, and Polars had nothing left to pad. But
+   the specification asks for the fewest bytes, and DuckDB's and ClickHouse's decoders shift by the length: they read
+   -1234 as -1. The loss had only moved, to readers that are right about conforming files.
+4. **The type's least value as the lower bound.** It conforms, and Polars then fails loudly instead of missing rows. That
+   breaks filters that worked, and ClickHouse still misreads a negative bound of 8 bytes.
+5. **Leave out the negative bounds and the null count.** Chosen below 36 digits. Polars gives a literal 38 digits and casts
+   the column, and through a cast it prunes only a file whose bounds are equal and whose null count is 0. Fed statistics
+   directly, 0 of 9 filters found their row with a count and 9 of 9 without. I first took that for the whole rule; at 38
+   digits there is no cast, and 7 of 9 still missed. There option 4 works outright, since the least value takes 16 bytes.
+   What is left is a literal that is given the column's own narrow type. Option 4 would make that an error, but every
+   other filter too.
+
+The rule is applied where a manifest is written, so a manifest that is folded sheds its old 16-byte bounds.
+
+## A required field of a null struct
+
+PyIceberg binds a filter twice, to the table's schema and to the file's, and each time "is null" on a required field
+becomes false. Relaxing only Iceberg's schema therefore changed nothing. Both now call the field optional.
+
+## Values that have no agreed partition
+
+`truncate(10, n)` of the lowest integers overflows: Java wraps round to the highest partition, where `n < 0` does not
+look, and Python does not wrap. PyIceberg hashes the decimals -128, -32768 and so on with one byte too many.
+
+| option | why not |
+| --- | --- |
+| clamp the partition to the lowest integer | ranges work, but Java's `n = X` looks in the wrapped partition |
+| refuse the partitioning | `truncate(10, id)` is ordinary, and tables that have it exist |
+| refuse the rows | -1.28 is an ordinary amount |
+| **list their files under a second spec with no fields** | chosen: it is how Iceberg lists files from before a table was partitioned, so every reader opens them |
+
+It costs a merge that has such a row one more file and one more manifest. A round of maintenance takes one spec at a time.

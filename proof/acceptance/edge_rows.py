@@ -15,11 +15,11 @@ POINT = pa.struct({"x": pa.float64(), "label": pa.string()})
 
 PRIMITIVES: dict[str, tuple[pa.DataType, list[Any]]] = {
     "flag": (pa.bool_(), [False, True]),
-    "small": (pa.int32(), [-(2**31) + 8, -1, 0, 2**31 - 1]),
-    "large": (pa.int64(), [-(2**63) + 8, -1, 0, 2**63 - 1]),
+    "small": (pa.int32(), [-(2**31), -(2**31) + 8, -1, 0, 2**31 - 1]),
+    "large": (pa.int64(), [-(2**63), -(2**63) + 8, -1, 0, 2**63 - 1]),
     "single": (pa.float32(), [-math.inf, -1.5, 0.0, 2.0**127, math.nan]),
     "wide": (pa.float64(), [-1e308, 0.0, 5e-324, math.inf, math.nan]),
-    "cents": (pa.decimal128(9, 2), [Decimal("-9999999.99"), Decimal("0.00"), Decimal("1.28")]),
+    "cents": (pa.decimal128(9, 2), [Decimal("-9999999.99"), Decimal("-1.28"), Decimal("0.00"), Decimal("1.28")]),
     "price": (pa.decimal128(18, 4), [Decimal("-0.0001"), Decimal("99999999999999.9999")]),
     "tally": (pa.decimal128(22, 0), [Decimal("-" + "9" * 22), Decimal(255)]),
     "huge": (pa.decimal128(38, 10), [Decimal("-" + "9" * 28 + "." + "9" * 10), Decimal("1E-10")]),

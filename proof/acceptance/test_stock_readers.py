@@ -1,8 +1,10 @@
 """Tidewater encodes Parquet and Iceberg itself. Here the examples' engines read every type and partition transform."""
 
 import math
+import operator
 import os
 from collections.abc import Callable, Iterator
+from decimal import Decimal
 from typing import Any
 
 import polars as pl
@@ -32,7 +34,8 @@ TRANSFORMS = [
     *(f"{unit}({column})" for unit in ("year", "month", "day") for column in ("born", "wall", "seen")),
     *(f"hour({column})" for column in ("wall", "seen")),
     *(f"bucket(16, {column})" for column in PRIMITIVES if column not in ("flag", "single", "wide")),
-    *(f"truncate(4, {column})" for column in ("small", "large", "text", "bytes")),
+    *(f"truncate(4, {column})" for column in ("text", "bytes")),
+    *(f"truncate(10, {column})" for column in ("small", "large")),
 ]
 
 
@@ -226,11 +229,54 @@ def test_pruning_by_partition_and_bounds_keeps_every_match(
         assert comparable(found) == comparable([row for row in rows if row[column] == value]), value
 
 
-def test_engines_that_put_nan_above_every_number_find_it_there(tw: Client, spark: SparkSession) -> None:
-    receipt = store(tw, create(tw, pa.schema({"ratio": "float64"})), [{"ratio": 1.0}, {"ratio": math.nan}])
+def store_a_file_each(tw: Client, schema: pa.Schema, files: list[list[Any]], **options: Any) -> Receipt:
+    table = create(tw, schema, **options)
+    return [store(tw, table, [{schema.names[0]: value} for value in values]) for values in files][-1]
 
-    assert read_with_spark.pinned(spark, receipt).where("ratio > 5").count() == 1
-    assert read_with_polars.pinned(receipt).filter(pl.col("ratio") > 5.0).collect().height == 1
+
+def test_engines_that_put_nan_above_every_number_find_it_there(tw: Client, spark: SparkSession) -> None:
+    receipt = store_a_file_each(tw, pa.schema({"ratio": "float64"}), [[1.0, math.nan], [math.nan], [None, math.nan]])
+
+    assert read_with_spark.pinned(spark, receipt).where("ratio > 5").count() == 3
+    assert read_with_polars.pinned(receipt).filter(pl.col("ratio") > 5.0).collect().height == 3
+    assert read_with_pyiceberg.pinned(receipt).scan("ratio is nan").to_arrow().num_rows == 3
+
+
+@pytest.mark.parametrize("precision", [4, 18, 30, 38])
+def test_decimal_bounds_take_the_fewest_bytes_and_polars_skips_no_match(tw: Client, precision: int) -> None:
+    amounts = [["-12.34"], ["-0.01", "-5.00"], ["-7.00", "9.00"], ["-3.00", None], ["0.00", "1.28"], [None]]
+    files = [[text and Decimal(text) for text in file] for file in amounts]
+    receipt = store_a_file_each(tw, pa.schema({"d": pa.decimal128(precision, 2)}), files)
+
+    listed = [task.file for task in read_with_pyiceberg.pinned(receipt).scan().plan_files()]
+    bounds = [bound for file in listed for bound in (*file.lower_bounds.values(), *file.upper_bounds.values())]
+    numbers = [int.from_bytes(bound, signed=True) for bound in bounds]
+    assert [len(bound) for bound in bounds] == [max(n, ~n).bit_length() // 8 + 1 for n in numbers]
+    assert {128, 900} < set(numbers)
+    everything = read_with_polars.pinned(receipt).collect()
+    d, values = pl.col("d"), everything["d"].drop_nulls().to_list()
+    comparisons = [operator.lt, operator.le, operator.eq, operator.ne, operator.ge, operator.gt]
+    tests = [compare(d, value) for compare in comparisons for value in values]
+    tests += [d.is_between(value, value) for value in values] + [d < -1, d.is_null(), d.is_not_null()]
+    for test in tests:
+        assert read_with_polars.pinned(receipt).filter(test).collect().height == everything.filter(test).height, test
+
+
+def test_a_range_finds_the_integers_that_truncate_cannot_round_down(tw: Client, spark: SparkSession) -> None:
+    receipt = store_a_file_each(tw, pa.schema({"n": "int32"}), [[-(2**31), 5]], partition_by=["truncate(10, n)"])
+
+    assert read_with_spark.pinned(spark, receipt).where("n < 0").count() == 1
+    assert read_with_polars.pinned(receipt).filter(pl.col("n") < 0).collect().height == 1
+    assert read_with_pyiceberg.pinned(receipt).scan("n < 0").to_arrow().num_rows == 1
+
+
+def test_a_required_field_of_a_null_struct_is_null(tw: Client, spark: SparkSession) -> None:
+    inner = pa.field("t", pa.struct([pa.field("a", pa.int64(), nullable=False)]), nullable=False)
+    receipt = store_a_file_each(tw, pa.schema({"s": pa.struct([inner])}), [[None], [None, {"t": {"a": 1}}]])
+
+    for test, count in [("s.t.a is null", 2), ("s.t.a is not null", 1)]:
+        assert read_with_pyiceberg.pinned(receipt).scan(test).to_arrow().num_rows == count
+        assert read_with_spark.pinned(spark, receipt).where(test).count() == count
 
 
 def test_a_filter_on_a_partition_column_skips_other_files(tw: Client) -> None:

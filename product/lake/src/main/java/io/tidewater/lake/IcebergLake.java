@@ -8,7 +8,6 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.Iterators;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.lake.audit.Audit;
@@ -17,7 +16,6 @@ import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.iceberg.Manifest;
-import io.tidewater.lake.iceberg.ManifestEntry;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.PartitionSpecs;
@@ -125,11 +123,7 @@ public final class IcebergLake implements Lake {
             var files = merges.stream().flatMap(merge -> merge.files().stream()).toList();
             Summary summary = commit.parentSummary().afterAppend(merges, Summary.Amount.ofEncoded(files));
             var added = new ArrayList<Manifest>();
-            if (!files.isEmpty()) {
-                var entries = Iterators.map(
-                        manifests.describe(spec, files).iterator(),
-                        file -> ManifestEntry.appended(file, commit.parent()));
-                var written = manifests.write(spec, entries, Manifest.Kind.FRESH, keyPrefix);
+            for (var written : manifests.writeFresh(spec, files, commit.parent(), keyPrefix)) {
                 commit.include(written.upload());
                 added.add(written.manifest());
             }

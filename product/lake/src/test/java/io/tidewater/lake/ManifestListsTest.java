@@ -33,7 +33,7 @@ class ManifestListsTest {
     }
 
     private static byte[] listOfOneManifest(long sequence) {
-        var manifest = new Manifest("m", 1L, sequence, sequence, 1L, 1, 0, 0, 1L, 0L, 0L, List.of());
+        var manifest = new Manifest("m", 1L, 0, sequence, sequence, 1L, 1, 0, 0, 1L, 0L, 0L, List.of());
         return ManifestLists.write(1, null, sequence, List.of(manifest));
     }
 

@@ -10,6 +10,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.time.Duration;
 import java.time.Instant;
 import java.util.List;
@@ -56,11 +57,36 @@ class PartitionTest {
         int partitions = table.stock().files().size();
         table.append(batch);
 
+        // The lowest integers lie in a spec of their own, and a round takes one spec.
+        table.finish(table.startRewrite());
         table.finish(table.startRewrite());
 
         assertThat(table.stock().files()).hasSize(partitions).hasSizeGreaterThan(1);
         assertThat(table.stock().rows()).containsExactlyInAnyOrderElementsOf(Rows.asText(both));
         Filters.assertAllAgree(table, both, table.schema().field(0));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int          | truncate(10, k) | -2147483648          | -2147483640
+            long         | truncate(10, k) | -9223372036854775801 | -9223372036854775800
+            decimal(9,2) | bucket(4, k)    | -1.28                | -1.29
+            decimal(9,2) | bucket(4, k)    | -327.68              | 327.68
+            """)
+    void aValueWhosePartitionReadersDisputeIsListedWithoutOne(
+            String type, String transform, String disputed, String agreed) {
+        var table = new TestTable("k " + type, transform);
+        RowBatch rows = Rows.of(table.schema(), 2, i -> List.of(new BigDecimal(i == 0 ? disputed : agreed)));
+        for (int commit = 0; commit < 3; commit++) {
+            table.append(rows);
+        }
+
+        table.finish(table.startRewrite());
+        table.finish(table.startRewrite());
+
+        assertThat(table.stock().files()).map(file -> file.partition().size()).containsExactlyInAnyOrder(0, 1);
+        assertThat(table.stock().rows()).containsExactlyInAnyOrderElementsOf(Rows.asText(rows, rows, rows));
+        assertThat(table.rows("k = " + disputed)).hasSize(3);
     }
 
     @Test

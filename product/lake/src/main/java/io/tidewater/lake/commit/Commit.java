@@ -128,7 +128,7 @@ public final class Commit {
         Upload metadata = CheckedKeys.name(
                 keyPrefix + "v",
                 ".metadata.json",
-                parent.next(table, snapshots, timestampMillis).toJson());
+                parent.next(table, snapshots, manifests, timestampMillis).toJson());
         uploads.add(metadata);
         cache.add(new Contents(metadata.key(), metadata.bytes(), List.copyOf(manifests)));
         BaseTable base = snapshots.isEmpty()

@@ -31,15 +31,19 @@ import org.jspecify.annotations.Nullable;
 public final class FileDetails {
     private static final int VERSION = 1;
 
+    /** In place of the version: a file of a partitioned table that has no partition values. */
+    private static final int DISPUTED = 2;
+
     private FileDetails() {}
 
+    /** An empty partition puts a file among the {@link DisputedPartitions}. */
     public static byte[] encode(PartitionSpec spec, List<@Nullable Object> partition, FileSummary file) {
         var bytes = new ByteArrayOutputStream(512);
         Encoder out = EncoderFactory.get().directBinaryEncoder(bytes, null);
         try {
-            out.writeInt(VERSION);
             var partitionFields = spec.partitionType().fields();
-            for (int i = 0; i < partitionFields.size(); i++) {
+            out.writeInt(partition.size() == partitionFields.size() ? VERSION : DISPUTED);
+            for (int i = 0; i < partition.size(); i++) {
                 writeValue(out, Conversions.toByteBuffer(partitionFields.get(i).type(), partition.get(i)));
             }
             out.writeInt(file.rowGroupOffsets().size());
@@ -62,17 +66,40 @@ public final class FileDetails {
         return bytes.toByteArray();
     }
 
+    /** The id of the spec that lists this file, in the table that is partitioned by {@code spec}. */
+    public static int specId(PartitionSpec spec, DataFile file) {
+        return version(DecoderFactory.get().binaryDecoder(file.details(), null), file) == DISPUTED
+                ? DisputedPartitions.SPEC_ID
+                : spec.specId();
+    }
+
+    private static int version(Decoder in, DataFile file) {
+        try {
+            int version = in.readInt();
+            if (version != VERSION && version != DISPUTED) {
+                throw new TidewaterException(ErrorCode.CORRUPT, file.key() + " was merged by a newer version");
+            }
+            return version;
+        } catch (IOException e) {
+            throw damaged(file, e);
+        }
+    }
+
+    private static TidewaterException damaged(DataFile file, IOException cause) {
+        return new TidewaterException(ErrorCode.CORRUPT, "the statistics of " + file.key() + " are damaged", cause);
+    }
+
     /** The file as a manifest lists it. */
-    public static org.apache.iceberg.DataFile decode(PartitionSpec spec, DataFile file, String location) {
+    public static org.apache.iceberg.DataFile decode(PartitionSpec tableSpec, DataFile file, String location) {
         Decoder in = DecoderFactory.get().binaryDecoder(file.details(), null);
+        PartitionSpec spec = version(in, file) == DISPUTED
+                ? DisputedPartitions.specOf(tableSpec, DisputedPartitions.SPEC_ID)
+                : tableSpec;
         var entry = DataFiles.builder(spec)
                 .withPath(location)
                 .withFormat(FileFormat.PARQUET)
                 .withFileSizeInBytes(file.sizeBytes());
         try {
-            if (in.readInt() != VERSION) {
-                throw new TidewaterException(ErrorCode.CORRUPT, file.key() + " was merged by a newer version");
-            }
             if (spec.isPartitioned()) {
                 var partition = GenericRecord.create(spec.partitionType());
                 var fields = spec.partitionType().fields();
@@ -100,7 +127,7 @@ public final class FileDetails {
                     .withMetrics(metrics(file.rows(), columns))
                     .build();
         } catch (IOException e) {
-            throw new TidewaterException(ErrorCode.CORRUPT, "the statistics of " + file.key() + " are damaged", e);
+            throw damaged(file, e);
         }
     }
 

@@ -4,10 +4,11 @@ import java.util.List;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 
-/** One entry of a manifest list. Tidewater's tables have one partition spec and no delete files. */
+/** One entry of a manifest list. Tidewater's tables have no delete files. */
 public record Manifest(
         String path,
         long length,
+        int partitionSpecId,
         long sequenceNumber,
         long minSequenceNumber,
         Long snapshotId,
@@ -55,6 +56,7 @@ public record Manifest(
         return new Manifest(
                 path,
                 length,
+                partitionSpecId,
                 sequence,
                 minSequenceNumber == UNASSIGNED ? sequence : minSequenceNumber,
                 snapshot,
@@ -65,11 +67,6 @@ public record Manifest(
                 existingRowsCount,
                 deletedRowsCount,
                 partitions);
-    }
-
-    @Override
-    public int partitionSpecId() {
-        return 0;
     }
 
     @Override

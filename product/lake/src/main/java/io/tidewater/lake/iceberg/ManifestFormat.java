@@ -9,6 +9,7 @@ import java.util.Map;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
+import org.apache.iceberg.Schema;
 import org.apache.iceberg.SchemaParser;
 import org.apache.iceberg.types.Types.IntegerType;
 import org.apache.iceberg.types.Types.LongType;
@@ -19,10 +20,12 @@ import org.apache.iceberg.types.Types.StructType;
  * file, which takes longer than writing a manifest of one entry. Thread-safe.
  */
 final class ManifestFormat {
+    private final Schema schema;
     private final AvroFormat avro;
     private final Map<String, String> header;
 
     ManifestFormat(PartitionSpec spec) {
+        schema = spec.schema();
         var partition = StructType.of(spec.partitionType().fields().stream()
                 .map(field -> optional(field.fieldId(), AvroFormat.validName(field.name()), field.type()))
                 .toList());
@@ -60,11 +63,12 @@ final class ManifestFormat {
     }
 
     byte[] write(Iterator<ManifestEntry> entries) {
-        return avro.write(header, Iterators.map(entries, ManifestFormat::toRow));
+        return avro.write(header, Iterators.map(entries, this::toRow));
     }
 
-    private static AvroFormat.Row toRow(ManifestEntry entry) {
+    private AvroFormat.Row toRow(ManifestEntry entry) {
         DataFile file = entry.file();
+        var statistics = ListedStatistics.of(file, schema);
         var fields = AvroFormat.row(
                 file.content().id(),
                 file.location(),
@@ -74,10 +78,10 @@ final class ManifestFormat {
                 file.fileSizeInBytes(),
                 file.columnSizes(),
                 file.valueCounts(),
-                file.nullValueCounts(),
-                file.nanValueCounts(),
-                file.lowerBounds(),
-                file.upperBounds(),
+                statistics.nullCounts(),
+                statistics.nanCounts(),
+                statistics.lowerBounds(),
+                statistics.upperBounds(),
                 file.splitOffsets());
         return AvroFormat.row(
                 entry.status().code,

@@ -69,6 +69,7 @@ public final class ManifestLists {
         return new Manifest(
                 entry.get("manifest_path").toString(),
                 (Long) entry.get("manifest_length"),
+                (Integer) entry.get("partition_spec_id"),
                 (Long) entry.get("sequence_number"),
                 (Long) entry.get("min_sequence_number"),
                 (Long) entry.get("added_snapshot_id"),

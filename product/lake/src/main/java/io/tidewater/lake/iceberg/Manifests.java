@@ -14,6 +14,7 @@ import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionSpec;
@@ -33,6 +34,20 @@ public final class Manifests {
         this.store = store;
     }
 
+    /** The manifests that add these files to {@code parent}: one, and another if some have a disputed partition. */
+    public List<Written> writeFresh(
+            PartitionSpec spec, List<io.tidewater.api.table.DataFile> files, Metadata parent, String keyPrefix) {
+        var written = new ArrayList<Written>();
+        files.stream()
+                .collect(Collectors.groupingBy(file -> FileDetails.specId(spec, file)))
+                .forEach((specId, some) -> written.add(write(
+                        DisputedPartitions.specOf(spec, specId),
+                        Iterators.map(describe(spec, some).iterator(), file -> ManifestEntry.appended(file, parent)),
+                        Manifest.Kind.FRESH,
+                        keyPrefix)));
+        return written;
+    }
+
     /** Reads {@code source} once, and keeps its statistics only as bytes. */
     public Written write(PartitionSpec spec, Iterator<ManifestEntry> source, Manifest.Kind kind, String keyPrefix) {
         var entries = new ArrayList<ManifestEntry>();
@@ -41,7 +56,9 @@ public final class Manifests {
             return entry;
         });
         Upload upload = CheckedKeys.name(
-                keyPrefix + "m", kind.extension, formats.get(spec).write(noted));
+                keyPrefix + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m"),
+                kind.extension,
+                formats.get(spec).write(noted));
         LongSummaryStatistics added = rowCounts(entries, Status.ADDED);
         LongSummaryStatistics existing = rowCounts(entries, Status.EXISTING);
         LongSummaryStatistics deleted = rowCounts(entries, Status.DELETED);
@@ -54,6 +71,7 @@ public final class Manifests {
         var manifest = new Manifest(
                 store.locationOf(upload.key()),
                 upload.bytes().length,
+                spec.specId(),
                 Manifest.UNASSIGNED,
                 oldestSequence,
                 Manifest.UNASSIGNED,
@@ -93,7 +111,8 @@ public final class Manifests {
 
     /** The reader is over memory, so it needs no closing. */
     public static Entries parse(Manifest manifest, byte[] bytes, PartitionSpec spec) {
-        return () -> ManifestFiles.read(manifest, new MemoryFile(bytes), Map.of(spec.specId(), spec))
-                .iterator();
+        int specId = manifest.partitionSpecId();
+        var specs = Map.of(specId, DisputedPartitions.specOf(spec, specId));
+        return () -> ManifestFiles.read(manifest, new MemoryFile(bytes), specs).iterator();
     }
 }

@@ -84,10 +84,10 @@ public record Metadata(
     }
 
     /**
-     * The same table with these snapshots and with any schemas that it has gained. The metadata log stays empty: the
+     * The same table with these snapshots and with any schemas and spec that it has gained. The metadata log stays empty: the
      * file that this one replaces is deleted after the retention period, however long this one stays current.
      */
-    public Metadata next(TableDefinition table, List<Snapshot> retained, long timestampMs) {
+    public Metadata next(TableDefinition table, List<Snapshot> retained, List<Manifest> manifests, long timestampMs) {
         var allSchemas = new ArrayList<>(schemas);
         int highestColumnId = lastColumnId;
         for (int id = schemas.size(); id <= table.schemaId(); id++) {
@@ -98,17 +98,22 @@ public record Metadata(
         var log = retained.stream()
                 .map(snapshot -> new LogEntry(snapshot.timestampMs(), snapshot.snapshotId()))
                 .toList();
-        return with(allSchemas, highestColumnId, retained, log, timestampMs);
+        var specs = new ArrayList<>(partitionSpecs);
+        if (manifests.stream().anyMatch(manifest -> manifest.partitionSpecId() == specs.size())) {
+            specs.add(tree(PartitionSpecParser.toJson(DisputedPartitions.specOf(parseSpec(), specs.size()))));
+        }
+        return with(allSchemas, specs, highestColumnId, retained, log, timestampMs);
     }
 
     /** The same version with only its current snapshot. The log stays whole, for readers that fetch the rest later. */
     public Metadata withOnlyCurrentSnapshot() {
         List<Snapshot> current = snapshots.isEmpty() ? snapshots : List.of(snapshots.getLast());
-        return with(schemas, lastColumnId, current, snapshotLog, lastUpdatedMs);
+        return with(schemas, partitionSpecs, lastColumnId, current, snapshotLog, lastUpdatedMs);
     }
 
     private Metadata with(
             List<JsonNode> allSchemas,
+            List<JsonNode> specs,
             int highestColumnId,
             List<Snapshot> retained,
             List<LogEntry> log,
@@ -124,7 +129,7 @@ public record Metadata(
                 allSchemas.size() - 1,
                 allSchemas,
                 defaultSpecId,
-                partitionSpecs,
+                specs,
                 lastPartitionId,
                 defaultSortOrderId,
                 sortOrders,
@@ -142,7 +147,7 @@ public record Metadata(
 
     /** The partitioning, bound to the current schema. */
     public PartitionSpec parseSpec() {
-        return PartitionSpecParser.fromJson(SchemaParser.fromJson(schemas.getLast()), partitionSpecs.getLast());
+        return PartitionSpecParser.fromJson(SchemaParser.fromJson(schemas.getLast()), partitionSpecs.getFirst());
     }
 
     public byte[] toJson() {

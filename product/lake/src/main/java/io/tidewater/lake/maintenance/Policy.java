@@ -6,6 +6,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.jspecify.annotations.Nullable;
 
@@ -42,11 +43,23 @@ public final class Policy {
     public static boolean isDue(String tableId, List<Manifest> manifests) {
         int period = MIN_COMMITS_PER_ROUND
                 + Math.floorMod(tableId.hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
-        return manifests.stream().filter(manifest -> manifest.is(Kind.FRESH)).count() >= period;
+        return countFresh(ofBusiestSpec(manifests)) >= period;
+    }
+
+    /** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */
+    private static List<Manifest> ofBusiestSpec(List<Manifest> manifests) {
+        return manifests.stream().collect(Collectors.groupingBy(Manifest::partitionSpecId)).values().stream()
+                .max(Comparator.comparingLong(Policy::countFresh))
+                .orElse(List.of());
+    }
+
+    private static long countFresh(List<Manifest> manifests) {
+        return manifests.stream().filter(manifest -> manifest.is(Kind.FRESH)).count();
     }
 
     /** The working manifest, and the oldest fresh ones that fit in a round. */
-    static List<Manifest> manifestsToFold(List<Manifest> manifests) {
+    static List<Manifest> manifestsToFold(List<Manifest> all) {
+        List<Manifest> manifests = ofBusiestSpec(all);
         var chosen = new ArrayList<Manifest>();
         manifests.stream().filter(manifest -> manifest.is(Kind.WORKING)).forEach(chosen::add);
         long bytes = bytesOf(chosen);

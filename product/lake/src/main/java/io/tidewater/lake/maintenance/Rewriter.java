@@ -10,6 +10,7 @@ import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache.Contents;
+import io.tidewater.lake.iceberg.DisputedPartitions;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
@@ -54,7 +55,9 @@ public final class Rewriter {
             throw new TidewaterException(
                     ErrorCode.SCHEMA_CONFLICT, "rewriting " + table.name() + " in an old schema would lose columns");
         }
-        var round = new Round(table.schema(), spec, metadata, Policy.manifestsToFold(base.manifests()), keyPrefix);
+        List<Manifest> folded = Policy.manifestsToFold(base.manifests());
+        int specId = folded.isEmpty() ? spec.specId() : folded.getFirst().partitionSpecId();
+        var round = new Round(table.schema(), DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix);
         return manifests.fetchFiles(round.folded, spec).thenComposeAsync(round::run, executor);
     }
 

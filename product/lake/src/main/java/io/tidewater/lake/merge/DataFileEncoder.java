@@ -9,6 +9,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.iceberg.FileDetails;
+import io.tidewater.lake.iceberg.IcebergSchemas;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.parquet.PageBlocks;
@@ -32,6 +33,7 @@ public final class DataFileEncoder {
     private static final long MOST_BYTES_FOR_FILES = Runtime.getRuntime().maxMemory() / 3;
 
     private final Schema schema;
+    private final Schema fileSchema;
     private final PartitionSpec spec;
     private final String stem;
     private final List<DataFile> files = new ArrayList<>();
@@ -40,6 +42,7 @@ public final class DataFileEncoder {
     /** The files' keys are {@code stem} and a number. */
     public DataFileEncoder(Schema schema, PartitionSpec spec, String stem) {
         this.schema = schema;
+        this.fileSchema = IcebergSchemas.asReadersSee(schema);
         this.spec = spec;
         this.stem = stem;
     }
@@ -77,6 +80,11 @@ public final class DataFileEncoder {
 
     /** Adds one file that is copied together from pack blocks. */
     public void addBlocks(List<ByteBuffer> blocks) {
+        if (!fileSchema.equals(schema)) {
+            // A block's pages have the levels of the table's own schema.
+            addPartition(List.of(), new PageBlocks().decode(schema, blocks));
+            return;
+        }
         var bytes = new ByteArrayOutputStream(PageBlocks.sizeOf(blocks));
         var writer = new ParquetWriter(schema, bytes);
         try {
@@ -102,9 +110,10 @@ public final class DataFileEncoder {
 
     private void addFile(List<@Nullable Object> partition, Iterator<RowBatch> batches) throws IOException {
         var bytes = new ByteArrayOutputStream(8 << 10);
-        var writer = new ParquetWriter(schema, bytes);
+        var writer = new ParquetWriter(fileSchema, bytes);
         while (bytes.size() < FILE_BYTES && batches.hasNext()) {
-            writer.write(batches.next());
+            RowBatch batch = batches.next();
+            writer.write(new RowBatch(fileSchema, batch.rowCount(), batch.columns()));
         }
         endFile(partition, writer, bytes);
     }

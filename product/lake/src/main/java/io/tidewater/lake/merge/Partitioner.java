@@ -5,6 +5,7 @@ import static java.util.Objects.requireNonNull;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Times;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.lake.iceberg.DisputedPartitions;
 import io.tidewater.lake.iceberg.IcebergValues;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -13,6 +14,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
+import java.util.function.BiPredicate;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
@@ -29,7 +31,7 @@ import org.jspecify.annotations.Nullable;
 final class Partitioner {
     private static final long SELECTION_BYTES = 64;
 
-    private record Source(int column, Function<Object, Object> transform) {}
+    private record Source(int column, Function<Object, Object> transform, BiPredicate<Object, Object> isDisputed) {}
 
     private record Selection(RowBatch batch, int[] rows) {
         RowBatch toBatch() {
@@ -47,7 +49,8 @@ final class Partitioner {
         this.onNewPartition = onNewPartition;
         for (PartitionField field : spec.fields()) {
             var column = spec.schema().findField(field.sourceId());
-            sources.add(new Source(schema.indexOf(column.name()), bind(field, column.type())));
+            sources.add(new Source(
+                    schema.indexOf(column.name()), bind(field, column.type()), DisputedPartitions.testFor(field)));
         }
     }
 
@@ -98,12 +101,19 @@ final class Partitioner {
         return IntStream.builder();
     }
 
+    /** Empty for a row of one of the {@link DisputedPartitions}. */
     private List<@Nullable Object> partitionOf(RowBatch batch, int row) {
         @Nullable Object[] values = new Object[sources.size()];
         for (int i = 0; i < values.length; i++) {
             int column = sources.get(i).column;
             Object value = IcebergValues.get(batch.schema().field(column).type(), batch.column(column), row);
-            values[i] = value == null ? null : sources.get(i).transform.apply(value);
+            if (value != null) {
+                Object transformed = sources.get(i).transform.apply(value);
+                if (sources.get(i).isDisputed.test(value, transformed)) {
+                    return List.of();
+                }
+                values[i] = transformed;
+            }
         }
         return Arrays.asList(values);
     }

@@ -1,6 +1,5 @@
 package io.tidewater.lake.parquet;
 
-import io.tidewater.api.rows.Layout;
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.schema.Type;
 import java.math.BigInteger;
@@ -55,16 +54,7 @@ abstract sealed class Bounds {
         }
         BigInteger unscaled =
                 decimal.fitsLong() ? BigInteger.valueOf(integer(bound, 0, bound.length)) : new BigInteger(bound);
-        return ByteBuffer.wrap(unscaled.signum() < 0 ? signExtended(unscaled) : unscaled.toByteArray());
-    }
-
-    /**
-     * Iceberg asks for the fewest bytes, and its readers take any number. But Polars pads a bound with zeros to 16 and
-     * reads an absent one as 0, so with either it would skip files that hold matching rows.
-     */
-    private static byte[] signExtended(BigInteger negative) {
-        byte[] fewest = negative.toByteArray();
-        return Layout.signExtended(fewest, 0, fewest.length);
+        return ByteBuffer.wrap(unscaled.toByteArray());
     }
 
     private static long integer(byte[] bytes, int at, int width) {

@@ -1,6 +1,7 @@
 package io.tidewater.lake.scan;
 
 import io.tidewater.api.filter.Filter;
+import io.tidewater.lake.iceberg.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.parquet.RowGroupReader;
@@ -37,11 +38,12 @@ final class Pruner {
     }
 
     boolean mayMatch(Manifest manifest) {
-        return manifests.eval(manifest);
+        return manifest.partitionSpecId() == DisputedPartitions.SPEC_ID || manifests.eval(manifest);
     }
 
     boolean mayMatch(DataFile file) {
-        return partitions.eval(file.partition()) && statistics.eval(file);
+        return (file.specId() == DisputedPartitions.SPEC_ID || partitions.eval(file.partition()))
+                && statistics.eval(file);
     }
 
     boolean mayMatch(RowGroupReader group) {
