@@ -244,8 +244,15 @@ def test_engines_that_put_nan_above_every_number_find_it_there(tw: Client, spark
 
 @pytest.mark.parametrize("precision", [4, 18, 30, 38])
 def test_decimal_bounds_take_the_fewest_bytes_and_polars_skips_no_match(tw: Client, precision: int) -> None:
-    amounts = [["-12.34"], ["-0.01", "-5.00"], ["-7.00", "9.00"], ["-3.00", None], ["0.00", "1.28"], [None]]
-    files = [[text and Decimal(text) for text in file] for file in amounts]
+    amounts: list[list[str | None]] = [
+        ["-12.34"],
+        ["-0.01", "-5.00"],
+        ["-7.00", "9.00"],
+        ["-3.00", None],
+        ["0.00", "1.28"],
+        [None],
+    ]
+    files = [[Decimal(text) if text else None for text in file] for file in amounts]
     receipt = store_a_file_each(tw, pa.schema({"d": pa.decimal128(precision, 2)}), files)
 
     listed = [task.file for task in read_with_pyiceberg.pinned(receipt).scan().plan_files()]
