@@ -3,6 +3,8 @@ package io.tidewater.store;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Single requests to an S3-like store, without retries. Keys are relative to the store's prefix. A failed write may
@@ -11,6 +13,11 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface Bucket {
     CompletableFuture<Void> put(String key, byte[] bytes);
+
+    /** A put of a heartbeat, which must not wait behind uploads. */
+    default CompletableFuture<Void> overwrite(String key, byte[] bytes) {
+        return put(key, bytes);
+    }
 
     /** False when the store answers that the key exists (412). A 409 is a failure like any other. */
     CompletableFuture<Boolean> putIfAbsent(String key, byte[] bytes);
@@ -38,6 +45,10 @@ public interface Bucket {
         return 0;
     }
 
-    /** A page with {@code more} after it is never empty. */
-    record Page(List<String> keys, boolean more) {}
+    /**
+     * Among many delete markers S3 cuts pages off before their first key, so a page with more after it may be empty.
+     *
+     * @param next asks for the page after this one, as often as it is called. Null on the last page
+     */
+    record Page(List<String> keys, @Nullable Supplier<CompletableFuture<Page>> next) {}
 }

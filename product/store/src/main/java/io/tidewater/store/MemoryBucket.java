@@ -63,7 +63,10 @@ public final class MemoryBucket implements Bucket {
                 .limit(PAGE_KEYS + 1)
                 .toList();
         boolean more = keys.size() > PAGE_KEYS;
-        return completedFuture(new Page(more ? keys.subList(0, PAGE_KEYS) : keys, more));
+        return completedFuture(
+                more
+                        ? new Page(keys.subList(0, PAGE_KEYS), () -> list(prefix, keys.get(PAGE_KEYS - 1)))
+                        : new Page(keys, null));
     }
 
     @Override

@@ -13,6 +13,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * Makes an {@link ObjectStore} of a {@link Bucket}: retries, hedges, timeouts and pacing under the store's rate
@@ -74,7 +75,7 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
-        return run(new Plan<>(Purpose.OVERWRITE, key, bytes.length, () -> bucket.put(key, bytes)));
+        return run(new Plan<>(Purpose.OVERWRITE, key, bytes.length, () -> bucket.overwrite(key, bytes)));
     }
 
     @Override
@@ -106,17 +107,17 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<List<String>> list(String prefix, String startAfter, int limit) {
-        return listInto(new ArrayList<>(), prefix, startAfter, limit);
+        return listInto(new ArrayList<>(), prefix, () -> bucket.list(prefix, startAfter), limit);
     }
 
-    private CompletableFuture<List<String>> listInto(List<String> keys, String prefix, String startAfter, int limit) {
-        return run(new Plan<>(Purpose.LIST, prefix, 0, () -> bucket.list(prefix, startAfter)))
-                .thenCompose(page -> {
-                    page.keys().stream().limit((long) limit - keys.size()).forEach(keys::add);
-                    return page.more() && keys.size() < limit
-                            ? listInto(keys, prefix, page.keys().getLast(), limit)
-                            : completedFuture(keys);
-                });
+    /** Each page is a request of its own, so that a long listing is never begun again. */
+    private CompletableFuture<List<String>> listInto(
+            List<String> keys, String prefix, Supplier<CompletableFuture<Bucket.Page>> request, int limit) {
+        return run(new Plan<>(Purpose.LIST, prefix, 0, request)).thenCompose(page -> {
+            page.keys().stream().limit((long) limit - keys.size()).forEach(keys::add);
+            var next = page.next();
+            return next != null && keys.size() < limit ? listInto(keys, prefix, next, limit) : completedFuture(keys);
+        });
     }
 
     @Override

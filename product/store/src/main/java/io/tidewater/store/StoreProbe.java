@@ -23,6 +23,7 @@ import java.util.function.Supplier;
  */
 public final class StoreProbe {
     private static final String KEY = "stripe";
+    private static final String NEVER_WRITTEN = Striping.PROBES + "absent";
     private static final int ATTEMPTS = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
@@ -61,6 +62,14 @@ public final class StoreProbe {
         byte[] held = ask(bucket, () -> bucket.get(KEY))
                 .orElseThrow(() -> unfit(bucket, "does not show an object that it has just stored"));
         requirePlace(bucket, held, place);
+        checkPermissions(bucket);
+    }
+
+    /** A node that lacked one of these would start, and then never take a shard over or never free any space. */
+    private static void checkPermissions(Bucket bucket) {
+        ask(bucket, "list it, which needs s3:ListBucket", () -> bucket.list(KEY, ""));
+        ask(bucket, "learn that a key is missing, which needs s3:ListBucket", () -> bucket.get(NEVER_WRITTEN));
+        ask(bucket, "delete from it, which needs s3:DeleteObject", () -> bucket.delete(List.of(NEVER_WRITTEN)));
     }
 
     private static void requirePlace(Bucket bucket, byte[] held, String place) {
@@ -73,6 +82,10 @@ public final class StoreProbe {
     }
 
     private static <T> T ask(Bucket bucket, Supplier<CompletableFuture<T>> request) {
+        return ask(bucket, "", request);
+    }
+
+    private static <T> T ask(Bucket bucket, String aim, Supplier<CompletableFuture<T>> request) {
         try {
             for (int attempt = 1; ; attempt++) {
                 CompletableFuture<T> reply = request.get();
@@ -86,7 +99,8 @@ public final class StoreProbe {
                                 : e.getCause().getMessage();
                         throw new TidewaterException(
                                 ErrorCode.UNAVAILABLE,
-                                "cannot use the store " + bucket.locationOf("") + ": " + reason,
+                                "cannot use the store " + bucket.locationOf("")
+                                        + (aim.isEmpty() ? "" : ": cannot " + aim) + ": " + reason,
                                 e);
                     }
                     Thread.sleep(10L << attempt);

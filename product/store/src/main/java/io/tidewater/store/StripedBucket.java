@@ -7,6 +7,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /** Spreads keys over several buckets, to multiply the store's rate limits. */
 public final class StripedBucket implements Bucket {
@@ -22,6 +23,11 @@ public final class StripedBucket implements Bucket {
     @Override
     public CompletableFuture<Void> put(String key, byte[] bytes) {
         return bucketOf(key).put(key, bytes);
+    }
+
+    @Override
+    public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
+        return bucketOf(key).overwrite(key, bytes);
     }
 
     @Override
@@ -45,8 +51,18 @@ public final class StripedBucket implements Bucket {
         if (!striping.spansGroups(prefix)) {
             return bucketOf(prefix).list(prefix, startAfter);
         }
-        var pages =
-                stripes.stream().map(stripe -> stripe.list(prefix, startAfter)).toList();
+        return advance(stripes.stream()
+                .map(stripe -> new Page(List.of(), () -> stripe.list(prefix, startAfter)))
+                .toList());
+    }
+
+    /** Asks each stripe whose keys have run out for its next page. */
+    private static CompletableFuture<Page> advance(List<Page> rests) {
+        List<CompletableFuture<Page>> pages = rests.stream()
+                .map(rest -> rest.keys().isEmpty() && rest.next() != null
+                        ? rest.next().get()
+                        : CompletableFuture.completedFuture(rest))
+                .toList();
         return all(pages)
                 .thenApply(
                         _ -> merge(pages.stream().map(CompletableFuture::join).toList()));
@@ -55,15 +71,19 @@ public final class StripedBucket implements Bucket {
     /** The merged listing is complete only up to the earliest point at which some stripe's page was cut off. */
     private static Page merge(List<Page> pages) {
         Optional<String> cut = pages.stream()
-                .filter(Page::more)
-                .map(page -> page.keys().getLast())
+                .filter(page -> page.next() != null)
+                .map(page -> page.keys().isEmpty() ? "" : page.keys().getLast())
                 .min(String::compareTo);
+        Predicate<String> complete = key -> cut.isEmpty() || key.compareTo(cut.get()) <= 0;
+        List<Page> rests = pages.stream()
+                .map(page -> new Page(page.keys().stream().dropWhile(complete).toList(), page.next()))
+                .toList();
         List<String> keys = pages.stream()
                 .flatMap(page -> page.keys().stream())
-                .filter(key -> cut.isEmpty() || key.compareTo(cut.get()) <= 0)
+                .filter(complete)
                 .sorted()
                 .toList();
-        return new Page(keys, cut.isPresent());
+        return new Page(keys, cut.isPresent() ? () -> advance(rests) : null);
     }
 
     @Override

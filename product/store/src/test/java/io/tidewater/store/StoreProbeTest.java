@@ -3,9 +3,13 @@ package io.tidewater.store;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class StoreProbeTest {
     private final Bucket first = new MemoryBucket();
@@ -23,6 +27,21 @@ class StoreProbeTest {
 
         assertThatThrownBy(() -> StoreProbe.check(List.of(first, overwriting)))
                 .hasMessageContaining("ignores put-if-absent");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"list, s3:ListBucket", "get, s3:ListBucket", "delete, s3:DeleteObject"})
+    void aMissingPermissionIsNamedAtTheStart(String refused, String permission) {
+        var limited = (Bucket) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Bucket.class},
+                (_, method, arguments) ->
+                        method.getName().equals(refused) && !(refused.equals("get") && arguments[0].equals("stripe"))
+                                ? CompletableFuture.failedFuture(new IOException("HTTP 403 AccessDenied"))
+                                : method.invoke(first, arguments));
+
+        assertThatThrownBy(() -> StoreProbe.check(List.of(limited)))
+                .hasMessageContainingAll(permission, "AccessDenied");
     }
 
     @Test

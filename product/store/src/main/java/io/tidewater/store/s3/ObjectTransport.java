@@ -1,152 +1,170 @@
 package io.tidewater.store.s3;
 
-import io.netty.buffer.Unpooled;
-import io.vertx.core.Context;
-import io.vertx.core.Vertx;
-import io.vertx.core.VertxOptions;
-import io.vertx.core.buffer.Buffer;
-import io.vertx.core.dns.AddressResolverOptions;
-import io.vertx.core.file.FileSystemOptions;
-import io.vertx.core.http.HttpClient;
-import io.vertx.core.http.HttpClientOptions;
-import io.vertx.core.http.HttpClientRequest;
-import io.vertx.core.http.HttpClientResponse;
-import io.vertx.core.http.HttpHeaders;
-import io.vertx.core.http.HttpMethod;
-import io.vertx.core.http.PoolOptions;
-import io.vertx.core.http.RequestOptions;
-import io.vertx.core.internal.buffer.BufferInternal;
-import io.vertx.core.net.ProxyOptions;
-import java.io.EOFException;
-import java.nio.ByteBuffer;
+import io.netty.bootstrap.Bootstrap;
+import io.netty.channel.ChannelOption;
+import io.netty.channel.EventLoop;
+import io.netty.channel.EventLoopGroup;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
+import io.netty.channel.epoll.Epoll;
+import io.netty.channel.epoll.EpollDatagramChannel;
+import io.netty.channel.epoll.EpollIoHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.nio.NioIoHandler;
+import io.netty.channel.socket.SocketChannel;
+import io.netty.channel.socket.nio.NioDatagramChannel;
+import io.netty.channel.socket.nio.NioSocketChannel;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.ssl.SslContext;
+import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.resolver.dns.DnsNameResolver;
+import io.netty.resolver.dns.DnsNameResolverBuilder;
+import io.netty.resolver.dns.NoopDnsCache;
+import io.netty.resolver.dns.SingletonDnsServerAddressStreamProvider;
+import io.netty.util.concurrent.DefaultThreadFactory;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import java.net.InetSocketAddress;
+import java.net.URI;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import software.amazon.awssdk.http.SdkHttpRequest;
-import software.amazon.awssdk.utils.ProxyConfigProvider;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import javax.net.ssl.SSLException;
+import org.jspecify.annotations.Nullable;
 
 /**
- * Carries signed requests on one event loop. Cancelling a future closes its connection. Futures complete on the loop,
+ * Carries requests to the store. Log writes and heartbeats have a loop and connections of their own, so that a burst's
+ * uploads and handshakes never stand before them. Cancelling a future closes its connection. Futures complete on a loop,
  * so whatever follows them must be brief. Thread-safe.
  */
 final class ObjectTransport implements AutoCloseable {
-    /** Far above what the queues in front let through, so that a log write never waits for a connection. */
-    private static final int CONNECTIONS = 2048;
+    /** About what a node has in flight in a burst. Each costs a request in four seconds, and saves a handshake. */
+    private static final int WARM_FOR_BULK = Integer.getInteger("tw.warm", 256);
 
-    /** A large body goes out in slices, with a turn for other requests between them. */
-    private static final int SLICE_BYTES = 512 << 10;
+    private static final int WARM_FOR_PROMPT = 16;
 
-    /** Below the 20 s after which S3 closes an idle connection, perhaps just as a request sets out on it. */
-    private static final int KEEP_ALIVE_SECONDS = 15;
+    /** Long enough for a lost SYN to be sent again. */
+    private static final int CONNECT_MILLIS = 2500;
 
-    private static final int SILENCE_SECONDS = 60;
+    private final EventLoopGroup promptLoop = loops("store-prompt", 1);
+    private final int bulkCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
+    private final EventLoopGroup bulkLoops = loops("store-bulk", bulkCount);
+    private final Map<URI, Host> hosts = new ConcurrentHashMap<>();
+    private final @Nullable Path authorities;
+    private final Bootstrap sockets;
+    private final DnsNameResolver resolver;
+    private @Nullable SslContext tls;
+    private volatile boolean keepsWarm;
 
-    record Response(int status, byte[] body) {}
+    /** The connections to one scheme, host and port. */
+    final class Host {
+        private final ConnectionPool prompt;
+        private final List<ConnectionPool> bulk;
 
-    private final Vertx vertx;
-    private final Context loop;
-    private final HttpClient client;
+        private Host(URI url) {
+            boolean secure = url.getScheme().equals("https");
+            var origin = new Origin(url, sockets, secure ? tls() : null, resolver);
+            prompt = pool(promptLoop.next(), origin, secure ? WARM_FOR_PROMPT : 0);
+            bulk = Stream.generate(() -> pool(bulkLoops.next(), origin, secure ? WARM_FOR_BULK / bulkCount : 0))
+                    .limit(bulkCount)
+                    .toList();
+        }
 
-    ObjectTransport() {
-        vertx = Vertx.vertx(new VertxOptions()
-                .setPreferNativeTransport(true)
-                .setEventLoopPoolSize(1)
-                .setUseDaemonThread(true)
-                .setAddressResolverOptions(new AddressResolverOptions().setRoundRobinInetAddress(true))
-                .setFileSystemOptions(new FileSystemOptions()
-                        .setClassPathResolvingEnabled(false)
-                        .setFileCachingEnabled(false)));
-        loop = vertx.getOrCreateContext();
-        var options = new HttpClientOptions()
-                .setKeepAliveTimeout(KEEP_ALIVE_SECONDS)
-                .setIdleTimeout(SILENCE_SECONDS)
-                .setMaxChunkSize(SLICE_BYTES);
-        useConfiguredProxy(options);
-        client = vertx.httpClientBuilder()
-                .with(options)
-                .with(new PoolOptions().setHttp1MaxSize(CONNECTIONS))
-                // A connection's failure already reaches its request, and need not be logged as well.
-                .withConnectHandler(connection -> connection.exceptionHandler(_ -> {}))
-                .build();
+        /** For what a log or a heartbeat waits on. */
+        CompletableFuture<Answer> sendPromptly(Supplier<HttpRequest> request, byte[] body) {
+            return send(prompt, request, body);
+        }
+
+        /** A request and its hedge have the same key, and so meet in one pool. */
+        CompletableFuture<Answer> sendInBulk(String key, Supplier<HttpRequest> request, byte[] body) {
+            return send(bulk.get(Math.floorMod(key.hashCode(), bulk.size())), request, body);
+        }
     }
 
-    CompletableFuture<Response> send(SdkHttpRequest signed, byte[] body) {
-        var options = new RequestOptions()
-                .setMethod(HttpMethod.valueOf(signed.method().name()))
-                .setSsl(signed.protocol().equals("https"))
-                .setHost(signed.host())
-                .setPort(signed.port())
-                .setURI(signed.encodedPath());
-        signed.forEachHeader((name, values) -> values.forEach(value -> options.addHeader(name, value)));
-        var response = new CompletableFuture<Response>();
-        loop.runOnContext(_ -> client.request(options)
-                .onFailure(response::completeExceptionally)
-                .onSuccess(request -> exchange(request, body, response)));
-        return response;
+    /**
+     * @param authorities a PEM file of the certificates to trust, or null for the JVM's own
+     * @param nameServer null for the system's
+     */
+    ObjectTransport(@Nullable Path authorities, @Nullable InetSocketAddress nameServer) {
+        this.authorities = authorities;
+        Class<? extends SocketChannel> socket = Epoll.isAvailable() ? EpollSocketChannel.class : NioSocketChannel.class;
+        this.sockets = new Bootstrap()
+                .channel(socket)
+                .disableResolver()
+                .option(ChannelOption.CONNECT_TIMEOUT_MILLIS, CONNECT_MILLIS);
+        var names = new DnsNameResolverBuilder(promptLoop.next())
+                .datagramChannelType(Epoll.isAvailable() ? EpollDatagramChannel.class : NioDatagramChannel.class)
+                .socketChannelType(socket)
+                .resolveCache(NoopDnsCache.INSTANCE);
+        if (nameServer != null) {
+            names.nameServerProvider(new SingletonDnsServerAddressStreamProvider(nameServer))
+                    .searchDomains(List.of());
+        }
+        this.resolver = names.build();
+    }
+
+    Host hostOf(URI url) {
+        return hosts.computeIfAbsent(URI.create(url.getScheme() + "://" + url.getRawAuthority()), Host::new);
+    }
+
+    /** From now on, hosts that use TLS have connections ready for a burst. */
+    void keepWarm() {
+        keepsWarm = true;
     }
 
     @Override
     public void close() {
-        vertx.close();
+        resolver.close();
+        promptLoop.shutdownGracefully(0, 0, TimeUnit.SECONDS);
+        bulkLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 
-    private void exchange(HttpClientRequest request, byte[] body, CompletableFuture<Response> response) {
-        request.exceptionHandler(response::completeExceptionally);
-        request.response().onFailure(response::completeExceptionally).onSuccess(head -> receive(head, response));
-        response.whenComplete((answer, failure) -> {
-            // A refusal can come before the whole body has gone, which leaves the connection of no further use.
-            if (failure != null || (body.length > SLICE_BYTES && answer.status() != 200)) {
-                request.connection().close();
+    private ConnectionPool pool(EventLoop loop, Origin origin, int warmOverAllHosts) {
+        return new ConnectionPool(loop, origin, () -> keepsWarm ? Math.ceilDiv(warmOverAllHosts, hosts.size()) : 0);
+    }
+
+    /** The request is made on the loop, since its checksum and signature are most of its cost to the caller. */
+    private static CompletableFuture<Answer> send(ConnectionPool pool, Supplier<HttpRequest> request, byte[] body) {
+        var answer = new CompletableFuture<Answer>();
+        try {
+            pool.loop().execute(() -> {
+                try {
+                    pool.send(new Connection.Exchange(request.get(), body, answer));
+                } catch (RuntimeException e) {
+                    answer.completeExceptionally(e);
+                }
+            });
+        } catch (RejectedExecutionException closed) {
+            answer.completeExceptionally(closed);
+        }
+        return answer;
+    }
+
+    /** BoringSSL where it loads, and otherwise the JDK's. One context holds the sessions that every loop resumes. */
+    private synchronized SslContext tls() {
+        if (tls == null) {
+            try {
+                var context = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
+                tls = (authorities == null ? context : context.trustManager(authorities.toFile())).build();
+            } catch (SSLException | IllegalArgumentException e) {
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST,
+                        "cannot read the certificates to trust for the store: " + e.getMessage(),
+                        e);
             }
-        });
-        write(request, body, 0, response);
+        }
+        return tls;
     }
 
-    private static void write(HttpClientRequest request, byte[] body, int from, CompletableFuture<?> response) {
-        if (response.isDone()) {
-            return;
-        }
-        int length = Math.min(SLICE_BYTES, body.length - from);
-        Buffer slice = BufferInternal.buffer(Unpooled.wrappedBuffer(body, from, length));
-        if (from + length == body.length) {
-            request.end(slice);
-        } else {
-            request.write(slice).onSuccess(_ -> write(request, body, from + length, response));
-        }
-    }
-
-    private static void receive(HttpClientResponse head, CompletableFuture<Response> response) {
-        String length = head.getHeader(HttpHeaders.CONTENT_LENGTH);
-        if (length == null) {
-            head.body()
-                    .onFailure(response::completeExceptionally)
-                    .onSuccess(body -> response.complete(new Response(head.statusCode(), body.getBytes())));
-            return;
-        }
-        var body = ByteBuffer.allocate(Integer.parseInt(length));
-        head.handler(chunk -> {
-                    chunk.getBytes(body.array(), body.position());
-                    body.position(body.position() + chunk.length());
-                })
-                .end()
-                .onFailure(response::completeExceptionally)
-                .onSuccess(_ -> {
-                    if (body.hasRemaining()) {
-                        response.completeExceptionally(new EOFException("the store's reply was cut short"));
-                    } else {
-                        response.complete(new Response(head.statusCode(), body.array()));
-                    }
-                });
-    }
-
-    /** The proxy that the SDK's own client finds, in system properties or the environment. */
-    private static void useConfiguredProxy(HttpClientOptions options) {
-        var proxy = ProxyConfigProvider.fromSystemEnvironmentSettings(true, true, "http");
-        if (proxy != null && proxy.host() != null) {
-            options.setProxyOptions(new ProxyOptions()
-                    .setHost(proxy.host())
-                    .setPort(proxy.port() > 0 ? proxy.port() : 80)
-                    .setUsername(proxy.userName().orElse(null))
-                    .setPassword(proxy.password().orElse(null)));
-            proxy.rawNonProxyHosts().forEach(options::addNonProxyHost);
-        }
+    private static EventLoopGroup loops(String name, int count) {
+        return new MultiThreadIoEventLoopGroup(
+                count,
+                new DefaultThreadFactory(name, true),
+                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 }

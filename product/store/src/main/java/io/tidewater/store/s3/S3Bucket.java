@@ -1,101 +1,157 @@
 package io.tidewater.store.s3;
 
+import static io.tidewater.store.s3.Answer.NO_BODY;
+import static io.tidewater.store.s3.Answer.text;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+
+import io.netty.handler.codec.http.DefaultHttpRequest;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.ThrottledException;
 import java.io.IOException;
+import java.net.URI;
+import java.nio.ByteBuffer;
+import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
-import software.amazon.awssdk.services.s3.S3Client;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Request;
-import software.amazon.awssdk.services.s3.model.ListObjectsV2Response;
-import software.amazon.awssdk.services.s3.model.ObjectIdentifier;
-import software.amazon.awssdk.services.s3.model.S3Error;
-import software.amazon.awssdk.services.s3.model.S3Exception;
+import java.util.function.Supplier;
+import java.util.zip.CRC32C;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
+import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
+import software.amazon.awssdk.utils.Md5Utils;
+import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * A bucket behind the AWS SDK. Listings and deletes use its blocking client, each on a virtual thread. Cancelling a
- * future closes its connection. Objects go up in one PUT, which S3 allows up to 5 GB.
+ * S3's requests and the meaning of their answers. They use the SDK's endpoint rules, credentials and signer directly,
+ * because {@code S3Client}'s general pipeline and HTTP clients cost several times the CPU. Objects go up in one PUT, which
+ * S3 allows up to 5 GB.
  */
 final class S3Bucket implements Bucket {
-    private final S3Client client;
-    private final ObjectRequests objects;
-    private final StoreUrl url;
+    private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
 
-    S3Bucket(S3Endpoint endpoint, StoreUrl url) {
-        this.client = endpoint.client();
-        this.objects = new ObjectRequests(endpoint, url);
+    private final StoreUrl url;
+    private final String region;
+    private final FreshCredentials credentials;
+    private final ObjectTransport.Host host;
+
+    /** A request for the bucket itself. Its path ends with a slash. */
+    private final SdkHttpRequest root;
+
+    private interface Reading<T> {
+        T read(Answer answer) throws IOException;
+    }
+
+    S3Bucket(S3Endpoint endpoint, StoreUrl url, FreshCredentials credentials, ObjectTransport transport) {
+        URI bucket = endpoint.urlOf(url.bucket());
         this.url = url;
+        this.region = endpoint.region();
+        this.credentials = credentials;
+        this.host = transport.hostOf(bucket);
+        this.root =
+                SdkHttpRequest.builder().method(SdkHttpMethod.GET).uri(bucket).build();
     }
 
     @Override
     public CompletableFuture<Void> put(String key, byte[] bytes) {
-        return objects.put(key, bytes);
+        return read(host.sendInBulk(key, () -> sign(putting(key, bytes)), bytes), S3Bucket::stored);
+    }
+
+    @Override
+    public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
+        return read(host.sendPromptly(() -> sign(putting(key, bytes)), bytes), S3Bucket::stored);
     }
 
     @Override
     public CompletableFuture<Boolean> putIfAbsent(String key, byte[] bytes) {
-        return objects.putIfAbsent(key, bytes);
+        return read(
+                host.sendPromptly(() -> sign(putting(key, bytes).putHeader("If-None-Match", "*")), bytes), answer -> {
+                    if (answer.status() == 412) {
+                        return false;
+                    }
+                    answer.expect(200);
+                    return true;
+                });
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String key) {
-        return objects.get(key);
+        return read(host.sendPromptly(() -> sign(object(key)), NO_BODY), answer -> answer.unlessMissing(200));
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> getRange(String key, long offset, int length) {
-        return objects.getRange(key, offset, length);
+        String range = "bytes=" + offset + "-" + (offset + length - 1);
+        return read(host.sendInBulk(range, () -> sign(object(key).putHeader("Range", range)), NO_BODY), answer -> {
+            if (answer.status() == 416) {
+                return Optional.of(NO_BODY);
+            }
+            // A 200 is the whole object, which some stores send for a range that covers it.
+            boolean whole = answer.status() == 200 && offset == 0 && answer.body().length <= length;
+            return answer.unlessMissing(whole ? 200 : 206);
+        });
     }
 
     @Override
     public CompletableFuture<Page> list(String prefix, String startAfter) {
-        var request = ListObjectsV2Request.builder()
-                .bucket(url.bucket())
-                .prefix(url.prefix() + prefix)
-                .startAfter(startAfter.isEmpty() ? null : url.prefix() + startAfter);
-        return send(() -> {
-            var page = whole(client.listObjectsV2(request.build()));
-            // Among many delete markers, S3 can cut a page off before its first key.
-            while (page.contents().isEmpty() && page.isTruncated()) {
-                page = whole(client.listObjectsV2(
-                        request.continuationToken(page.nextContinuationToken()).build()));
+        return list(prefix, "start-after", startAfter.isEmpty() ? "" : url.prefix() + startAfter);
+    }
+
+    private CompletableFuture<Page> list(String prefix, String parameter, String position) {
+        Supplier<HttpRequest> request = () -> {
+            var listing = bucket().putRawQueryParameter("list-type", "2")
+                    .putRawQueryParameter("prefix", url.prefix() + prefix);
+            return sign(position.isEmpty() ? listing : listing.putRawQueryParameter(parameter, position));
+        };
+        return read(host.sendInBulk(prefix, request, NO_BODY), answer -> {
+            XmlElement page = answer.expectXml("ListBucketResult");
+            String truncated = text(page, "IsTruncated");
+            String token = text(page, "NextContinuationToken");
+            // A taker that took such a page for the last would miss a newer snapshot (rule R4).
+            if (!truncated.equals("false") && (!truncated.equals("true") || token.isEmpty())) {
+                throw new IOException("the store's listing does not say where it ends");
             }
-            List<String> keys = page.contents().stream()
-                    .map(object -> object.key().substring(url.prefix().length()))
+            List<String> keys = page.getElementsByName("Contents").stream()
+                    .map(object -> text(object, "Key").substring(url.prefix().length()))
                     .toList();
-            return new Page(keys, page.isTruncated());
+            return new Page(keys, truncated.equals("true") ? () -> list(prefix, "continuation-token", token) : null);
         });
     }
 
-    /**
-     * S3 may answer 200 with a body that is no listing, and the SDK reads an empty one as a page without keys. A taker
-     * that believed it would miss a newer snapshot (rule R4).
-     */
-    private static ListObjectsV2Response whole(ListObjectsV2Response page) throws IOException {
-        if (page.isTruncated() == null || (page.isTruncated() && page.nextContinuationToken() == null)) {
-            throw new IOException("the store's listing does not say where it ends");
-        }
-        return page;
-    }
-
     @Override
+    @SuppressWarnings("NullAway") // Void has no other value.
     public CompletableFuture<Void> delete(List<String> keys) {
-        return send(() -> {
-            var names = keys.stream()
-                    .map(key ->
-                            ObjectIdentifier.builder().key(url.prefix() + key).build())
-                    .toList();
-            var reply = client.deleteObjects(request -> request.bucket(url.bucket())
-                    .delete(delete -> delete.objects(names).quiet(true)));
+        byte[] body = keys.stream()
+                .map(key -> (url.prefix() + key)
+                        .replace("&", "&amp;")
+                        .replace("<", "&lt;")
+                        .replace(">", "&gt;"))
+                .map(key -> "<Object><Key>" + key + "</Key></Object>")
+                .collect(joining(
+                        "",
+                        "<Delete xmlns=\"http://s3.amazonaws.com/doc/2006-03-01/\">",
+                        "<Quiet>true</Quiet></Delete>"))
+                .getBytes(UTF_8);
+        // DeleteObjects needs a checksum, and Content-MD5 is the one that every store accepts.
+        Supplier<HttpRequest> request = () -> sign(bucket().method(SdkHttpMethod.POST)
+                .putRawQueryParameter("delete", "")
+                .putHeader("Content-Type", "application/xml")
+                .putHeader("Content-Length", Integer.toString(body.length))
+                .putHeader("Content-MD5", Md5Utils.md5AsBase64(body)));
+        return read(host.sendInBulk("", request, body), answer -> {
             // The status is 200 even when single keys fail.
-            for (S3Error error : reply.errors()) {
-                if ("SlowDown".equals(error.code())) {
+            for (XmlElement error : answer.expectXml("DeleteResult").getElementsByName("Error")) {
+                String code = text(error, "Code");
+                if (code.equals("SlowDown")) {
                     throw new ThrottledException();
                 }
-                if (!"NoSuchKey".equals(error.code())) {
-                    throw new IOException("%s for %s: %s".formatted(error.code(), error.key(), error.message()));
+                if (!code.equals("NoSuchKey")) {
+                    throw new IOException("%s for %s: %s".formatted(code, text(error, "Key"), text(error, "Message")));
                 }
             }
             return null;
@@ -107,23 +163,68 @@ final class S3Bucket implements Bucket {
         return url.locationOf(key);
     }
 
-    private static <T> CompletableFuture<T> send(Callable<T> request) {
-        var reply = new CompletableFuture<T>();
-        Thread thread = Thread.startVirtualThread(() -> {
+    private SdkHttpRequest.Builder bucket() {
+        String path = root.encodedPath();
+        return root.toBuilder().encodedPath(path.length() > 1 ? path.substring(0, path.length() - 1) : path);
+    }
+
+    private SdkHttpRequest.Builder object(String key) {
+        return root.toBuilder()
+                .encodedPath(root.encodedPath() + SdkHttpUtils.urlEncodeIgnoreSlashes(url.prefix() + key));
+    }
+
+    /** With the checksum, the store refuses a damaged body instead of acknowledging it. Object Lock demands one. */
+    private SdkHttpRequest.Builder putting(String key, byte[] body) {
+        var checksum = new CRC32C();
+        checksum.update(body);
+        byte[] sum = ByteBuffer.allocate(Integer.BYTES)
+                .putInt((int) checksum.getValue())
+                .array();
+        return object(key)
+                .method(SdkHttpMethod.PUT)
+                .putHeader("Content-Type", "application/octet-stream")
+                .putHeader("Content-Length", Integer.toString(body.length))
+                .putHeader("x-amz-checksum-crc32c", Base64.getEncoder().encodeToString(sum));
+    }
+
+    /** The body is not hashed: TLS guards it on its way, and its checksum is signed. */
+    private HttpRequest sign(SdkHttpRequest.Builder unsigned) {
+        SdkHttpRequest signed = SIGNER.sign(signing -> signing.identity(credentials.current())
+                        .request(unsigned.build())
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
+                .request();
+        String target = signed.encodedPath()
+                + signed.encodedQueryParameters().map(query -> "?" + query).orElse("");
+        var request = new DefaultHttpRequest(
+                HttpVersion.HTTP_1_1, HttpMethod.valueOf(signed.method().name()), target);
+        signed.forEachHeader(request.headers()::add);
+        return request;
+    }
+
+    @SuppressWarnings("NullAway") // Void has no other value.
+    private static Void stored(Answer answer) throws IOException {
+        answer.expect(200);
+        return null;
+    }
+
+    private static <T> CompletableFuture<T> read(CompletableFuture<Answer> sent, Reading<T> reading) {
+        var outcome = new CompletableFuture<T>();
+        sent.whenComplete((answer, failure) -> {
             try {
-                reply.complete(request.call());
-            } catch (S3Exception e) {
-                boolean throttled = e.statusCode() == 503 || e.isThrottlingException();
-                reply.completeExceptionally(throttled ? new ThrottledException() : e);
-            } catch (Throwable e) {
-                reply.completeExceptionally(e);
+                if (failure == null) {
+                    outcome.complete(reading.read(answer));
+                } else {
+                    outcome.completeExceptionally(failure);
+                }
+            } catch (IOException | RuntimeException e) {
+                outcome.completeExceptionally(e);
             }
         });
-        reply.whenComplete((_, _) -> {
-            if (reply.isCancelled()) {
-                thread.interrupt();
-            }
-        });
-        return reply;
+        outcome.whenComplete((_, _) -> sent.cancel(false));
+        return outcome;
     }
 }

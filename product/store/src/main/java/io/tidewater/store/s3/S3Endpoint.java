@@ -1,73 +1,71 @@
 package io.tidewater.store.s3;
 
 import java.net.URI;
-import java.time.Duration;
+import java.util.Optional;
 import org.jspecify.annotations.Nullable;
+import software.amazon.awssdk.auth.credentials.AnonymousCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProviderChain;
+import software.amazon.awssdk.auth.credentials.ContainerCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.DefaultCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.EnvironmentVariableCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.SystemPropertyCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.WebIdentityTokenFileCredentialsProvider;
 import software.amazon.awssdk.awscore.defaultsmode.DefaultsMode;
-import software.amazon.awssdk.awscore.retry.AwsRetryStrategy;
-import software.amazon.awssdk.core.checksums.RequestChecksumCalculation;
 import software.amazon.awssdk.core.exception.SdkClientException;
-import software.amazon.awssdk.http.apache5.Apache5HttpClient;
 import software.amazon.awssdk.regions.Region;
 import software.amazon.awssdk.regions.providers.AwsProfileRegionProvider;
 import software.amazon.awssdk.regions.providers.AwsRegionProviderChain;
 import software.amazon.awssdk.regions.providers.SystemSettingsRegionProvider;
-import software.amazon.awssdk.services.s3.LegacyMd5Plugin;
 import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.S3Utilities;
 
-/** The SDK's client, connections and credentials for one S3 endpoint. Each call is one request: we do the retrying. */
-record S3Endpoint(S3Client client, ObjectTransport objects, AwsCredentialsProvider credentials)
-        implements AutoCloseable {
-    /** For listings and deletes: as many as the queues in front let through. */
-    private static final int CONNECTIONS = 512;
-
-    /** Without a URL, the endpoint is AWS's own for the configured region. */
-    static S3Endpoint open(@Nullable URI url, AwsCredentialsProvider credentials) {
-        var http = Apache5HttpClient.builder()
-                .maxConnections(CONNECTIONS)
-                .socketTimeout(Duration.ofMinutes(1))
-                .expectContinueEnabled(false);
+/**
+ * Where one S3 service is, by the SDK's settings and rules.
+ *
+ * @param url empty for AWS's own endpoint in the region
+ */
+record S3Endpoint(Optional<URI> url, String region, S3Utilities rules) {
+    static S3Endpoint of(@Nullable URI url) {
         var builder = S3Client.builder()
-                .credentialsProvider(credentials)
+                .credentialsProvider(AnonymousCredentialsProvider.create())
                 // The "auto" mode, which the environment could choose, asks instance metadata for the region.
-                .defaultsMode(DefaultsMode.LEGACY)
-                .httpClientBuilder(http)
-                .overrideConfiguration(settings -> settings.retryStrategy(AwsRetryStrategy.doNotRetry()))
-                .requestChecksumCalculation(RequestChecksumCalculation.WHEN_REQUIRED)
-                // DeleteObjects needs a checksum, and Content-MD5 is the one that every store accepts.
-                .addPlugin(LegacyMd5Plugin.create());
+                .defaultsMode(DefaultsMode.LEGACY);
         if (url != null) {
-            builder.endpointOverride(url).forcePathStyle(true).region(configuredRegion());
+            builder.endpointOverride(url).forcePathStyle(!isAws(url)).region(configuredRegion());
         }
-        return new S3Endpoint(builder.build(), new ObjectTransport(), credentials);
+        try (S3Client client = builder.build()) {
+            var chosen = client.serviceClientConfiguration();
+            return new S3Endpoint(chosen.endpointOverride(), chosen.region().id(), client.utilities());
+        }
     }
 
-    String region() {
-        return client.serviceClientConfiguration().region().id();
+    /** The bucket's own URL, which ends with a slash. */
+    URI urlOf(String bucket) {
+        // The SDK chooses the host, and path style or not, but only for a key that is not empty.
+        String sample = rules.getUrl(object -> object.bucket(bucket).key("k")).toString();
+        return URI.create(sample.substring(0, sample.length() - 1));
     }
 
-    @Override
-    public void close() {
-        client.close();
-        objects.close();
+    /** Such as a PrivateLink, FIPS or dual-stack endpoint. */
+    static boolean isAws(URI url) {
+        return String.valueOf(url.getHost()).matches("(?i).*\\.(amazonaws\\.com(\\.cn)?|api\\.aws)");
     }
 
-    /** A store at an endpoint of its own is not AWS, so the instance's role is neither looked up nor sent there. */
-    static AwsCredentialsProvider standardCredentials(boolean ownEndpoint) {
-        return ownEndpoint
-                ? AwsCredentialsProviderChain.of(
+    /**
+     * The instance's role is neither looked up for nor sent to a store that is not AWS. A pod's or a container's role is
+     * named by the environment, as keys are.
+     */
+    static AwsCredentialsProvider standardCredentials(boolean onAws) {
+        return onAws
+                ? DefaultCredentialsProvider.builder().build()
+                : AwsCredentialsProviderChain.of(
                         SystemPropertyCredentialsProvider.create(),
                         EnvironmentVariableCredentialsProvider.create(),
-                        ProfileCredentialsProvider.create())
-                : DefaultCredentialsProvider.builder()
-                        .asyncCredentialUpdateEnabled(true)
-                        .build();
+                        WebIdentityTokenFileCredentialsProvider.create(),
+                        ProfileCredentialsProvider.create(),
+                        ContainerCredentialsProvider.builder().build());
     }
 
     private static Region configuredRegion() {

@@ -7,6 +7,8 @@ import io.tidewater.store.StoreProbe;
 import io.tidewater.store.StripedBucket;
 import io.tidewater.store.Striping;
 import java.net.URI;
+import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -16,11 +18,14 @@ import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
-import software.amazon.awssdk.core.exception.SdkClientException;
+import software.amazon.awssdk.core.exception.SdkException;
 
 /** The connections to the bucket, or buckets, that {@code --store} and {@code --endpoint} name. */
 public final class S3Store implements AutoCloseable {
-    private final List<S3Endpoint> connections = new ArrayList<>();
+    private static final Duration ASK_FOR_CREDENTIALS = Duration.ofSeconds(10);
+
+    private final List<S3Endpoint> services = new ArrayList<>();
+    private final ObjectTransport transport;
     private final List<Bucket> stripes = new ArrayList<>();
 
     /**
@@ -35,7 +40,9 @@ public final class S3Store implements AutoCloseable {
                 .filter(given -> given != null && !given.isBlank())
                 .findFirst()
                 .orElse(null);
-        return new S3Store(stores, chosen, S3Endpoint.standardCredentials(chosen != null));
+        boolean onAws =
+                chosen == null || split(chosen).map(S3Store::parseEndpoint).allMatch(S3Endpoint::isAws);
+        return new S3Store(stores, chosen, S3Endpoint.standardCredentials(onAws));
     }
 
     /** The same with a given key. */
@@ -72,19 +79,25 @@ public final class S3Store implements AutoCloseable {
                 ? List.of(Optional.empty())
                 : split(endpoints).map(S3Store::parseEndpoint).map(Optional::of).toList();
         requirePaired(hosts, urls);
+        FreshCredentials fresh;
         try {
-            credentials.resolveCredentials();
-        } catch (SdkClientException e) {
+            fresh = new FreshCredentials(credentials, ASK_FOR_CREDENTIALS);
+        } catch (SdkException e) {
+            // The SDK gives each source's reason in turn, and the first two only say that no key is set.
             throw badSetting(
-                    "no credentials for the store: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE");
+                    "no credentials for the store: set AWS_ACCESS_KEY_ID and AWS_SECRET_ACCESS_KEY, or AWS_PROFILE. "
+                            + String.valueOf(e.getMessage()).replaceFirst("^.*aws.accessKeyId\\)\\., (.*)]$", "$1"));
         }
         try {
-            hosts.forEach(host -> connections.add(S3Endpoint.open(host.orElse(null), credentials)));
-        } catch (SdkClientException e) {
+            hosts.forEach(host -> services.add(S3Endpoint.of(host.orElse(null))));
+        } catch (SdkException e) {
             throw badSetting("cannot set up the S3 client; is AWS_REGION set? " + e.getMessage());
         }
+        String authorities = System.getenv("AWS_CA_BUNDLE");
+        transport =
+                new ObjectTransport(authorities == null || authorities.isBlank() ? null : Path.of(authorities), null);
         for (int i = 0; i < urls.size(); i++) {
-            stripes.add(new S3Bucket(connections.get(i % connections.size()), urls.get(i)));
+            stripes.add(new S3Bucket(services.get(i % services.size()), urls.get(i), fresh, transport));
         }
     }
 
@@ -99,16 +112,17 @@ public final class S3Store implements AutoCloseable {
 
     /** The first bucket's endpoint, unless it is AWS's own. Outside readers need it, and the region. */
     public Optional<URI> endpoint() {
-        return connections.getFirst().client().serviceClientConfiguration().endpointOverride();
+        return services.getFirst().url();
     }
 
     public String region() {
-        return connections.getFirst().region();
+        return services.getFirst().region();
     }
 
     /** Blocks until every bucket has passed {@link StoreProbe}, and throws if one does not. For a starting node. */
     public void probe() {
         StoreProbe.check(stripes);
+        transport.keepWarm();
     }
 
     /** For a reader: throws unless these are all of a cluster's buckets, in order, since others would look empty. */
@@ -118,7 +132,7 @@ public final class S3Store implements AutoCloseable {
 
     @Override
     public void close() {
-        connections.forEach(S3Endpoint::close);
+        transport.close();
     }
 
     private static Stream<String> split(String list) {

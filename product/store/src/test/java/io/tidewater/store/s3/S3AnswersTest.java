@@ -4,14 +4,21 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
+import com.sun.net.httpserver.Headers;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.store.Bucket;
+import io.tidewater.store.RetryingStore;
 import io.tidewater.store.ThrottledException;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
@@ -28,10 +35,15 @@ import org.junit.jupiter.params.provider.ValueSource;
 class S3AnswersTest {
     private static final int HANG_UP = 0;
 
-    private record Answer(int status, String body) {}
+    private record Answer(int status, String body, Map<String, String> headers) {
+        Answer(int status, String body) {
+            this(status, body, Map.of());
+        }
+    }
 
     private final Queue<Answer> script = new ConcurrentLinkedQueue<>();
     private final List<String> requests = new CopyOnWriteArrayList<>();
+    private volatile Headers lastHeaders;
     private HttpServer server;
     private S3Store store;
     private Bucket bucket;
@@ -98,12 +110,47 @@ class S3AnswersTest {
     }
 
     @Test
-    void aPageThatIsCutOffBeforeItsFirstKeyIsFollowed() {
-        script.add(page("<IsTruncated>true</IsTruncated><NextContinuationToken>on</NextContinuationToken>"));
-        script.add(page("<IsTruncated>false</IsTruncated><Contents><Key>a</Key></Contents>"));
+    void aListingThatFailsAmongDeleteMarkersCarriesOnFromItsLastPage() {
+        script.add(page("<IsTruncated>true</IsTruncated><NextContinuationToken>a+/=</NextContinuationToken>"));
+        script.add(page("<IsTruncated>true</IsTruncated><NextContinuationToken>b</NextContinuationToken>"));
+        script.add(new Answer(500, ""));
+        script.add(page("<IsTruncated>false</IsTruncated><Contents><Key>k&amp;1</Key></Contents>"));
 
-        assertThat(bucket.list("", "").join()).isEqualTo(new Bucket.Page(List.of("a"), false));
-        assertThat(requests.getLast()).contains("continuation-token=on");
+        try (var scheduler = new ThreadScheduler("test", Throwable::printStackTrace)) {
+            var retrying = new RetryingStore(bucket, withoutHedges(scheduler));
+
+            assertThat(retrying.list("k").join()).containsExactly("k&1");
+            assertThat(retrying.counts().list()).isEqualTo(4);
+        }
+        assertThat(requests)
+                .map(target -> target.replaceFirst(".*(token=[^&]*).*|.*", "$1"))
+                .containsExactly("", "token=a%2B%2F%3D", "token=b", "token=b");
+    }
+
+    @Test
+    void everyPutCarriesASignedChecksum() {
+        byte[] body = "123456789".getBytes(UTF_8);
+        List<Supplier<CompletableFuture<?>>> puts = List.of(
+                () -> bucket.put("k", body), () -> bucket.overwrite("k", body), () -> bucket.putIfAbsent("k", body));
+        for (var put : puts) {
+            script.add(new Answer(200, ""));
+
+            put.get().join();
+
+            // CRC-32C's check value, E3069283.
+            assertThat(lastHeaders.getFirst("x-amz-checksum-crc32c")).isEqualTo("4waSgw==");
+            assertThat(lastHeaders.getFirst("Authorization")).contains("x-amz-checksum-crc32c");
+        }
+    }
+
+    @Test
+    void aWrongRegionIsToldWithTheRightOneAndTheRequestsIds() {
+        script.add(new Answer(
+                301,
+                "<Error><Code>PermanentRedirect</Code></Error>",
+                Map.of("x-amz-bucket-region", "eu-west-2", "x-amz-request-id", "R1", "x-amz-id-2", "H2")));
+
+        assertThat(catchThrowable(bucket.get("k")::join)).hasMessageContainingAll("AWS_REGION=eu-west-2", "R1", "H2");
     }
 
     @Test
@@ -114,6 +161,17 @@ class S3AnswersTest {
         assertThat(catchThrowable(bucket.delete(List.of("a", "b"))::join)).hasMessageContaining("AccessDenied for b");
     }
 
+    /** A hedge on a slow machine would take an answer out of the script. Only the short waits of retries run. */
+    private static Scheduler withoutHedges(Scheduler real) {
+        return (Scheduler) Proxy.newProxyInstance(
+                Scheduler.class.getClassLoader(),
+                new Class<?>[] {Scheduler.class},
+                (_, method, arguments) ->
+                        method.getName().equals("schedule") && ((Duration) arguments[0]).toMillis() > 50
+                                ? (Scheduler.Timer) () -> {}
+                                : method.invoke(real, arguments));
+    }
+
     private static Answer page(String elements) {
         return new Answer(200, "<ListBucketResult>" + elements + "</ListBucketResult>");
     }
@@ -122,7 +180,9 @@ class S3AnswersTest {
         try (exchange) {
             exchange.getRequestBody().readAllBytes();
             requests.add(exchange.getRequestURI().toString());
+            lastHeaders = exchange.getRequestHeaders();
             Answer answer = script.remove();
+            answer.headers().forEach(exchange.getResponseHeaders()::add);
             if (answer.status() != HANG_UP) {
                 byte[] body = answer.body().getBytes(UTF_8);
                 exchange.sendResponseHeaders(answer.status(), body.length == 0 ? -1 : body.length);

@@ -265,9 +265,9 @@ public final class SimulatedStore {
         public CompletableFuture<Page> list(String prefix, String startAfter) {
             return submit(request(Verb.LIST, prefix, NO_BYTES), () -> {
                 Page page = bucket.list(prefix, startAfter).join();
-                return page.keys().size() <= weather.pageKeys
-                        ? page
-                        : new Page(page.keys().subList(0, weather.pageKeys), true);
+                List<String> keys = page.keys().subList(0, Math.min(page.keys().size(), weather.pageKeys));
+                boolean last = page.next() == null && keys.size() == page.keys().size();
+                return new Page(keys, last ? null : () -> list(prefix, keys.getLast()));
             });
         }
 

@@ -1,0 +1,158 @@
+package io.tidewater.store.s3;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.handler.codec.http.DefaultHttpContent;
+import io.netty.handler.codec.http.DefaultLastHttpContent;
+import io.netty.handler.codec.http.HttpContent;
+import io.netty.handler.codec.http.HttpMethod;
+import io.netty.handler.codec.http.HttpObject;
+import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpResponse;
+import io.netty.handler.codec.http.HttpStatusClass;
+import io.netty.handler.codec.http.HttpUtil;
+import io.netty.handler.codec.http.LastHttpContent;
+import java.io.EOFException;
+import java.io.IOException;
+import java.net.InetAddress;
+import java.util.Arrays;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** One HTTP/1.1 connection to the store, which carries one exchange at a time. Runs on its channel's loop. */
+final class Connection extends SimpleChannelInboundHandler<HttpObject> {
+    /** A large body goes out in slices, so that little of it is held encrypted and others get a turn between them. */
+    static final int SLICE_BYTES = 256 << 10;
+
+    /** A request, and where its answer goes. Cancelling the answer abandons the request. */
+    record Exchange(HttpRequest request, byte[] body, CompletableFuture<Answer> answer) {}
+
+    private final Channel channel;
+    private final InetAddress address;
+    private final Consumer<Connection> onFree;
+    private @Nullable Exchange exchange;
+    private @Nullable HttpResponse head;
+    private byte[] received = Answer.NO_BODY;
+    private int receivedBytes;
+    private boolean sentWhole;
+    private long activeNanos = System.nanoTime();
+
+    /** {@code onFree} is told each time that the connection can take another exchange. */
+    Connection(Channel channel, InetAddress address, Consumer<Connection> onFree) {
+        this.channel = channel;
+        this.address = address;
+        this.onFree = onFree;
+    }
+
+    InetAddress address() {
+        return address;
+    }
+
+    /** Since a byte last came or went. */
+    long quietNanos() {
+        return System.nanoTime() - activeNanos;
+    }
+
+    boolean carries(Exchange some) {
+        return exchange != null && exchange.equals(some);
+    }
+
+    void close() {
+        channel.close();
+    }
+
+    void send(Exchange next) {
+        exchange = next;
+        sentWhole = false;
+        channel.write(next.request(), channel.voidPromise());
+        write(next, 0);
+    }
+
+    private void write(Exchange sending, int from) {
+        activeNanos = System.nanoTime();
+        int length = Math.min(SLICE_BYTES, sending.body().length - from);
+        ByteBuf slice = Unpooled.wrappedBuffer(sending.body(), from, length);
+        if (from + length == sending.body().length) {
+            sentWhole = true;
+            channel.writeAndFlush(new DefaultLastHttpContent(slice), channel.voidPromise());
+            return;
+        }
+        channel.writeAndFlush(new DefaultHttpContent(slice)).addListener(written -> {
+            if (!written.isSuccess()) {
+                fail(written.cause());
+            } else if (carries(sending)) {
+                channel.eventLoop().execute(() -> write(sending, from + length));
+            }
+        });
+    }
+
+    @Override
+    protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
+        activeNanos = System.nanoTime();
+        if (exchange == null || part.decoderResult().isFailure()) {
+            fail(new IOException(
+                    "the store's reply cannot be read", part.decoderResult().cause()));
+            return;
+        }
+        if (part instanceof HttpResponse response && response.status().codeClass() != HttpStatusClass.INFORMATIONAL) {
+            head = response;
+            boolean bodiless = exchange.request().method().equals(HttpMethod.HEAD);
+            received = new byte[bodiless ? 0 : Math.toIntExact(HttpUtil.getContentLength(response, 0L))];
+            receivedBytes = 0;
+        }
+        if (head != null && part instanceof HttpContent content) {
+            receive(content.content());
+            if (part instanceof LastHttpContent) {
+                finish(exchange, head);
+            }
+        }
+    }
+
+    private void receive(ByteBuf chunk) {
+        int length = chunk.readableBytes();
+        if (receivedBytes + length > received.length) {
+            received = Arrays.copyOf(received, Math.max(receivedBytes + length, 2 * received.length));
+        }
+        chunk.readBytes(received, receivedBytes, length);
+        receivedBytes += length;
+    }
+
+    private void finish(Exchange ended, HttpResponse response) {
+        byte[] body = receivedBytes == received.length ? received : Arrays.copyOf(received, receivedBytes);
+        exchange = null;
+        head = null;
+        received = Answer.NO_BODY;
+        // A refusal can come before the whole body has gone, which leaves the connection of no further use.
+        if (sentWhole && HttpUtil.isKeepAlive(response) && channel.isActive()) {
+            onFree.accept(this);
+        } else {
+            close();
+        }
+        ended.answer().complete(new Answer(response.status().code(), response.headers(), body));
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        if (exchange != null) {
+            fail(new EOFException("the store closed the connection before it had answered"));
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        fail(cause);
+    }
+
+    private void fail(Throwable cause) {
+        Exchange failed = exchange;
+        exchange = null;
+        close();
+        if (failed != null) {
+            failed.answer().completeExceptionally(cause);
+        }
+    }
+}
