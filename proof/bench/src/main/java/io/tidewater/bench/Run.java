@@ -134,7 +134,7 @@ final class Run implements AutoCloseable {
         try (LocalCluster stage = options.rehearsed() ? new LocalCluster(throwaway).start() : null) {
             Access rehearsal =
                     stage == null ? null : Access.of(stage.urls(), Map.of(), "rehearsal", stage.httpOptions());
-            fleet.launch(plan, file.json(), access, rehearsal, part, dir.path(), rig.loadPrefix());
+            fleet.launch(plan, file.json(), access, rehearsal, part, dir.path(), rig.loadPrefix(), rig.loadCores());
             if (!fleet.awaitReady(start == null ? Instant.now().plus(SETUP_LIMIT) : start.minus(LEAD))) {
                 String limit = start == null ? "after " + SETUP_LIMIT.toMinutes() + " minutes" : "by the start time";
                 throw new TidewaterException(ErrorCode.UNAVAILABLE, "the tables and streams were not ready " + limit);

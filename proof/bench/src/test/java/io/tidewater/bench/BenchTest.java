@@ -71,7 +71,7 @@ class BenchTest {
                                         + " /append_ms/p99 /checkpoint_ms/p50 /scan_ms/max /bursts/0/entry /bursts/0/firing"
                                         + " /bursts/0/checkpoint_ms/count /bursts/0/append_ms/count /checkpoint_requests"
                                         + " /checkpoint_rejections /longest_write_gap_ms /oldest_unmerged_s /store_requests/put"
-                                        + " /store_dollars_per_hour /node_cpu_cores /node_peak_rss_mb")
+                                        + " /store_dollars_per_hour /node_cpu_cores /node_peak_rss_mb /until_read_ms/p99")
                                 .split(" "))
                 .allMatch(key -> keys.at(key).isNumber());
     }

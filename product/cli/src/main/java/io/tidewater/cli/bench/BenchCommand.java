@@ -125,7 +125,8 @@ public final class BenchCommand extends Action {
     @Option(
             names = "--check",
             paramLabel = "I/N",
-            description = "With --merge: read only share I of the tables, while other machines read the rest.")
+            description =
+                    "Read back only share I of the tables: to save time, or while other machines --merge the rest.")
     private @Nullable String check;
 
     @Option(
@@ -176,10 +177,10 @@ public final class BenchCommand extends Action {
         needs("--part", "--start", "--part-file");
         needs("--start", "--part");
         needs("--part-file", "--part");
-        needs("--merge", "--clock-skew", "--check");
+        needs("--merge", "--clock-skew");
         needs("--endpoint", "--store");
         excludes("--url", "--node-cores", "--set", "--node-jvm-flag", "--node-build", "--blob", "--buckets");
-        excludes("--part", "--merge", "--report");
+        excludes("--part", "--merge", "--report", "--check");
         if (nodeCores < 0) {
             throw badUsage("--node-cores cannot be negative");
         }

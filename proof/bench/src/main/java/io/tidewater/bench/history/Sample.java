@@ -10,7 +10,15 @@ import org.jspecify.annotations.Nullable;
  * @param backlog absent when no node answered in time
  */
 public record Sample(
-        int second, @Nullable Usage usage, @Nullable Backlog backlog) {
+        int second, @Nullable Usage usage, @Nullable Backlog backlog, Strain strain) {
+    /**
+     * Signs that the harness could not keep up, counted from time 0.
+     *
+     * @param loadFullMs for how long the load processes had no cores to spare
+     * @param blobFullMs the same for the blob service; 0 unless the bench runs it
+     */
+    public record Strain(long loadFullMs, long blobFullMs) {}
+
     /** CPU times and requests count up from the cluster's start, through restarts. */
     public record Usage(
             List<Double> nodeCpuSeconds,
@@ -19,6 +27,7 @@ public record Sample(
             double blobCpuSeconds,
             double loadCpuSeconds,
             StoreRequests requests,
+            long lateAnswers,
             long objects,
             long storedBytes) {}
 
@@ -32,6 +41,10 @@ public record Sample(
 
         public StoreRequests minus(StoreRequests other) {
             return add(other, -1);
+        }
+
+        public long total() {
+            return put + get + list + delete;
         }
 
         /** At S3 Standard's prices. */

@@ -57,6 +57,7 @@ public final class Fleet implements AutoCloseable {
      *
      * @param rehearsal a throwaway cluster on which they warm up first
      * @param prefix what goes before each process's command
+     * @param cores how many that leaves them
      */
     public void launch(
             Plan plan,
@@ -65,7 +66,8 @@ public final class Fleet implements AutoCloseable {
             @Nullable Access rehearsal,
             Part machine,
             Path dir,
-            List<String> prefix)
+            List<String> prefix,
+            int cores)
             throws IOException {
         int count = processesFor(plan, machine);
         // Each stands in for thousands of machines, and like a node must not stop to compile when a burst comes.
@@ -74,8 +76,7 @@ public final class Fleet implements AutoCloseable {
                 flags,
                 "-XX:MaxRAMPercentage=" + Math.min(15, 30.0 / count),
                 // Threads for every core in every process would each wake for one request at a time.
-                "-XX:ActiveProcessorCount="
-                        + Math.max(2, Math.ceilDiv(Runtime.getRuntime().availableProcessors(), count)),
+                "-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(cores, count)),
                 "-XX:+UseG1GC",
                 "-XX:MaxGCPauseMillis=20");
         for (int i = 0; i < count; i++) {

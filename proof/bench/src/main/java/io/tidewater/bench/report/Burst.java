@@ -12,6 +12,10 @@ record Burst(int entry, int firing, long atMicros, Waits waits, Latencies append
         return atMicros <= toMicros && fromMicros <= waits.lastEndMicros;
     }
 
+    boolean waitingIn(int second) {
+        return waitingBetween(second * 1_000_000L, second * 1_000_000L + 999_999);
+    }
+
     Report.BurstFigures figures() {
         return new Report.BurstFigures(
                 entry,
@@ -21,6 +25,7 @@ record Burst(int entry, int firing, long atMicros, Waits waits, Latencies append
                 waits.seal.summary(),
                 waits.watch.summary(),
                 waits.replacements.summary(),
+                waits.untilRead.summary(),
                 appends.summary(),
                 waits.requests);
     }

@@ -8,7 +8,9 @@ import io.tidewater.bench.plan.Plan;
 import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
+import java.util.stream.Collectors;
 
 /** The checkpoints of a run, overall and by burst. */
 final class CheckpointTally {
@@ -20,15 +22,22 @@ final class CheckpointTally {
         var succeeded = new BitSet();
         Map<Long, Burst> byFiring = new TreeMap<>();
         for (History history : histories) {
+            Map<Integer, List<History.Scan>> reads = history.scans().stream()
+                    .filter(scan -> scan.arrival() != null)
+                    .collect(Collectors.groupingBy(scan -> Objects.requireNonNull(scan.arrival())));
             for (History.Checkpoint checkpoint : history.checkpoints()) {
                 Arrival arrival = plan.arrivals().get(checkpoint.arrival());
                 succeeded.set(arrival.number(), checkpoint.success() != null);
                 if (arrival.dueMicros() >= plan.workload().warmupMicros()) {
-                    overall.add(arrival, checkpoint);
-                    byFiring.computeIfAbsent(
-                                    (long) arrival.entry() << 32 | arrival.firing(), _ -> burstOf(plan, arrival))
-                            .waits()
-                            .add(arrival, checkpoint);
+                    Burst burst = byFiring.computeIfAbsent(
+                            (long) arrival.entry() << 32 | arrival.firing(), _ -> burstOf(plan, arrival));
+                    List<History.Scan> read = reads.getOrDefault(arrival.number(), List.of());
+                    for (Waits waits : List.of(overall, burst.waits())) {
+                        waits.add(arrival, checkpoint);
+                        if (read.size() == arrival.tables().size()) {
+                            waits.addRead(arrival, read.getLast().endedMicros());
+                        }
+                    }
                 }
             }
         }

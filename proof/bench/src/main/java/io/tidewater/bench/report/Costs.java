@@ -74,6 +74,20 @@ final class Costs {
                 usage.nodeCpuSeconds().stream().mapToDouble(Double::doubleValue).sum());
     }
 
+    int seconds() {
+        return steps.stream().mapToInt(Step::seconds).sum();
+    }
+
+    /** The share of the nodes' requests that the blob service answered later than its profile asked. */
+    double lateShare() {
+        double requests =
+                steps.stream().mapToLong(step -> step.requests().total()).sum();
+        return steps.stream()
+                        .mapToDouble(step -> step.growthOf(Usage::lateAnswers))
+                        .sum()
+                / Math.max(1, requests);
+    }
+
     @Nullable
     Double blobCpuCores() {
         return rateOf(Usage::blobCpuSeconds);
@@ -106,7 +120,7 @@ final class Costs {
     }
 
     private @Nullable Double rateOf(ToDoubleFunction<Usage> total) {
-        int seconds = steps.stream().mapToInt(Step::seconds).sum();
+        int seconds = seconds();
         return seconds == 0
                 ? null
                 : rounded(

@@ -34,6 +34,7 @@ public record Report(
         Summary replacementMs,
         Summary scanMs,
         Summary baseScanMs,
+        Summary untilReadMs,
         long checkpointClients,
         long checkpointRequests,
         long checkpointRejections,
@@ -45,9 +46,12 @@ public record Report(
         @Nullable Double steadyStoreDollarsPerHour,
         @Nullable Double nodeCpuCores,
         @Nullable Double overallNodeCpuCores,
+        @Nullable Double nodeCpuCoresBeforeBurst,
+        @Nullable Double nodeCpuMsPerCheckpoint,
         @Nullable Long nodePeakRssMb,
         @Nullable Double blobCpuCores,
         Generator generator,
+        List<String> limitedBy,
         Checks checks,
         List<FaultEvent> faults,
         List<BurstFigures> bursts,
@@ -66,6 +70,7 @@ public record Report(
             Summary sealMs,
             Summary watchMs,
             Summary replacementMs,
+            Summary untilReadMs,
             Summary appendMs,
             long requests) {}
 

@@ -12,6 +12,7 @@ import org.jspecify.annotations.Nullable;
 final class ReportText {
     private static final int BURSTS_SHOWN = 4;
     private static final int PROBLEMS_SHOWN = 8;
+    private static final int LIMITS_SHOWN = 4;
 
     private final Report report;
     private final List<String> lines = new ArrayList<>();
@@ -47,6 +48,7 @@ final class ReportText {
         addWait("replacement checkpoint", report.replacementMs());
         addWait("scan", report.scanMs());
         addWait("base scan", report.baseScanMs());
+        addWait("from arrival until read", report.untilReadMs());
         addWait("the generator's own lateness", report.generator().latenessMs());
     }
 
@@ -106,25 +108,32 @@ final class ReportText {
                     report.nodePeakRssMb(),
                     figure(report.oldestUnmergedS()));
         }
+        if (report.nodeCpuMsPerCheckpoint() != null) {
+            add(
+                    "             %s cores in the minute before the burst, and %s ms more for each checkpoint",
+                    figure(report.nodeCpuCoresBeforeBurst()), figure(report.nodeCpuMsPerCheckpoint()));
+        }
         add(
                 "harness      generator %s cores in %s, blob service %s cores",
                 figure(report.generator().cpuCores()),
                 Words.counted(report.generator().processes(), "process"),
                 figure(report.blobCpuCores()));
+        report.limitedBy().stream().limit(LIMITS_SHOWN).forEach(limit -> add("limited by   %s", limit));
     }
 
     private void addHeadline() {
         String verdict =
                 report.passed() ? "passed" : String.format(Locale.ROOT, "FAILED (%,d unfinished)", report.unfinished());
         add(
-                "%s %s: checkpoint p99 %.0f ms, append p99 %.0f ms, write gap %.0f ms, %s cores, $%s an hour",
+                "%s %s: checkpoint p99 %.0f ms, append p99 %.0f ms, write gap %.0f ms, %s cores, $%s an hour%s",
                 report.workload(),
                 verdict,
                 report.checkpointMs().p99(),
                 report.appendMs().p99(),
                 report.longestWriteGapMs(),
                 figure(report.nodeCpuCores()),
-                figure(report.storeDollarsPerHour()));
+                figure(report.storeDollarsPerHour()),
+                report.limitedBy().isEmpty() ? "" : "; limited by the harness");
     }
 
     private static String figure(@Nullable Double value) {

@@ -11,11 +11,13 @@ import io.tidewater.bench.history.Sample;
 import io.tidewater.bench.plan.Arrival;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.workload.Workload;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Works out a run's figures from its recordings. */
 public final class Reporter {
@@ -23,7 +25,9 @@ public final class Reporter {
     private final Workload workload;
     private final List<History> histories;
     private final List<History.Scan> scans;
+    private final List<List<Sample>> machines;
     private final List<Sample> samples;
+    private final List<Burst> largeBursts;
     private final List<FaultEvent> faults;
     private final CheckpointTally checkpoints;
     private final AppendTally appends;
@@ -36,9 +40,14 @@ public final class Reporter {
                 .toList();
         this.scans =
                 histories.stream().flatMap(history -> history.scans().stream()).toList();
-        this.samples = recordings.getFirst().samples();
+        this.machines = recordings.stream().map(Recording::samples).toList();
+        this.samples = machines.getFirst();
         this.faults = recordings.getFirst().faults();
         this.checkpoints = new CheckpointTally(plan, histories);
+        this.largeBursts = checkpoints.bursts.stream()
+                .filter(burst -> burst.waits().clients > workload.workers())
+                .sorted(Comparator.comparingLong(Burst::atMicros))
+                .toList();
         this.appends = new AppendTally(plan, ledger, checkpoints.bursts);
     }
 
@@ -50,6 +59,10 @@ public final class Reporter {
         Costs all = Costs.of(samples);
         Costs measured = all.during(this::isMeasured);
         Costs steady = measured.during(this::isSteady).orElse(measured);
+        Double beforeBurst = measured.during(this::isSteady)
+                .during(this::isInMinuteBeforeBurst)
+                .nodeCpuCores();
+        Report.Generator generator = generator();
         Waits waits = checkpoints.overall;
         return new Report(
                 workload.name(),
@@ -72,6 +85,7 @@ public final class Reporter {
                 waits.replacements.summary(),
                 scanWaits(false),
                 scanWaits(true),
+                waits.untilRead.summary(),
                 waits.clients,
                 waits.requests,
                 waits.rejections,
@@ -88,9 +102,12 @@ public final class Reporter {
                 steady.dollarsPerHour(),
                 steady.nodeCpuCores(),
                 measured.nodeCpuCores(),
+                beforeBurst,
+                cpuMillisPerCheckpoint(all, beforeBurst),
                 all.nodePeakRssMb(),
                 measured.blobCpuCores(),
-                generator(),
+                generator,
+                limits(generator),
                 checks,
                 faults,
                 checkpoints.bursts.stream().map(Burst::figures).toList(),
@@ -122,14 +139,50 @@ public final class Reporter {
 
     /** No fault is on, and no burst larger than the pool is waiting. */
     private boolean isSteady(int second) {
-        long from = second * 1_000_000L;
-        return checkpoints.bursts.stream()
-                        .noneMatch(burst -> burst.waits().clients > workload.workers()
-                                && burst.waitingBetween(from, from + 999_999))
+        return !isInBurst(second)
                 && faults.stream()
                         .noneMatch(fault -> fault.skipped() == null
                                 && fault.atS() < second + 1
                                 && second < fault.atS() + fault.forS());
+    }
+
+    private boolean isInBurst(int second) {
+        return largeBursts.stream().anyMatch(burst -> burst.waitingIn(second));
+    }
+
+    private boolean isInMinuteBeforeBurst(int second) {
+        long burst = largeBursts.isEmpty() ? 0 : largeBursts.getFirst().atMicros() / 1_000_000;
+        return second < burst && second >= burst - 60;
+    }
+
+    /** What the nodes used in the large bursts' seconds beyond their usual cores, for each client that waited then. */
+    private @Nullable Double cpuMillisPerCheckpoint(Costs all, @Nullable Double usualCores) {
+        Costs bursts = all.during(this::isInBurst);
+        Double cores = bursts.nodeCpuCores();
+        long clients = checkpoints.bursts.stream()
+                .filter(burst -> isInBurst((int) (burst.atMicros() / 1_000_000)))
+                .mapToLong(burst -> burst.waits().clients)
+                .sum();
+        return cores == null || usualCores == null
+                ? null
+                : Costs.rounded((cores - usualCores) * bursts.seconds() * 1000 / clients);
+    }
+
+    private List<String> limits(Report.Generator generator) {
+        var limits = new Limits(machines);
+        double measuredMs = (workload.durationMicros() - workload.warmupMicros()) / 1e3;
+        limits.judge("over the run", this::isMeasured, measuredMs, appends.overall.summary(), generator.latenessMs());
+        for (Burst burst : largeBursts) {
+            Latencies.Summary waits = burst.waits().whole.summary();
+            String when = "in the burst at " + burst.atMicros() / 1e6 + " s";
+            limits.judge(
+                    when,
+                    burst::waitingIn,
+                    (burst.waits().lastEndMicros - burst.atMicros()) / 1e3,
+                    waits,
+                    burst.waits().lateness.summary());
+        }
+        return limits.found();
     }
 
     private Latencies.Summary scanWaits(boolean baseOnly) {

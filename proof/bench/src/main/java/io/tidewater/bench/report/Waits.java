@@ -12,6 +12,8 @@ final class Waits {
     final Latencies seal = Latencies.rough();
     final Latencies watch = Latencies.rough();
     final Latencies replacements = Latencies.rough();
+    final Latencies untilRead = Latencies.rough();
+    final Latencies lateness = Latencies.rough();
     long clients;
     long requests;
     long rejections;
@@ -19,6 +21,7 @@ final class Waits {
 
     void add(Arrival arrival, Checkpoint checkpoint) {
         clients++;
+        lateness.add(checkpoint.beganMicros() - arrival.dueMicros());
         requests += checkpoint.requests();
         rejections += checkpoint.rejections();
         Success success = checkpoint.success();
@@ -34,5 +37,12 @@ final class Waits {
         seal.add(success.sealedMicros() - arrival.dueMicros());
         watch.add(success.endedMicros() - success.sealedMicros());
         lastEndMicros = Math.max(lastEndMicros, success.endedMicros());
+    }
+
+    /** A client has read the last of its tables. */
+    void addRead(Arrival arrival, long endedMicros) {
+        if (arrival.role() != Role.VANISHES && arrival.role() != Role.REPLACES) {
+            untilRead.add(endedMicros - arrival.dueMicros());
+        }
     }
 }

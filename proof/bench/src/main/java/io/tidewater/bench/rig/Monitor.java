@@ -18,15 +18,20 @@ public record Monitor(Rig rig, Probe probe, List<Long> loadPids) {
             throws InterruptedException {
         var samples = new ArrayList<Sample>();
         var load = new ProcessMeter();
-        for (int second = 0; running.getAsBoolean(); second = (int) (clock.micros() / 1_000_000) + 1) {
-            clock.sleepUntil(second * 1_000_000L);
-            loadPids.forEach(load::read);
-            Sample.Usage usage = rig.usage(load.cpuSeconds());
-            samples.add(new Sample(
-                    second,
-                    usage,
-                    probe.status(rig.urls()).map(Monitor::backlog).orElse(null)));
-            listener.accept(samples.getLast());
+        try (var loadFull = new Saturation(loadPids, rig.loadCores());
+                var blobFull = new Saturation(rig.blobPid().stream().boxed().toList(), rig.blobCores())) {
+            for (int second = 0; running.getAsBoolean(); second = (int) (clock.micros() / 1_000_000) + 1) {
+                clock.sleepUntil(second * 1_000_000L);
+                loadPids.forEach(load::read);
+                var strain = new Sample.Strain(loadFull.fullMillis(), blobFull.fullMillis());
+                Sample.Usage usage = rig.usage(load.cpuSeconds());
+                samples.add(new Sample(
+                        second,
+                        usage,
+                        probe.status(rig.urls()).map(Monitor::backlog).orElse(null),
+                        strain));
+                listener.accept(samples.getLast());
+            }
         }
         return samples;
     }

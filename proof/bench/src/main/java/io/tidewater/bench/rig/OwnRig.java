@@ -25,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
@@ -41,12 +42,15 @@ public final class OwnRig implements Rig {
     private final List<PeerProxy> proxies = new ArrayList<>();
     private final List<ProcessMeter> nodeMeters = new ArrayList<>();
     private final ProcessMeter blobMeter = new ProcessMeter();
+    private final int blobCores;
     private final Faults faults;
 
     /** Starts nothing yet. */
     public OwnRig(Plan plan, ClusterOptions options, BiConsumer<Long, String> narration) {
         this.plan = plan;
         this.cluster = new LocalCluster(options);
+        int machine = Runtime.getRuntime().availableProcessors();
+        this.blobCores = options.blobCores() == 0 ? machine : Math.min(machine, options.blobCores());
         this.probe = new Probe(cluster.httpOptions());
         this.blob = new BlobAdmin(URI.create(cluster.blob().url()), null);
         boolean proxied = plan.workload().faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.CUT_PEERS);
@@ -93,6 +97,21 @@ public final class OwnRig implements Rig {
     @Override
     public List<String> loadPrefix() {
         return cluster.pinToSpareCores();
+    }
+
+    @Override
+    public int loadCores() {
+        return cluster.spareCores();
+    }
+
+    @Override
+    public OptionalLong blobPid() {
+        return cluster.blob().pid();
+    }
+
+    @Override
+    public int blobCores() {
+        return blobCores;
     }
 
     @Override
@@ -157,6 +176,7 @@ public final class OwnRig implements Rig {
                         .map(made -> new StoreRequests(
                                 made.put(), made.get() + made.head(), made.list(), made.delete(), made.throttled()))
                         .reduce(StoreRequests.NONE, StoreRequests::plus),
+                stats.lateAnswers(),
                 stats.objects(),
                 stats.bytes());
     }

@@ -14,6 +14,7 @@ import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
@@ -56,6 +57,21 @@ public record RemoteRig(
     @Override
     public List<String> loadPrefix() {
         return List.of();
+    }
+
+    @Override
+    public int loadCores() {
+        return Runtime.getRuntime().availableProcessors();
+    }
+
+    @Override
+    public OptionalLong blobPid() {
+        return OptionalLong.empty();
+    }
+
+    @Override
+    public int blobCores() {
+        return 0;
     }
 
     @Override

@@ -8,6 +8,7 @@ import io.tidewater.client.http.HttpOptions;
 import io.tidewater.store.s3.S3Store;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import org.jspecify.annotations.Nullable;
 
 /** The cluster that a run loads: the bench's own, or one that it was pointed at. */
@@ -25,6 +26,14 @@ public interface Rig extends AutoCloseable {
 
     /** What goes before a load process's command to keep it off the cluster's cores. */
     List<String> loadPrefix();
+
+    /** How many cores that leaves them. */
+    int loadCores();
+
+    /** Absent unless the bench runs the blob service. */
+    OptionalLong blobPid();
+
+    int blobCores();
 
     /** Carries out the workload's faults from now on. */
     void startFaults(RunClock clock);
