@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.Tidewater;
 import java.io.IOException;
+import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -192,12 +193,13 @@ class TokensAndTlsTest {
 
     /** Every node is called by one name and port, as it is behind a load balancer. */
     private static SSLSession askOver(SSLContext tls, String version, String address) throws IOException {
-        var plain = new Socket("127.0.0.1", URI.create(address).getPort()) {
-            @Override
-            public int getPort() {
-                return 443;
-            }
-        };
+        var plain =
+                new Socket(InetAddress.getLoopbackAddress(), URI.create(address).getPort()) {
+                    @Override
+                    public int getPort() {
+                        return 443;
+                    }
+                };
         try (var socket = (SSLSocket) tls.getSocketFactory().createSocket(plain, "127.0.0.1", 443, true)) {
             socket.setEnabledProtocols(new String[] {version});
             assertThat(Http.statusOn(BarePort.send(socket, "GET", "/healthz"))).isEqualTo(200);
