@@ -14,7 +14,7 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The part of a node's training run that commands cannot give: ingest, bursts of checkpoints and the death of a peer. A
+ * The part of a node's training run that commands cannot give: ingest, bursts of checkpoints and the death of a peer, with TLS and partitions as deployed. A
  * node compiles at start whatever ran hot here, so that its first burst and its first takeover are not interpreted.
  */
 final class LoadRehearsal {
@@ -34,6 +34,8 @@ final class LoadRehearsal {
         }
         var options = BenchOptions.builder(workload)
                 .url(String.join(",", cluster.urls()))
+                .token(cluster.httpOptions().token())
+                .caFile(cluster.httpOptions().caFile())
                 .stores(bucket -> S3Store.open(bucket, cluster.blob().url(), "rehearsal", "unused"))
                 .build();
         var bursts = new AtomicInteger();

@@ -37,6 +37,8 @@ public final class Rehearsal {
     private static void trainNode(Path dir, List<String> jvmFlags) throws IOException {
         var options = ClusterOptions.in(dir)
                 .withNodes(2)
+                .withTls(true)
+                .withBuckets(2)
                 .withNodeSettings(LoadRehearsal.NODE_SETTINGS)
                 .withNodeJvmFlags(jvmFlags);
         try (LocalCluster cluster = new LocalCluster(options).start()) {
