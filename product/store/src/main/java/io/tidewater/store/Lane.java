@@ -16,6 +16,9 @@ import java.util.PriorityQueue;
  */
 final class Lane {
     private static final double WIDEST = 256;
+    /** A third of what S3 takes in one round trip. A refusal costs a connection, so it is better to find the rest. */
+    private static final double FIRST = 64;
+
     private static final double NARROWEST = 2;
     private static final double GROWTH_AT_LIMIT = 0.05;
     /** Added each round trip whatever the window's size, which evens out the shares of several nodes. */
@@ -30,7 +33,7 @@ final class Lane {
             new PriorityQueue<>(Comparator.<Request<?>, Purpose>comparing(Request::purpose)
                     .thenComparingLong(Request::dueNanos)
                     .thenComparingLong(Request::number));
-    private double window = WIDEST;
+    private double window = FIRST;
     private int inFlight;
     private long successesInARow;
 
@@ -54,7 +57,10 @@ final class Lane {
 
     void releaseAnswered() {
         double growth = ++successesInARow > CLEAR_RUN ? 1 : GROWTH_AT_LIMIT + GROWTH_PER_ROUND / window;
-        window = Math.min(WIDEST, window + growth);
+        // A window that holds nothing back has learnt nothing about the limit.
+        if (hasQueue()) {
+            window = Math.min(WIDEST, window + growth);
+        }
         release();
     }
 

@@ -24,6 +24,17 @@ class BurstTest {
     }
 
     @Test
+    void uploadsReachTheLimitOfABucketThatSavesAlmostNoAllowance() {
+        var cluster = new BusyCluster(1, 3500, 0.1);
+
+        List<Long> endMillis = cluster.burst(2000, Duration.ZERO, (node, _) -> cluster.uploadMerge(node));
+
+        long floorMillis = 1000L * (8000 - 350) / (3500 - 120);
+        assertThat(quantile(endMillis, 0.99)).isBetween(floorMillis, floorMillis + 200);
+        assertThat(cluster.total(StoreCounts::throttles)).isLessThan(1100);
+    }
+
+    @Test
     void mergesFinishOneAfterAnotherWhileLogWritesStayQuick() {
         var cluster = new BusyCluster(2, 3500);
 

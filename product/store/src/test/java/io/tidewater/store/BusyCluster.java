@@ -21,6 +21,7 @@ final class BusyCluster {
 
     private final Allowance writes;
     private final Allowance reads;
+    private final double savedSeconds;
     private long keys;
 
     private final class Allowance {
@@ -33,7 +34,7 @@ final class BusyCluster {
 
         boolean take() {
             double now = scheduler.nanoTime() / 1e9;
-            double next = Math.max(spentUntilSeconds, now - 1) + 1 / perSecond;
+            double next = Math.max(spentUntilSeconds, now - savedSeconds) + 1 / perSecond;
             if (next <= now) {
                 spentUntilSeconds = next;
             }
@@ -41,8 +42,17 @@ final class BusyCluster {
         }
     }
 
-    /** Returns after half a minute of log writes, so that the nodes know the usual latency. */
     BusyCluster(long seed, int writesPerSecond) {
+        this(seed, writesPerSecond, 1);
+    }
+
+    /**
+     * Returns after half a minute of log writes, so that the nodes know the usual latency.
+     *
+     * @param savedSeconds how much of its rate the bucket lets requests use later
+     */
+    BusyCluster(long seed, int writesPerSecond, double savedSeconds) {
+        this.savedSeconds = savedSeconds;
         scheduler = new VirtualScheduler(seed);
         network = new FakeNetwork(scheduler);
         writes = new Allowance(writesPerSecond);

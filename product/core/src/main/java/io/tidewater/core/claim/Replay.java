@@ -93,7 +93,9 @@ public final class Replay {
 
     /** Whether a snapshot newer than the one that the replay began from has been stored. */
     public CompletableFuture<Boolean> isOvertaken(Result result) {
-        return newestSnapshot(result.manifest().shard()).thenApply(newest -> newest > result.snapshotPosition());
+        ShardId shard = result.manifest().shard();
+        return store.list(Keys.snapshotsOf(shard), Keys.snapshot(shard, result.snapshotPosition()), 1)
+                .thenApply(newer -> !newer.isEmpty());
     }
 
     private CompletableFuture<Result> load(ShardId shard, int attempt) {

@@ -6,6 +6,7 @@ import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.store.ObjectStore;
+import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
@@ -14,13 +15,15 @@ import java.util.stream.Stream;
 public final class Trimmer {
     /**
      * A repeated write may land in the trimmed part of the log well after the trim, so each listing starts this many
-     * positions (ten busy minutes) below the last. Lower ones are found by each new owner's first listing.
+     * positions (ten busy minutes) below the last. It starts no lower, since a versioned bucket has a delete marker to skip
+     * for every object that was ever trimmed.
      */
     private static final int LOOK_BACK = 6000;
 
     private final Environment env;
     private final Counters counters;
     private long trimmedThrough;
+    private boolean searchedWhole;
 
     public Trimmer(Environment env, Counters counters) {
         this.env = env;
@@ -34,25 +37,46 @@ public final class Trimmer {
     public CompletableFuture<Void> saveAndTrim(Snapshot snapshot) {
         ObjectStore store = env.store();
         ShardId shard = snapshot.shard();
-        String listFrom = Keys.log(shard, Math.max(0, trimmedThrough - LOOK_BACK));
-        Set<Long> fences = Set.copyOf(snapshot.fences());
+        String recent = trimmedThrough > LOOK_BACK ? Keys.snapshot(shard, trimmedThrough - LOOK_BACK) : "";
         CompletableFuture<Void> done = CompletableFuture.supplyAsync(snapshot::encode, env.chores())
                 .thenCompose(bytes -> store.upload(snapshot.key(), bytes))
-                .thenCompose(_ -> store.list(Keys.logOf(shard), listFrom, Integer.MAX_VALUE)
-                        .thenCombine(
-                                store.list(Keys.snapshotsOf(shard)),
-                                (log, snapshots) -> Stream.concat(
-                                                log.stream()
-                                                        .filter(key -> Keys.numberIn(key) < snapshot.position()
-                                                                && !fences.contains(Keys.numberIn(key))),
-                                                snapshots.stream()
-                                                        .filter(key -> Keys.numberIn(key) < snapshot.position()))
-                                        .toList()))
-                .thenCompose(spent ->
-                        store.delete(spent).thenRun(() -> counters.add(Counters.Count.DELETED_OBJECTS, spent.size())));
+                .thenCompose(_ -> store.list(Keys.snapshotsOf(shard), recent, Integer.MAX_VALUE))
+                .thenCompose(snapshots -> {
+                    // Snapshots are deleted last, so the oldest shows how far the log was trimmed, by any owner.
+                    long oldest = snapshots.isEmpty() ? 0 : Keys.numberIn(snapshots.getFirst());
+                    return trim(snapshot, oldest - LOOK_BACK, snapshots);
+                });
         return env.loop().resume(done).thenRun(() -> {
             counters.increment(Counters.Count.SNAPSHOTS);
             trimmedThrough = snapshot.position();
+            searchWholeLog(snapshot);
         });
+    }
+
+    /** Once for each owner, for what landed later still. It may take minutes, so nothing waits for it. */
+    private void searchWholeLog(Snapshot snapshot) {
+        if (!searchedWhole && snapshot.position() > LOOK_BACK) {
+            searchedWhole = true;
+            env.loop()
+                    .resume(trim(snapshot, 0, List.of()))
+                    .whenComplete((_, failure) -> searchedWhole = failure == null);
+        }
+    }
+
+    private CompletableFuture<Void> trim(Snapshot snapshot, long after, List<String> snapshots) {
+        ShardId shard = snapshot.shard();
+        Set<Long> fences = Set.copyOf(snapshot.fences());
+        return env.store()
+                .list(Keys.logOf(shard), Keys.log(shard, Math.max(0, after)), Integer.MAX_VALUE)
+                .thenCompose(log -> {
+                    List<String> spent = Stream.concat(
+                                    log.stream().filter(key -> !fences.contains(Keys.numberIn(key))),
+                                    snapshots.stream())
+                            .filter(key -> Keys.numberIn(key) < snapshot.position())
+                            .toList();
+                    return env.store()
+                            .delete(spent)
+                            .thenRun(() -> counters.add(Counters.Count.DELETED_OBJECTS, spent.size()));
+                });
     }
 }

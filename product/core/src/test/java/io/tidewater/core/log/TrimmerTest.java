@@ -1,0 +1,59 @@
+package io.tidewater.core.log;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.time.ThreadScheduler;
+import io.tidewater.core.Counters;
+import io.tidewater.core.Environment;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.manifest.Estate;
+import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.store.Bucket;
+import io.tidewater.store.MemoryBucket;
+import io.tidewater.store.RetryingStore;
+import java.lang.reflect.Proxy;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+@Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+class TrimmerTest {
+    private static final ShardId SHARD = ShardId.root(0, 1);
+
+    private final MemoryBucket bucket = new MemoryBucket();
+    private final CompletableFuture<Void> pastTheDeleteMarkers = new CompletableFuture<>();
+
+    @Test
+    void aNewOwnerTrimsWithoutWaitingForAListingOfTheWholeLog() throws InterruptedException {
+        String stray = Keys.log(SHARD, 7);
+        String kept = Keys.log(SHARD, 900_100);
+        List.of(stray, Keys.snapshot(SHARD, 900_000), Keys.log(SHARD, 900_000), Keys.log(SHARD, 900_099), kept)
+                .forEach(key -> bucket.put(key, new byte[0]));
+        Snapshot snapshot = Snapshot.marker(new Estate(SHARD, 900_099, List.of(), List.of()));
+
+        try (var loop = new ThreadScheduler("test", Throwable::printStackTrace)) {
+            var store = new RetryingStore(slowFromTheStart(), loop);
+            var env = new Environment(loop, loop, loop, loop, () -> 0, store, null, null, null, null);
+
+            new Trimmer(env, new Counters()).saveAndTrim(snapshot).join();
+
+            assertThat(bucket.objects()).containsOnlyKeys(stray, kept, snapshot.key());
+            pastTheDeleteMarkers.complete(null);
+            while (bucket.objects().containsKey(stray)) {
+                Thread.sleep(10);
+            }
+            assertThat(bucket.objects()).containsOnlyKeys(kept, snapshot.key());
+        }
+    }
+
+    private Bucket slowFromTheStart() {
+        return (Bucket) Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {Bucket.class},
+                (_, method, arguments) -> method.getName().equals("list") && arguments[1].equals(Keys.log(SHARD, 0))
+                        ? pastTheDeleteMarkers.thenCompose(_ -> bucket.list(Keys.logOf(SHARD), ""))
+                        : method.invoke(bucket, arguments));
+    }
+}
