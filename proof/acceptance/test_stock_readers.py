@@ -9,7 +9,6 @@ from typing import Any
 
 import polars as pl
 import pyarrow as pa
-import pyarrow.parquet as pq
 import pytest
 import read_with_duckdb
 import read_with_polars
@@ -111,34 +110,24 @@ def test_every_type(tw: Client, engine: str, read: Reader, count: int) -> None:
 
 
 @pytest.fixture(scope="module")
-def copied(cluster: Cluster, tw: Client) -> tuple[Receipt, list[Row]]:
-    """A table whose one file was copied together from blocks, as it is in a burst, across a change of schema."""
+def two_schemas(tw: Client) -> tuple[Receipt, list[Row]]:
+    """A table whose one merge holds rows from before and after a change of schema, and so has a file of each."""
     rows = rows_of(PRIMITIVES | NESTED, 300)
-    tables = [create(tw, schema_of(PRIMITIVES)) for _ in range(40)]
-    for table in tables:
-        with tw.stream(table, "old") as old:
-            old.append([{name: row[name] for name in ("id", *PRIMITIVES)} for row in rows[:100]])
-        for name, (kind, _) in NESTED.items():
-            tw.add_column(table, name, kind)
-        with tw.stream(table, "new") as new:
-            new.append(rows[100:])
+    table = create(tw, schema_of(PRIMITIVES))
+    with tw.stream(table, "old") as old:
+        old.append([{name: row[name] for name in ("id", *PRIMITIVES)} for row in rows[:100]])
+    for name, (kind, _) in NESTED.items():
+        tw.add_column(table, name, kind)
+    with tw.stream(table, "new") as new:
+        new.append(rows[100:])
 
-    receipts = tw.checkpoint(tables)
-
-    assert cluster.metric("tidewater_passes_copied_total") > 0
-    return next(filter(is_copied, receipts)), [row | dict.fromkeys(NESTED) for row in rows[:100]] + rows[100:]
+    return tw.checkpoint(table), [row | dict.fromkeys(NESTED) for row in rows[:100]] + rows[100:]
 
 
-def is_copied(receipt: Receipt) -> bool:
-    """A file that is encoded afresh has dictionaries."""
-    table = read_with_pyiceberg.pinned(receipt)
-    [task] = table.scan().plan_files()
-    with table.io.new_input(task.file.file_path).open() as file:
-        return not pq.read_metadata(file).row_group(0).column(2).has_dictionary_page
-
-
-def test_every_type_in_a_copied_file(copied: tuple[Receipt, list[Row]], engine: str, read: Reader) -> None:
-    receipt, rows = copied
+def test_every_type_across_a_change_of_schema(
+    two_schemas: tuple[Receipt, list[Row]], engine: str, read: Reader
+) -> None:
+    receipt, rows = two_schemas
 
     assert comparable(read(receipt)) == comparable(as_read_by(engine, rows))
 

@@ -136,7 +136,6 @@ def _coverage(facts: Facts) -> list[str]:
         "snapshots": len(snapshots),
         "of them by maintenance": sum(1 for snapshot in snapshots.values() if not snapshot["added"]),
         "passes in the cluster": _growth(facts, "passes"),
-        "of them by copying pages": _growth(facts, "passes_copied"),
         "packs mirrored": _growth(facts, "packs_mirrored"),
         "schema changes": sum(max(seen) - 1 for seen in schemas.values()),
         "tables dropped": len({event.request["table_id"] for event in facts.of("drop_table", "done")}),

@@ -87,9 +87,7 @@ def _counted(content: bytes) -> Json:
 
 def _passes(content: bytes) -> Json:
     metrics = dict(line.rpartition(" ")[::2] for line in content.decode().splitlines())
-    counts = {
-        name: int(float(metrics[f"tidewater_{name}_total"])) for name in ("passes", "passes_copied", "packs_mirrored")
-    }
+    counts = {name: int(float(metrics[f"tidewater_{name}_total"])) for name in ("passes", "packs_mirrored")}
     return {"result": "passes", **counts}
 
 

@@ -14,8 +14,6 @@ public final class Counters {
         TRIGGERS("Triggers, repeats included"),
         PASSES_QUEUED("Passes put on the queue"),
         PASSES("Passes whose merge committed"),
-        PASSES_COPIED("Passes that copied pages from packs, in a burst of checkpoints"),
-        PASSES_HELPED("Passes that another node encoded for this one"),
         PASSES_FAILED("Passes that failed and will be tried again"),
         MERGED_ROWS("Rows in committed merges"),
         PUBLISHES("Versions of base tables published"),

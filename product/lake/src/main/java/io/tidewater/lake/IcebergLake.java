@@ -8,6 +8,7 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.lake.audit.Audit;
@@ -24,13 +25,11 @@ import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.maintenance.Policy;
 import io.tidewater.lake.maintenance.Rewriter;
-import io.tidewater.lake.merge.DataFileEncoder;
-import io.tidewater.lake.merge.PartitionCosts;
+import io.tidewater.lake.merge.BlockJoiner;
+import io.tidewater.lake.merge.PartitionedBlocks;
 import io.tidewater.lake.object.LakeStore;
-import io.tidewater.lake.parquet.PageBlocks;
 import io.tidewater.lake.scan.TableScan;
 import io.tidewater.store.ObjectStore;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -52,6 +51,7 @@ public final class IcebergLake implements Lake {
     private final Executor maintenance;
     private final Executor decoding;
     private final PartitionSpecs specs = new PartitionSpecs();
+    private final PartitionedBlocks blocks = new PartitionedBlocks(specs);
     private final VersionCache versions;
     private final Manifests manifests;
     private final Commit.Factory commits;
@@ -77,32 +77,13 @@ public final class IcebergLake implements Lake {
     }
 
     @Override
-    public Encoded encode(TableDefinition table, Iterator<RowBatch> batches, String keyPrefix) {
-        var encoder = new DataFileEncoder(table.schema(), specs.of(table), keyPrefix + "d");
-        encoder.add(batches);
-        return encoder.finish();
-    }
-
-    @Override
-    public long memoryToPartition(TableDefinition table, long rows, long bytes) {
-        return PartitionCosts.of(table.schema()).atWorst(rows, bytes);
-    }
-
-    @Override
     public BlockCodec blocks() {
-        return new PageBlocks();
+        return blocks;
     }
 
     @Override
-    public boolean canJoin(TableDefinition table, long bytes) {
-        return DataFileEncoder.takesBlocks(table, bytes);
-    }
-
-    @Override
-    public Encoded join(TableDefinition table, List<ByteBuffer> blocks, String keyPrefix) {
-        var encoder = new DataFileEncoder(table.schema(), specs.of(table), keyPrefix + "d");
-        encoder.addBlocks(blocks);
-        return encoder.finish();
+    public Iterator<Encoded> join(TableDefinition table, List<Block> rows, String keyPrefix, int pieces) {
+        return new BlockJoiner(table, blocks, rows, keyPrefix + "d", pieces);
     }
 
     @Override

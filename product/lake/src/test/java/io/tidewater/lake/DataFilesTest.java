@@ -6,6 +6,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.core.port.Block;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -96,9 +97,9 @@ class DataFilesTest {
     @Test
     void manyBlocksAreCopiedIntoSeveralRowGroupsThatEachHaveTheirOwnBounds() {
         var table = new TestTable("id long not null");
-        List<ByteBuffer> blocks = IntStream.range(0, 12)
+        List<Block> blocks = IntStream.range(0, 12)
                 .mapToObj(block -> Rows.of(table.schema(), 100_000, i -> List.of(block * 100_000L + i)))
-                .map(batch -> ByteBuffer.wrap(table.lake.blocks().encode(batch)))
+                .flatMap(batch -> table.packed(batch).stream())
                 .toList();
 
         table.appendBlocks(blocks);
@@ -206,14 +207,14 @@ class DataFilesTest {
     /** Rows and statistics, when the file is copied together from pack blocks. */
     private static void assertCopiedPagesGiveTheSame(TestTable encoded, RowBatch... batches) {
         var copied = new TestTable(encoded.schema());
-        List<ByteBuffer> blocks = Arrays.stream(batches)
-                .map(batch -> ByteBuffer.wrap(copied.lake.blocks().encode(batch)))
-                .toList();
+        List<Block> blocks = copied.packed(batches);
         var decoded = new ArrayList<RowBatch>();
-        copied.lake
-                .blocks()
-                .decode(copied.schema(), blocks)
-                .forEachRemaining(batch -> decoded.add(batch.project(copied.schema())));
+        for (List<Block> run : Block.runs(blocks)) {
+            copied.lake
+                    .blocks()
+                    .decode(copied.schema(), run)
+                    .forEachRemaining(batch -> decoded.add(batch.project(copied.schema())));
+        }
         copied.appendBlocks(blocks);
 
         List<String> expected = Rows.asText(batches);

@@ -4,6 +4,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
+import io.tidewater.core.port.Block;
 import io.tidewater.lake.parquet.LocalParquetFile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -43,14 +44,15 @@ final class LakeBenchmark {
     private void merge() {
         var table = new TestTable(EVENTS);
         for (int rows : new int[] {1500, 1, 100, 1500, 40_000}) {
-            var batch = List.of(events(rows));
+            RowBatch batch = events(rows);
+            List<Block> logged = List.of(table.logged(batch));
             int times = 3_000_000 / (rows + 300);
             double micros = bestCpuMicros(() -> {
                 for (int i = 0; i < times; i++) {
-                    table.lake.encode(table.definition, batch.iterator(), "k");
+                    table.lake.join(table.definition, logged, "k", 1).next();
                 }
             });
-            long bytes = table.encode(batch.getFirst()).getFirst().sizeBytes();
+            long bytes = table.encode(batch).getFirst().sizeBytes();
             System.out.printf("encode %,d rows: %,.0f us, %,d bytes%n", rows, micros / times, bytes);
         }
         var aged = new TestTable(EVENTS);
@@ -74,10 +76,10 @@ final class LakeBenchmark {
             long committing = 0;
             for (int i = 0; i < 2000; i++) {
                 RowBatch batch = batches.get(i % batches.size());
+                List<Block> packed = table.packed(batch);
                 long start = cpuNanos();
-                List<DataFile> files = table.lake
-                        .encode(table.definition, List.of(batch).iterator(), "k")
-                        .files();
+                List<DataFile> files =
+                        table.lake.join(table.definition, packed, "k", 1).next().files();
                 long encoded = cpuNanos();
                 table.lake.append(table.definition, table.base, List.of(new Merge(0, 1, 1, files)), "k", 0);
                 committing += cpuNanos() - encoded;

@@ -23,7 +23,8 @@ import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
-import io.tidewater.lake.parquet.PageBlocks;
+import io.tidewater.lake.iceberg.PartitionSpecs;
+import io.tidewater.lake.merge.PartitionedBlocks;
 import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -85,19 +86,18 @@ class StoredFuzzTest {
     @Test
     void packs() {
         Generation open = manifest.find(TABLET).generations().unmerged().getFirst();
-        var pack = PackBuilder.fromLog(List.of(new PackBuilder.Source(TABLET, TABLE, open)), new PageBlocks());
+        var codec = new PartitionedBlocks(new PartitionSpecs());
+        var pack = PackBuilder.build(List.of(new PackBuilder.Source(TABLET, TABLE, 1, open.logged())), codec);
         String key = Keys.upload(Keys.uploadsOf(SHARD, 1), 1) + "rows.pack";
         var packed = new LogRecord.Packed(key, 1, pack.bytes().length, 0, 2, List.of(), pack.entries());
         manifest.apply(new LogObject(SHARD.name(), 3, 1, 0, List.of(packed)));
-        List<Generation> generations =
-                List.copyOf(manifest.find(TABLET).generations().unmerged());
+        Generation generation = manifest.find(TABLET).generations().unmerged().getFirst();
 
         fuzz(
                 Envelope.PACK_BLOCK,
                 key,
                 pack.bytes(),
-                bytes -> new UnmergedRows(TABLE, generations, List.of(new CheckedRange(key, bytes)), new PageBlocks())
-                        .batches()
+                bytes -> UnmergedRows.batches(TABLE, generation, List.of(new CheckedRange(key, bytes)), codec)
                         .forEachRemaining(RowBatch::rows));
     }
 

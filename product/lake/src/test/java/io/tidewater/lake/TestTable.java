@@ -3,6 +3,7 @@ package io.tidewater.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.filter.Filter;
+import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -11,6 +12,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
@@ -19,6 +21,7 @@ import io.tidewater.lake.iceberg.Summary;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -75,9 +78,34 @@ final class TestTable {
     }
 
     List<DataFile> encode(RowBatch... batches) {
-        var encoded = lake.encode(definition, List.of(batches).iterator(), nextPrefix());
-        upload(encoded.uploads());
-        return encoded.files();
+        return join(Arrays.stream(batches)
+                .filter(batch -> batch.rowCount() > 0)
+                .map(this::logged)
+                .toList());
+    }
+
+    /** The rows as the log holds them. */
+    Block logged(RowBatch batch) {
+        return new Block(
+                definition.schemas().lastIndexOf(batch.schema()),
+                Block.Form.BATCH,
+                ByteBuffer.wrap(BatchCodec.encode(batch)));
+    }
+
+    /** The rows as a pack holds them. */
+    List<Block> packed(RowBatch... batches) {
+        return Arrays.stream(batches)
+                .flatMap(batch -> lake.blocks().encode(definition, List.of(logged(batch))).stream())
+                .toList();
+    }
+
+    List<DataFile> join(List<Block> blocks) {
+        var files = new ArrayList<DataFile>();
+        lake.join(definition, blocks, nextPrefix(), 1).forEachRemaining(encoded -> {
+            upload(encoded.uploads());
+            files.addAll(encoded.files());
+        });
+        return files;
     }
 
     Merge merge(int tablet, int generations, RowBatch... batches) {
@@ -89,11 +117,9 @@ final class TestTable {
         commit(merge(0, 1, batches));
     }
 
-    void appendBlocks(List<ByteBuffer> blocks) {
-        var encoded = lake.join(definition, blocks, nextPrefix());
-        upload(encoded.uploads());
+    void appendBlocks(List<Block> blocks) {
         long generation = merged.merge(0, 1L, Long::sum);
-        commit(new Merge(0, generation, generation, encoded.files()));
+        commit(new Merge(0, generation, generation, join(blocks)));
     }
 
     void commit(Merge... merges) {

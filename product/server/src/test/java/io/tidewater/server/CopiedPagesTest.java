@@ -12,7 +12,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.IntStream;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.StaticTableOperations;
@@ -26,9 +25,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** A burst's files are copied together from packs. Iceberg's reader must find in them what a lone checkpoint gives. */
+/** Iceberg's reader must find the same in files that are copied together from packs as in those made from the log. */
 class CopiedPagesTest {
-    private static final String COPIED = "tidewater_passes_copied_total";
     private static final String COLUMNS = "id int not null, b boolean, l long, f float, d double, small decimal(9,2),"
             + " large decimal(38,10), day date, ts timestamp, tz timestamptz, s string, bin binary, u uuid,"
             + " tags list<string>, scores map<string, double>, place struct<name string, x float>";
@@ -51,32 +49,33 @@ class CopiedPagesTest {
 
     @Test
     @Timeout(600)
-    void aBurstGivesTheRowsAndStatisticsOfALoneCheckpoint() throws IOException {
-        try (var cluster = new TestCluster(dir, Map.of("workers", "1", "shards", "1", "pack-interval", "50ms"))) {
+    void packedRowsGiveTheRowsAndStatisticsOfLoggedOnes() throws IOException {
+        assertThat(contents("packed", "50ms")).isEqualTo(contents("logged", "100000h"));
+    }
+
+    private List<Object> contents(String kind, String packInterval) throws IOException {
+        try (var cluster = new TestCluster(dir.resolve(kind), Map.of("shards", "1", "pack-interval", packInterval))) {
             var http = new Http(cluster.startNode().address());
             TestCluster.awaitSettled(http, 1);
-            List<String> burst =
-                    IntStream.range(0, 20).mapToObj(i -> "burst.t" + i).toList();
-            fill(http, "lone.t");
-            burst.forEach(table -> fill(http, table));
-
+            fill(http, "all.types");
+            if (kind.equals("packed")) {
+                String read = "{'op': 'read_tablet', 'table': 'all.types', 'tablet': 0, 'with_rows': true}";
+                eventually(
+                        "every row is packed",
+                        () -> http.calls(read)
+                                .getFirst()
+                                .at("/generations/0/logged")
+                                .isEmpty());
+            }
             try (Tidewater client = Tidewater.connect(http.address())) {
-                Table lone = open(cluster, client.checkpoint("lone.t"));
-                assertThat(http.metric(COPIED)).isZero();
-                assertThat(rowsOf(lone)).extracting(row -> row.getField("id")).containsExactly(1L, 2L, 1L << 40);
-
-                List<Receipt> receipts = client.checkpoint(burst);
-                assertThat(http.metric(COPIED)).isPositive();
-                for (Receipt receipt : receipts) {
-                    Table table = open(cluster, receipt);
-                    assertThat(rowsOf(table)).isEqualTo(rowsOf(lone));
-                    assertThat(statisticsOf(table)).isEqualTo(statisticsOf(lone));
-                }
+                Table table = open(cluster, client.checkpoint("all.types"));
+                assertThat(rowsOf(table)).extracting(row -> row.getField("id")).containsExactly(1L, 2L, 1L << 40);
+                return List.of(rowsOf(table), statisticsOf(table));
             }
         }
     }
 
-    /** Leaves packed rows of two schemas. */
+    /** Leaves rows of two schemas. */
     private static void fill(Http http, String table) {
         String path = "/v1/tables/" + table;
         http.post("/v1/tables", quoted("{'table': '%s', 'columns': '%s'}".formatted(table, COLUMNS)))
@@ -89,9 +88,7 @@ class CopiedPagesTest {
                 "{'add_column': 'note', 'type': 'string'}")) {
             http.send("PATCH", path, quoted(change)).ok();
         }
-        double packs = http.metric("tidewater_packs_total");
         http.append(table, "new", quoted(NEW_ROWS));
-        eventually("there is another pack", () -> http.metric("tidewater_packs_total") > packs);
     }
 
     private static Table open(TestCluster cluster, Receipt receipt) {
@@ -116,16 +113,19 @@ class CopiedPagesTest {
     }
 
     private static List<Object> statisticsOf(Table table) throws IOException {
-        DataFile file;
+        var statistics = new ArrayList<Object>();
         try (var tasks = table.newScan().includeColumnStats().planFiles()) {
-            file = tasks.iterator().next().file();
+            for (var task : tasks) {
+                DataFile file = task.file();
+                statistics.add(List.of(
+                        file.recordCount(),
+                        Map.copyOf(file.valueCounts()),
+                        Map.copyOf(file.nullValueCounts()),
+                        Map.copyOf(file.nanValueCounts()),
+                        Map.copyOf(file.lowerBounds()),
+                        Map.copyOf(file.upperBounds())));
+            }
         }
-        return List.of(
-                file.recordCount(),
-                Map.copyOf(file.valueCounts()),
-                Map.copyOf(file.nullValueCounts()),
-                Map.copyOf(file.nanValueCounts()),
-                Map.copyOf(file.lowerBounds()),
-                Map.copyOf(file.upperBounds()));
+        return statistics;
     }
 }

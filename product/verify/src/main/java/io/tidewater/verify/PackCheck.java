@@ -9,7 +9,9 @@ import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.UnmergedRows;
-import io.tidewater.lake.parquet.PageBlocks;
+import io.tidewater.core.port.BlockCodec;
+import io.tidewater.lake.iceberg.PartitionSpecs;
+import io.tidewater.lake.merge.PartitionedBlocks;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -32,6 +34,7 @@ final class PackCheck {
     private final ObjectStore store;
     private final Inventory inventory;
     private final Faults faults;
+    private final BlockCodec codec = new PartitionedBlocks(new PartitionSpecs());
     private final Map<String, List<Piece>> piecesByPack = new HashMap<>();
     private final Set<String> soundPacks = ConcurrentHashMap.newKeySet();
 
@@ -72,12 +75,12 @@ final class PackCheck {
             faults.add("object %s has %d bytes, but is listed with %d", pack.key(), bytes.length, pack.sizeBytes());
             return;
         }
-        // Blocks that no generation uses any more are checked too, since packing again reads the whole pack.
+        // Blocks that no generation uses any more are checked too, since they show damage to the store.
         var _ = new CheckedRange(pack.key(), bytes);
         for (Piece piece : piecesByPack.getOrDefault(pack.key(), List.of())) {
             int start = (int) piece.range.offset();
             var range = new CheckedRange(pack.key(), Arrays.copyOfRange(bytes, start, start + piece.range.length()));
-            piece.tally.rows.addAndGet(UnmergedRows.count(piece.tally.tablet.definition(), range, new PageBlocks()));
+            piece.tally.rows.addAndGet(UnmergedRows.count(piece.tally.tablet.definition(), pack.key(), range, codec));
         }
         soundPacks.add(pack.key());
     }

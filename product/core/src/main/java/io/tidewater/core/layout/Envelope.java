@@ -45,6 +45,7 @@ public enum Envelope {
     private static final short MAGIC = 'T' << 8 | 'W';
     private static final int HEADER_BYTES = 12;
     private static final int CHECKSUM_BYTES = 4;
+    public static final int OVERHEAD_BYTES = HEADER_BYTES + CHECKSUM_BYTES;
 
     // Making a context costs more than compressing a small block with it.
     private static final ConcurrentLinkedDeque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();
@@ -91,9 +92,9 @@ public enum Envelope {
 
     public byte[] wrap(byte[] payload) {
         if (this == PACK_BLOCK) {
-            var out = new byte[HEADER_BYTES + payload.length + CHECKSUM_BYTES];
-            ByteBuffer.wrap(out).put(HEADER_BYTES, payload);
-            return seal(out, payload.length, payload.length);
+            var out = ByteBuffer.allocate(OVERHEAD_BYTES + payload.length);
+            wrapInPlace(out, () -> out.put(payload));
+            return out.array();
         }
         int bound = (int) Zstd.compressBound(payload.length);
         var out = new byte[HEADER_BYTES + bound + CHECKSUM_BYTES];
@@ -101,19 +102,30 @@ public enum Envelope {
                 Objects.requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(1));
         int stored = compressor.compressByteArray(out, HEADER_BYTES, bound, payload, 0, payload.length);
         COMPRESSORS.push(compressor);
-        return seal(out, stored, payload.length);
+        return Arrays.copyOf(out, seal(out, 0, stored, payload.length));
     }
 
-    private byte[] seal(byte[] out, int stored, int length) {
-        int end = HEADER_BYTES + stored;
-        var buffer = ByteBuffer.wrap(out)
+    /** Adds an envelope to the buffer, round what {@code payload} puts there. It is not compressed. */
+    public void wrapInPlace(ByteBuffer out, Runnable payload) {
+        int start = out.position();
+        out.position(start + HEADER_BYTES);
+        payload.run();
+        int length = out.position() - start - HEADER_BYTES;
+        out.position(seal(out.array(), out.arrayOffset() + start, length, length) - out.arrayOffset());
+    }
+
+    /** Fills in the header and the checksum, and gives where the envelope ends. */
+    private int seal(byte[] out, int start, int stored, int length) {
+        int end = start + HEADER_BYTES + stored;
+        ByteBuffer.wrap(out)
+                .position(start)
                 .putShort(MAGIC)
                 .put(kind)
                 .put((byte) FORMAT_VERSION)
                 .putInt(stored)
-                .putInt(length);
-        buffer.putInt(end, Checksums.crc32c(out, 0, end));
-        return out.length == end + CHECKSUM_BYTES ? out : Arrays.copyOf(out, end + CHECKSUM_BYTES);
+                .putInt(length)
+                .putInt(end, Checksums.crc32c(out, start, end - start));
+        return end + CHECKSUM_BYTES;
     }
 
     /** The payload of the envelope at the buffer's position, which moves past it. */

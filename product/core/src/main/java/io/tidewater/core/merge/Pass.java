@@ -1,31 +1,58 @@
 package io.tidewater.core.merge;
 
+import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.record.LogRecord;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Iterator;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
 
-/** One pass: reads some of a tablet's sealed generations, encodes them, stores the files and commits the merge. */
+/**
+ * One pass: makes some of a tablet's sealed generations into files, stores them and commits the merge. A large one works
+ * on a few pieces at once, and lets go of each file once it is stored. Runs on the loop.
+ */
 final class Pass {
+    private static final int PIECES_AT_ONCE = 4;
+
+    /** Until the commit, a file's details are copied into a manifest and a log record, through buffers that double. */
+    private static final int DETAIL_COPIES = 6;
+
     private final Tenure tenure;
-    private final Encoder encoder;
+    private final Encoder reader;
     private final Publisher publisher;
     private final BooleanSupplier triggered;
     private final Tablet tablet;
     private final List<Generation> generations;
+    private final Queue<Piece> pieces;
+    private final int pieceCount;
+    private final List<DataFile> files = new ArrayList<>();
+    private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
+    private long unstoredBytes;
 
-    Pass(Tenure tenure, Encoder encoder, Publisher publisher, Tablet tablet, long through, BooleanSupplier triggered) {
+    /** Some files of a piece, and the rest of it. */
+    private record Step(Lake.Encoded encoded, Iterator<Lake.Encoded> rest) {
+        static Step of(Iterator<Lake.Encoded> steps) {
+            return new Step(steps.next(), steps);
+        }
+    }
+
+    Pass(Tenure tenure, Encoder reader, Publisher publisher, Tablet tablet, long through, BooleanSupplier triggered) {
         this.tenure = tenure;
-        this.encoder = encoder;
+        this.reader = reader;
         this.publisher = publisher;
         this.triggered = triggered;
         this.tablet = tablet;
@@ -38,29 +65,77 @@ final class Pass {
             }
             generations.add(generation);
         }
+        this.pieces = new ArrayDeque<>(Piece.cut(generations, tenure.settings().passBytes() / 2));
+        this.pieceCount = pieces.size();
     }
 
     CompletableFuture<Void> run(WorkerPool.Worker worker, Runnable encoded) {
         return tenure.uploads()
-                .withLot(lot -> tenure.resume(encoder.encode(tablet.definition(), generations, lot.keyPrefix(), worker))
-                        .thenCompose(files -> {
-                            worker.holds(files.heldBytes());
+                .withLot(lot -> CompletableFuture.allOf(IntStream.range(0, PIECES_AT_ONCE)
+                                .mapToObj(
+                                        _ -> nextPiece(lot.keyPrefix(), worker).whenComplete((_, _) -> pieces.clear()))
+                                .toArray(CompletableFuture[]::new))
+                        .thenCompose(_ -> {
+                            worker.holds(unstoredBytes
+                                    + files.stream()
+                                            .mapToLong(file -> DETAIL_COPIES * (long) file.details().length)
+                                            .sum());
                             encoded.run();
-                            return commit(files, lot.number());
+                            return commit(lot.number());
                         }));
     }
 
+    private CompletableFuture<Void> nextPiece(String keyPrefix, WorkerPool.Worker worker) {
+        Piece piece = pieces.poll();
+        if (piece == null) {
+            return Futures.done();
+        }
+        TableDefinition table = tablet.definition();
+        String prefix = piece.number() == 0 ? keyPrefix : keyPrefix + "p" + piece.number();
+        CompletableFuture<Step> first = reader.fetch(piece.packed())
+                .thenApplyAsync(
+                        ranges -> Step.of(tenure.env()
+                                .lake()
+                                .join(table, UnmergedRows.blocksOf(ranges, piece.logged()), prefix, pieceCount)),
+                        tenure.env().workers());
+        return store(first, keyPrefix, worker);
+    }
+
+    /** The next step waits for this one's upload. The last is left to go up beside the version's metadata. */
+    private CompletableFuture<Void> store(CompletableFuture<Step> making, String keyPrefix, WorkerPool.Worker worker) {
+        return tenure.resume(making).thenCompose(step -> {
+            files.addAll(step.encoded.files());
+            CompletableFuture<Void> stored =
+                    tenure.upload(step.encoded.uploads(), Publisher.urgencyOf(tablet, triggered.getAsBoolean()));
+            Iterator<Lake.Encoded> rest = step.rest;
+            if (rest.hasNext()) {
+                return stored.thenCompose(_ -> store(
+                        CompletableFuture.supplyAsync(
+                                () -> Step.of(rest), tenure.env().workers()),
+                        keyPrefix,
+                        worker));
+            }
+            if (!pieces.isEmpty()) {
+                return stored.thenCompose(_ -> nextPiece(keyPrefix, worker));
+            }
+            uploads.add(stored);
+            unstoredBytes +=
+                    step.encoded.files().stream().mapToLong(DataFile::sizeBytes).sum();
+            return Futures.done();
+        });
+    }
+
     /** Rule R8: the record is submitted only after the files are stored. */
-    private CompletableFuture<Void> commit(Lake.Encoded files, long upload) {
+    private CompletableFuture<Void> commit(long upload) {
         var merge = new Merge(
                 tablet.index(),
                 generations.getFirst().number(),
                 generations.getLast().number(),
-                files.files());
-        long rows = generations.stream().mapToLong(Generation::rows).sum();
+                List.copyOf(files));
+        long rows = files.stream().mapToLong(DataFile::rows).sum();
+        UnmergedRows.requireAll(tablet.definition(), generations, rows);
         var logged = new CompletableFuture<Void>();
-        CompletableFuture<Void> stored =
-                tenure.upload(files.uploads(), Publisher.urgencyOf(tablet, triggered.getAsBoolean()));
+        CompletableFuture<Void> stored = CompletableFuture.allOf(uploads.toArray(CompletableFuture[]::new));
         CompletableFuture<Void> metadataReady = tablet.isHome()
                 ? publisher.publishAlong(tablet, merge, triggered.getAsBoolean(), logged)
                 : Futures.done();

@@ -36,8 +36,7 @@ public final class GenerationReader {
      * current schema, and throws rather than end with any row missing.
      */
     public CompletableFuture<Iterator<RowBatch>> read(TableDefinition table, Generation generation) {
-        return fetch(generation.packed())
-                .thenApply(ranges -> new UnmergedRows(table, List.of(generation), ranges, codec).batches());
+        return fetch(generation.packed()).thenApply(ranges -> UnmergedRows.batches(table, generation, ranges, codec));
     }
 
     public static List<PackRange> rangesOf(List<Generation> generations) {

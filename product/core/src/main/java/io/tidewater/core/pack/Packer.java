@@ -7,22 +7,17 @@ import io.tidewater.core.Environment;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.log.Trimmer;
-import io.tidewater.core.manifest.Holdings;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.record.LogRecord;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
-import java.util.stream.Collectors;
 
 /**
  * Moves a shard's logged rows into packs, so that memory is freed and the log can be trimmed, and packs old packs again
@@ -39,26 +34,18 @@ public final class Packer {
     private final Tenure tenure;
     private final Manifest manifest;
     private final Environment env;
-    private final GenerationReader reader;
     private final Trimmer trimmer;
     private final BooleanSupplier memoryIsShort;
     private final BooleanSupplier hurried;
     private long snapshotPosition;
     private long dueNanos;
-    private int fanIn;
     private long shortUntilNanos;
     private boolean saving;
 
-    public Packer(
-            Tenure tenure,
-            GenerationReader reader,
-            long snapshotPosition,
-            BooleanSupplier memoryIsShort,
-            BooleanSupplier hurried) {
+    public Packer(Tenure tenure, long snapshotPosition, BooleanSupplier memoryIsShort, BooleanSupplier hurried) {
         this.tenure = tenure;
         this.manifest = tenure.manifest();
         this.env = tenure.env();
-        this.reader = reader;
         this.trimmer = new Trimmer(env, tenure.counters());
         this.snapshotPosition = snapshotPosition;
         this.memoryIsShort = memoryIsShort;
@@ -69,8 +56,6 @@ public final class Packer {
         Duration interval = tenure.settings().packInterval();
         shortUntilNanos = env.loop().nanoTime();
         dueNanos = env.loop().nanoTime() + tenure.spread(interval).toNanos();
-        // Shards that start together would otherwise all copy a minute of rows in the same few seconds, for ever.
-        fanIn = env.loop().random().nextInt(2, tenure.settings().packFanIn() + 1);
         tenure.repeat(interval.dividedBy(CHECKS_PER_INTERVAL), this::round);
     }
 
@@ -94,7 +79,7 @@ public final class Packer {
         }
         dueNanos = now + interval;
         if (hasRows) {
-            return packLog().thenRun(this::saveSnapshot).thenCompose(_ -> packAgain());
+            return packLog().thenRun(this::saveSnapshot);
         }
         if (manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS) {
             saveSnapshot();
@@ -107,7 +92,7 @@ public final class Packer {
                 sources(generation -> !generation.logged().isEmpty());
         return commit(
                 CompletableFuture.supplyAsync(
-                        () -> PackBuilder.fromLog(sources, env.lake().blocks()), threads()),
+                        () -> PackBuilder.build(sources, env.lake().blocks()), threads()),
                 0,
                 manifest.position(),
                 List.of());
@@ -118,61 +103,13 @@ public final class Packer {
         return memoryIsShort.getAsBoolean() ? env.background() : env.chores();
     }
 
-    private CompletableFuture<Void> packAgain() {
-        List<Holdings.Pack> packs = dueAgain();
-        if (packs.isEmpty()
-                || hurried.getAsBoolean()
-                || memoryIsShort.getAsBoolean()
-                || tenure.log().isBehind()) {
-            return Futures.done();
-        }
-        fanIn = tenure.settings().packFanIn();
-        List<String> keys = packs.stream().map(Holdings.Pack::key).toList();
-        List<PackBuilder.Source> sources =
-                sources(generation -> !generation.packed().isEmpty());
-        CompletableFuture<PackBuilder.Built> built = reader.fetch(packs.stream()
-                        .map(pack -> new Generation.PackRange(pack.key(), 0, pack.sizeBytes()))
-                        .toList())
-                .thenApplyAsync(
-                        contents -> {
-                            var byKey = new HashMap<String, byte[]>();
-                            contents.forEach(pack -> byKey.put(pack.key(), pack.bytes()));
-                            return PackBuilder.fromPacks(sources, byKey);
-                        },
-                        env.chores());
-        // The heir learns of a pack from a snapshot, and until it has this one its copies of the others are of no use.
-        return commit(built, packs.getFirst().level() + 1, -1, keys).thenRun(this::saveSnapshot);
-    }
-
-    /**
-     * The oldest packs of the lowest level that has enough of them, so that each row is copied once a level. The inputs
-     * must fit a quarter of the memory budget: under heavy load fewer first packs are joined, and higher levels not at all.
-     */
-    private List<Holdings.Pack> dueAgain() {
-
-        Map<Integer, List<Holdings.Pack>> byLevel = manifest.holdings().packs().stream()
-                .collect(Collectors.groupingBy(Holdings.Pack::level, TreeMap::new, Collectors.toList()));
-        for (List<Holdings.Pack> level : byLevel.values()) {
-            int count = 0;
-            long bytes = 0;
-            while (count < Math.min(fanIn, level.size())
-                    && bytes + level.get(count).sizeBytes() <= tenure.settings().memoryBytes() / 4) {
-                bytes += level.get(count++).sizeBytes();
-            }
-            if (count == fanIn
-                    || (count >= 2 && count < level.size() && level.getFirst().level() == 0)) {
-                return level.subList(0, count);
-            }
-        }
-        return List.of();
-    }
-
     private List<PackBuilder.Source> sources(Predicate<Generation> wanted) {
         var sources = new ArrayList<PackBuilder.Source>();
         for (Tablet tablet : manifest.tablets()) {
             for (Generation generation : tablet.generations().unmerged()) {
                 if (wanted.test(generation)) {
-                    sources.add(new PackBuilder.Source(tablet.ref(), tablet.definition(), generation));
+                    sources.add(new PackBuilder.Source(
+                            tablet.ref(), tablet.definition(), generation.number(), generation.logged()));
                 }
             }
         }

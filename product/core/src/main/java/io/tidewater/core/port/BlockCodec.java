@@ -2,15 +2,18 @@ package io.tidewater.core.port;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import java.nio.ByteBuffer;
+import io.tidewater.api.table.TableDefinition;
 import java.util.Iterator;
 import java.util.List;
 
 /** The form in which packs keep rows, which is the lake's own so that a pass can copy it. Thread-safe. */
 public interface BlockCodec {
-    /** The batch must have rows. */
-    byte[] encode(RowBatch batch);
+    /**
+     * A block of columns for each partition that a {@linkplain Block#runs run} of batches has rows in. If there are so
+     * many that those would be far larger than the batches, it gives the run back.
+     */
+    List<Block> encode(TableDefinition table, List<Block> run);
 
-    /** The rows of blocks that all have this schema. The call or the iterator throws if one is malformed. */
-    Iterator<RowBatch> decode(Schema schema, List<ByteBuffer> blocks);
+    /** The rows of a run, which has this schema. The call or the iterator throws if a block is malformed. */
+    Iterator<RowBatch> decode(Schema schema, List<Block> run);
 }

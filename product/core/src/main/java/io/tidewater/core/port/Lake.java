@@ -1,12 +1,10 @@
 package io.tidewater.core.port;
 
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
-import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -14,12 +12,9 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Parquet and Iceberg, as the protocol needs them. The lake reads from the store but never writes to it or deletes from
  * it: it returns the objects to upload, each under a key that starts with the given {@code keyPrefix}, and the core
- * commits them. Thread-safe; futures complete on any thread, and no method but {@link #encode} and {@link #join} works on the caller's.
+ * commits them. Thread-safe; futures complete on any thread, and no method but {@link #join} works on the caller's.
  */
 public interface Lake {
-    /** Encodes batches of the table's current schema into data files, on the calling thread. */
-    Encoded encode(TableDefinition table, Iterator<RowBatch> batches, String keyPrefix);
-
     /** About the most memory that partitioning adds to a pass over this many rows and bytes. */
     default long memoryToPartition(TableDefinition table, long rows, long bytes) {
         return 0;
@@ -27,14 +22,13 @@ public interface Lake {
 
     BlockCodec blocks();
 
-    /** Whether {@link #join} can make the table's data files from this many bytes of rows. */
-    boolean canJoin(TableDefinition table, long bytes);
-
     /**
-     * Copies blocks of the table's current schema into data files, on the calling thread. It takes a tenth of the time of
-     * {@link #encode}, and the files are larger.
+     * Makes data files of the blocks: one for each schema and partition. The iterator works on its caller's thread, and
+     * gives at least one step, each of which is quick and has few enough bytes to hold while it is uploaded.
+     *
+     * @param pieces how many such calls make up the merge, and so share the memory for its list of files
      */
-    Encoded join(TableDefinition table, List<ByteBuffer> blocks, String keyPrefix);
+    Iterator<Encoded> join(TableDefinition table, List<Block> blocks, String keyPrefix, int pieces);
 
     /** The first, empty version of a base table. A bad partitioning fails as {@link ErrorCode#BAD_REQUEST}. */
     CompletableFuture<Version> create(TableDefinition table, String keyPrefix, long nowMillis);
@@ -57,14 +51,7 @@ public interface Lake {
 
     record Upload(String key, byte[] bytes) {}
 
-    record Encoded(List<DataFile> files, List<Upload> uploads) {
-        /** Until the commit. A file's details are copied into a manifest and a log record, through buffers that double. */
-        public long heldBytes() {
-            return files.stream()
-                    .mapToLong(file -> file.sizeBytes() + 6L * file.details().length + (2 << 10))
-                    .sum();
-        }
-    }
+    record Encoded(List<DataFile> files, List<Upload> uploads) {}
 
     /**
      * A version that is ready to be uploaded and published.

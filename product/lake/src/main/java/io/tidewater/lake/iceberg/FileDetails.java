@@ -36,9 +36,9 @@ public final class FileDetails {
 
     private FileDetails() {}
 
-    /** An empty partition puts a file among the {@link DisputedPartitions}. */
-    public static byte[] encode(PartitionSpec spec, List<@Nullable Object> partition, FileSummary file) {
-        var bytes = new ByteArrayOutputStream(512);
+    /** How the details of a partition's files start. An empty partition is among the {@link DisputedPartitions}. */
+    public static byte[] label(PartitionSpec spec, List<@Nullable Object> partition) {
+        var bytes = new ByteArrayOutputStream();
         Encoder out = EncoderFactory.get().directBinaryEncoder(bytes, null);
         try {
             var partitionFields = spec.partitionType().fields();
@@ -46,6 +46,17 @@ public final class FileDetails {
             for (int i = 0; i < partition.size(); i++) {
                 writeValue(out, Conversions.toByteBuffer(partitionFields.get(i).type(), partition.get(i)));
             }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return bytes.toByteArray();
+    }
+
+    public static byte[] encode(ByteBuffer label, FileSummary file) {
+        var bytes = new ByteArrayOutputStream(512);
+        Encoder out = EncoderFactory.get().directBinaryEncoder(bytes, null);
+        try {
+            out.writeFixed(label.duplicate());
             out.writeInt(file.rowGroupOffsets().size());
             for (long offset : file.rowGroupOffsets()) {
                 out.writeLong(offset);

@@ -38,7 +38,12 @@ public final class PartitionSpecs {
 
     /** Fails as {@link ErrorCode#BAD_REQUEST} if the partitioning does not suit the schema. */
     public PartitionSpec of(TableDefinition table) {
-        return specs.get(new Shape(table.schemas(), table.partitionBy()));
+        return of(table, table.schemaId());
+    }
+
+    /** The spec as it was bound to an earlier schema. */
+    public PartitionSpec of(TableDefinition table, int schemaId) {
+        return specs.get(new Shape(table.schemas().subList(0, schemaId + 1), table.partitionBy()));
     }
 
     private static PartitionSpec parse(Shape shape) {

@@ -6,6 +6,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.Iterators;
+import io.tidewater.core.Projections;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.commit.Commit;
@@ -96,7 +97,7 @@ public final class Rewriter {
 
         private Iterator<RowBatch> rowsOf(DataFile file, byte[] bytes) {
             var reader = ParquetReader.ofDataFile(store.keyOf(file.location()), file.recordCount(), bytes);
-            return Iterators.map(reader.batches(schema, bytes), batch -> batch.project(schema));
+            return Iterators.flatMap(reader.batches(schema, bytes), batch -> Projections.inSlices(batch, schema));
         }
 
         private Rewrite fold(Entries entries, List<DataFile> files, Plan plan, Encoded compacted) {

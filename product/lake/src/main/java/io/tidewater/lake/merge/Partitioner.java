@@ -1,57 +1,80 @@
 package io.tidewater.lake.merge;
 
-import static java.util.Objects.requireNonNull;
-
+import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Times;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.lake.iceberg.DisputedPartitions;
+import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.IcebergValues;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.function.BiConsumer;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
-import java.util.function.IntConsumer;
-import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.transforms.Transform;
 import org.apache.iceberg.types.Type;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Sorts rows into partitions by remembering their positions. The partitions are then written one after another, so
- * memory does not depend on how many there are, as it would with a writer open for each.
- */
+/** Sorts a batch's rows into partitions by their positions. */
 final class Partitioner {
-    private static final long SELECTION_BYTES = 64;
+    private static final long MICROS_PER_HOUR = 3600 * Times.MICROS_PER_SECOND;
 
-    private record Source(int column, Function<Object, Object> transform, BiPredicate<Object, Object> isDisputed) {}
+    /** @param byPeriod whether it gives a timestamp's hour, day, month or year */
+    private record Source(
+            int column, Function<Object, Object> transform, BiPredicate<Object, Object> isDisputed, boolean byPeriod) {}
 
-    private record Selection(RowBatch batch, int[] rows) {
-        RowBatch toBatch() {
-            return rows.length == batch.rowCount() ? batch : batch.select(rows);
+    /** One partition's rows, which are copied out of their batch only when they are wanted. */
+    static final class Part {
+        private final RowBatch batch;
+        private final byte[] label;
+        private int[] positions = new int[4];
+        private int count;
+
+        private Part(RowBatch batch, byte[] label) {
+            this.batch = batch;
+            this.label = label;
+        }
+
+        /** The partition, as a file's details start with it. */
+        byte[] label() {
+            return label;
+        }
+
+        RowBatch rows() {
+            return count == batch.rowCount() ? batch : batch.select(Arrays.copyOf(positions, count));
+        }
+
+        private void add(int row) {
+            if (count == positions.length) {
+                positions = Arrays.copyOf(positions, 2 * count);
+            }
+            positions[count++] = row;
         }
     }
 
+    private final PartitionSpec spec;
     private final List<Source> sources = new ArrayList<>();
-    private final Map<List<@Nullable Object>, List<Selection>> partitions = new LinkedHashMap<>();
-    private final IntConsumer onNewPartition;
-    private long heldBytes;
 
-    /** {@code onNewPartition} hears how many partitions are held, and may throw. */
-    Partitioner(Schema schema, PartitionSpec spec, IntConsumer onNewPartition) {
-        this.onNewPartition = onNewPartition;
+    Partitioner(Schema schema, PartitionSpec spec) {
+        this.spec = spec;
         for (PartitionField field : spec.fields()) {
             var column = spec.schema().findField(field.sourceId());
             sources.add(new Source(
-                    schema.indexOf(column.name()), bind(field, column.type()), DisputedPartitions.testFor(field)));
+                    schema.indexOf(column.name()),
+                    bind(field, column.type()),
+                    DisputedPartitions.testFor(field),
+                    isByPeriod(field, column.type())));
         }
+    }
+
+    private static boolean isByPeriod(PartitionField field, Type column) {
+        return column.typeId() == Type.TypeID.TIMESTAMP
+                && field.transform().preservesOrder()
+                && !field.transform().isIdentity();
     }
 
     /**
@@ -62,43 +85,47 @@ final class Partitioner {
         @SuppressWarnings("unchecked") // The spec has checked that the transform takes the column's type.
         var transform = (Transform<Object, Object>) field.transform();
         Function<Object, Object> bound = transform.bind(column);
-        boolean byPeriod =
-                column.typeId() == Type.TypeID.TIMESTAMP && transform.preservesOrder() && !transform.isIdentity();
-        return byPeriod
+        return isByPeriod(field, column)
                 ? micros -> bound.apply((long) micros - Math.floorMod((long) micros, Times.MICROS_PER_SECOND))
                 : bound;
     }
 
-    void add(RowBatch batch) {
-        var rowsByPartition = new LinkedHashMap<List<@Nullable Object>, IntStream.Builder>();
+    /** The rows of any partitions after the {@code most} come as one more part, which has the {@link #labelOfNone}. */
+    List<Part> split(RowBatch batch, int most) {
+        if (sources.stream().allMatch(source -> isOnePeriod(source, batch))) {
+            var whole = new Part(batch, FileDetails.label(spec, partitionOf(batch, 0)));
+            whole.count = batch.rowCount();
+            return List.of(whole);
+        }
+        var parts = new LinkedHashMap<List<@Nullable Object>, Part>();
         for (int row = 0; row < batch.rowCount(); row++) {
-            rowsByPartition
-                    .computeIfAbsent(partitionOf(batch, row), this::begin)
+            List<@Nullable Object> partition = partitionOf(batch, row);
+            parts.computeIfAbsent(
+                            parts.size() < most || parts.containsKey(partition) ? partition : List.of(),
+                            values -> new Part(batch, FileDetails.label(spec, values)))
                     .add(row);
         }
-        rowsByPartition.forEach((partition, rows) -> requireNonNull(partitions.get(partition))
-                .add(new Selection(batch, rows.build().toArray())));
-        heldBytes +=
-                batch.sizeBytes() + (long) batch.rowCount() * Integer.BYTES + rowsByPartition.size() * SELECTION_BYTES;
+        return List.copyOf(parts.values());
     }
 
-    long heldBytes() {
-        return heldBytes;
+    /** For a file whose rows may lie in any partitions. */
+    byte[] labelOfNone() {
+        return FileDetails.label(spec, List.of());
     }
 
-    /** Hands over each partition's values and rows, and starts again empty. */
-    void drain(BiConsumer<List<@Nullable Object>, Iterator<RowBatch>> writer) {
-        partitions.forEach((partition, selections) -> writer.accept(
-                partition, selections.stream().map(Selection::toBatch).iterator()));
-        partitions.clear();
-        heldBytes = 0;
-    }
-
-    private IntStream.Builder begin(List<@Nullable Object> partition) {
-        if (partitions.putIfAbsent(partition, new ArrayList<>()) == null) {
-            onNewPartition.accept(partitions.size());
+    /** Nearly every batch of a table that is partitioned by time lies in one period, which its extremes show. */
+    private static boolean isOnePeriod(Source source, RowBatch batch) {
+        if (!source.byPeriod || !(batch.column(source.column) instanceof Column.Longs times) || times.nulls() != null) {
+            return false;
         }
-        return IntStream.builder();
+        long least = Long.MAX_VALUE;
+        long greatest = Long.MIN_VALUE;
+        for (long time : times.values()) {
+            least = Math.min(least, time);
+            greatest = Math.max(greatest, time);
+        }
+        return Math.floorDiv(least, MICROS_PER_HOUR) == Math.floorDiv(greatest, MICROS_PER_HOUR)
+                || source.transform.apply(least).equals(source.transform.apply(greatest));
     }
 
     /** Empty for a row of one of the {@link DisputedPartitions}. */

@@ -3,6 +3,7 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.Varint;
 import java.io.OutputStream;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** A growing array of bytes that is written in place. Numbers are little-endian, as Parquet stores them. */
@@ -47,6 +48,22 @@ final class ByteSink extends OutputStream {
     public void write(byte[] source, int offset, int length) {
         int at = extend(length);
         System.arraycopy(source, offset, bytes, at, length);
+    }
+
+    /** The buffer's remaining bytes. It does not move. */
+    void write(ByteBuffer source) {
+        int at = extend(source.remaining());
+        source.get(source.position(), bytes, at, source.remaining());
+    }
+
+    /** The other's bytes, behind their count. */
+    void writeSized(ByteSink source) {
+        writeVarint(source.size);
+        write(source.bytes, 0, source.size);
+    }
+
+    byte[] toArray() {
+        return Arrays.copyOf(bytes, size);
     }
 
     void writeInt(int value) {

@@ -39,34 +39,49 @@ final class Dictionary {
         return size;
     }
 
-    /**
-     * Looks up a page's values, adding the new ones. False if the page is better left plain; the dictionary then has
-     * the entries that it had before, and must not be offered another page.
-     */
-    boolean encode(OpenPage page, int width, int[] indexes) {
-        int sizeBefore = size;
-        int bytesBefore = entries.size();
-        if (lookUp(page, width, indexes)) {
-            long indexBytes = (long) page.present * BitPacker.bitsFor(size - 1) / Byte.SIZE;
-            if (entries.size() - bytesBefore + indexBytes < page.values.size() * 0.85) {
-                return true;
-            }
-        }
-        size = sizeBefore;
-        entries.truncate(bytesBefore);
-        return false;
+    int lengthOf(int entry) {
+        return starts[entry + 1] - starts[entry];
     }
 
-    private boolean lookUp(OpenPage page, int width, int[] indexes) {
-        byte[] values = page.values.array();
-        int sizeBefore = size;
-        // Ids and free text show themselves early, so they waste only the hashing of a sample.
-        int sample = Math.max(MIN_SAMPLE, page.present / 16);
-        for (int i = 0, at = 0; i < page.present; i++) {
-            if (i == sample && size - sizeBefore > sample * 0.9) {
+    /** The bytes of this entry and those after it. */
+    int bytesFrom(int entry) {
+        return entries.size() - starts[entry];
+    }
+
+    /** Keeps only the first entries. Nothing may be looked up afterwards. */
+    void truncate(int count) {
+        size = count;
+        entries.truncate(starts[count]);
+    }
+
+    /** Writes these entries in the plain encoding. */
+    void expand(int[] indexes, int count, ByteSink out) {
+        for (int i = 0; i < count; i++) {
+            out.write(entries.array(), starts[indexes[i]], lengthOf(indexes[i]));
+        }
+    }
+
+    /** Ids and free text show themselves early, so they need waste only the hashing of a sample. */
+    static boolean isHopeless(int distinct, int values) {
+        return values >= MIN_SAMPLE && distinct > values * 0.9;
+    }
+
+    /** Like {@link #lookUp} on an empty dictionary, but gives up if a sample of the values is {@link #isHopeless}. */
+    boolean lookUpIfRepeating(ByteSink values, int count, int width, int[] indexes) {
+        return lookUp(values.array(), 0, count, width, indexes, Math.max(MIN_SAMPLE, count / 16));
+    }
+
+    /** Gives each of the plain values that start at {@code from} its entry, adding new ones. False if there is no room. */
+    boolean lookUp(byte[] values, int from, int count, int width, int[] indexes) {
+        return lookUp(values, from, count, width, indexes, count);
+    }
+
+    private boolean lookUp(byte[] values, int from, int count, int width, int[] indexes, int sample) {
+        for (int i = 0, at = from; i < count; i++) {
+            if (i == sample && isHopeless(size, sample)) {
                 return false;
             }
-            int length = width == Leaf.VARIABLE ? Integer.BYTES + LittleEndian.getInt(values, at) : width;
+            int length = Leaf.lengthAt(values, at, width);
             indexes[i] = indexOf(values, at, length);
             if (indexes[i] < 0) {
                 return false;

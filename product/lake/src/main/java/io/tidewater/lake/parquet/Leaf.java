@@ -1,5 +1,6 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
 import java.util.List;
@@ -29,6 +30,15 @@ record Leaf(
     /** The bytes of one value in the plain encoding. Booleans take a byte each until their page is packed. */
     int width() {
         return widthOf(element);
+    }
+
+    boolean isBoolean() {
+        return element.type == org.apache.parquet.format.Type.BOOLEAN;
+    }
+
+    /** The bytes of the plain value that starts here. */
+    static int lengthAt(byte[] values, int at, int width) {
+        return width == VARIABLE ? Integer.BYTES + LittleEndian.getInt(values, at) : width;
     }
 
     static int widthOf(SchemaElement element) {

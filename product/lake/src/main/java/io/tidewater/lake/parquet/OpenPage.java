@@ -1,12 +1,33 @@
 package io.tidewater.lake.parquet;
 
-/** The page being filled: one byte for each level, and the values that are present, in the plain encoding. */
+import java.util.Arrays;
+
+/** The page being filled: one byte for each level, and the values that are present, plain or as indexes. */
 final class OpenPage {
+    /** Small enough that a page stays in the processor's cache from shredding to compression. */
+    static final int FULL_BYTES = 256 << 10;
+
+    static final int FULL_SLOTS = 1 << 16;
+
     final ByteSink repetitions = new ByteSink(1024);
     final ByteSink definitions = new ByteSink(1024);
     final ByteSink values = new ByteSink(16 << 10);
     int slots;
     int present;
+
+    private int[] indexes = new int[1024];
+
+    /** The values as entries of a dictionary, with room for at least this many. */
+    int[] indexes(int room) {
+        if (indexes.length < room) {
+            indexes = Arrays.copyOf(indexes, room + room / 2);
+        }
+        return indexes;
+    }
+
+    boolean isFull() {
+        return values.size() >= FULL_BYTES || slots >= FULL_SLOTS;
+    }
 
     void clear() {
         repetitions.truncate(0);

@@ -4,44 +4,99 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.core.port.BlockCodec;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
+import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 
 /**
- * Blocks that hold finished Parquet pages: the number of rows, and then each column as {@link ChunkWriter#saveTo} gives
- * it. They have no dictionaries, so the pages of any number of blocks make one column chunk.
+ * Rows on their way into a Parquet file. A block is their count and size in memory, and then each column as {@link ColumnSaver} writes it.
+ * Blocks do not depend on each other, so any number of them make one row group.
  */
-public final class PageBlocks implements BlockCodec {
-    @Override
-    public byte[] encode(RowBatch batch) {
+public final class PageBlocks {
+    /** A quarter of a row group, measured in memory. It is enough that even a wide table's pages are not small. */
+    static final long MOST_BYTES = 8 << 20;
+
+    private static final int MOST_ROWS = 1 << 18;
+
+    /** Rows {@code from} up to {@code to} of a batch. */
+    record Rows(RowBatch batch, int from, int to, long rowBytes) {
+        static long bytesOfEach(RowBatch batch) {
+            return 1 + batch.sizeBytes() / Math.max(1, batch.rowCount());
+        }
+    }
+
+    private PageBlocks() {}
+
+    /** Blocks of the rows, each behind the label and its length. There is one unless the batch is large. */
+    public static List<ByteBuffer> encode(byte[] label, RowBatch batch) {
+        var blocks = new ArrayList<ByteBuffer>(1);
+        long rowBytes = Rows.bytesOfEach(batch);
+        int step = (int) Math.min(MOST_ROWS, Math.ceilDiv(MOST_BYTES, rowBytes));
         try (var work = Workspace.borrow()) {
-            ByteSink block = work.block;
-            block.truncate(0);
-            block.writeVarint(batch.rowCount());
-            long rowBytes = 1 + batch.sizeBytes() / batch.rowCount();
-            for (Leaf leaf : WrittenSchema.of(batch.schema()).leaves()) {
-                var writer = new ChunkWriter(leaf, work, false);
-                writer.add(batch, 0, batch.rowCount(), rowBytes);
-                writer.saveTo(block);
+            for (int from = 0; from < batch.rowCount(); from += step) {
+                work.block.truncate(0);
+                work.block.writeVarint(label.length);
+                work.block.write(label, 0, label.length);
+                var rows = new Rows(batch, from, Math.min(batch.rowCount(), from + step), rowBytes);
+                blocks.add(encode(batch.schema(), List.of(rows), work));
             }
-            return Arrays.copyOf(block.array(), block.size());
+        }
+        return blocks;
+    }
+
+    static ByteBuffer encode(Schema schema, List<Rows> rows) {
+        try (var work = Workspace.borrow()) {
+            work.block.truncate(0);
+            return encode(schema, rows, work);
+        }
+    }
+
+    private static ByteBuffer encode(Schema schema, List<Rows> rows, Workspace work) {
+        work.block.writeVarint(
+                rows.stream().mapToInt(some -> some.to - some.from).sum());
+        work.block.writeVarint(Math.toIntExact(rows.stream()
+                .mapToLong(some -> (some.to - some.from) * some.rowBytes)
+                .sum()));
+        for (Leaf leaf : WrittenSchema.of(schema).leaves()) {
+            var saver = new ColumnSaver(leaf, work, work.block);
+            for (Rows some : rows) {
+                saver.add(some.batch, some.from, some.to, some.rowBytes);
+            }
+            saver.finish();
+        }
+        return ByteBuffer.wrap(work.block.toArray());
+    }
+
+    /** A file and what its manifest entry will say. */
+    public record Joined(byte[] bytes, FileSummary summary) {}
+
+    /** Makes a file of the blocks, which have no label. */
+    public static Joined join(Schema schema, Iterator<ByteBuffer> blocks) {
+        try (var work = Workspace.borrow()) {
+            work.block.truncate(0);
+            var writer = new ParquetWriter(schema, work.block);
+            while (blocks.hasNext()) {
+                writer.writeBlock(blocks.next());
+            }
+            FileSummary summary = writer.finish();
+            return new Joined(work.block.toArray(), summary);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
     /** Joining costs little, and leaves one reader of pages for packs and files alike. */
-    @Override
-    public Iterator<RowBatch> decode(Schema schema, List<ByteBuffer> blocks) {
-        var file = new ByteSink(sizeOf(blocks));
+    public static Iterator<RowBatch> decode(Schema schema, List<ByteBuffer> blocks) {
+        var file = new ByteSink(
+                4096 + blocks.stream().mapToInt(ByteBuffer::remaining).sum());
         try {
             var writer = new ParquetWriter(schema, file);
-            writer.writeBlocks(blocks);
+            for (ByteBuffer block : blocks) {
+                writer.writeBlock(block);
+            }
             var origin = new ParquetReader.Origin("a pack's blocks", ErrorCode.CORRUPT);
             return new ParquetReader(origin, writer.finishRowGroups()).batches(schema, file.array());
         } catch (IOException e) {
@@ -49,19 +104,30 @@ public final class PageBlocks implements BlockCodec {
         }
     }
 
-    /** Enough for a file of the blocks, unless it has very many columns. */
-    public static int sizeOf(List<ByteBuffer> blocks) {
-        return Math.addExact(
-                4096, blocks.stream().mapToInt(ByteBuffer::remaining).reduce(0, Math::addExact));
+    /** In format 1 each column of a block is one finished segment, with no count of segments before it. */
+    public static ByteBuffer fromFormat1(ByteBuffer old) {
+        ByteBuffer in = old.slice();
+        var block = new ByteSink(in.remaining() + 1024);
+        block.writeVarint(Varint.read(in));
+        block.writeVarint(in.remaining());
+        while (in.hasRemaining()) {
+            int start = in.position();
+            for (int number = 0; number < 5; number++) {
+                Varint.read(in);
+            }
+            sized(in);
+            sized(in);
+            block.writeInt(1);
+            block.write(in.slice(start, in.position() - start));
+        }
+        return ByteBuffer.wrap(block.array(), 0, block.size());
     }
 
-    /** Moves a length and that many bytes, without the length. */
-    static void copyBytes(ByteBuffer block, ByteSink to) {
-        int length = Varint.read(block);
-        if (length > block.remaining()) {
-            throw new IllegalArgumentException("a block is cut short");
-        }
-        int at = to.extend(length);
-        block.get(to.array(), at, length);
+    /** The bytes behind the length at the buffer's position, which moves past them. */
+    public static ByteBuffer sized(ByteBuffer in) {
+        int length = Varint.read(in);
+        ByteBuffer bytes = in.slice(in.position(), length);
+        in.position(in.position() + length);
+        return bytes;
     }
 }

@@ -6,6 +6,7 @@ import io.tidewater.api.schema.Schema;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -17,8 +18,8 @@ import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.TypeDefinedOrder;
 
 /**
- * Writes batches as one zstd-compressed Parquet file, with field ids and statistics. It holds the batches of one row
- * group, and then encodes them a column at a time. Not thread-safe.
+ * Writes one zstd-compressed Parquet file, with field ids and statistics. It holds the {@link PageBlocks} of one row
+ * group, and then joins them a column at a time. Batches become blocks first. Not thread-safe.
  */
 public final class ParquetWriter {
     private static final long ROW_GROUP_BYTES = 32 << 20;
@@ -35,17 +36,13 @@ public final class ParquetWriter {
     private final OutputStream out;
     private final List<Bounds> fileBounds;
     private final List<RowGroup> rowGroups = new ArrayList<>();
-    private final List<Rows> pending = new ArrayList<>();
+    private final List<PageBlocks.Rows> pending = new ArrayList<>();
+    private final List<ByteBuffer> blocks = new ArrayList<>();
     private int pendingRows;
     private long pendingBytes;
+    private long rowsInBlocks;
+    private long bytesInBlocks;
     private long position;
-
-    private record Rows(RowBatch batch, int from, int to, long rowBytes) {}
-
-    /** Gives each column of a row group its values, in order. */
-    private interface Filler {
-        void fill(ChunkWriter column) throws IOException;
-    }
 
     /** The stream stays the caller's to close. */
     public ParquetWriter(Schema schema, OutputStream out) {
@@ -59,11 +56,13 @@ public final class ParquetWriter {
         if (!batch.schema().equals(schema)) {
             throw new IllegalArgumentException("cannot write (" + batch.schema() + ") to a file of (" + schema + ")");
         }
-        long rowBytes = 1 + batch.sizeBytes() / Math.max(1, batch.rowCount());
+        long rowBytes = PageBlocks.Rows.bytesOfEach(batch);
         for (int from = 0; from < batch.rowCount(); ) {
-            long room = Math.min(ROW_GROUP_ROWS - pendingRows, Math.ceilDiv(ROW_GROUP_BYTES - pendingBytes, rowBytes));
+            long room = Math.min(
+                    ROW_GROUP_ROWS - rowsInBlocks - pendingRows,
+                    Math.ceilDiv(PageBlocks.MOST_BYTES - pendingBytes, rowBytes));
             int rows = (int) Math.min(room, batch.rowCount() - from);
-            pending.add(new Rows(batch, from, from + rows, rowBytes));
+            pending.add(new PageBlocks.Rows(batch, from, from + rows, rowBytes));
             pendingRows += rows;
             pendingBytes += rows * rowBytes;
             from += rows;
@@ -73,24 +72,14 @@ public final class ParquetWriter {
         }
     }
 
-    /** Copies the pages of {@link PageBlocks} of this schema. */
-    public void writeBlocks(List<ByteBuffer> blocks) throws IOException {
-        if (pendingRows > 0) {
-            writePending();
-        }
-        for (int next = 0; next < blocks.size(); ) {
-            var group = new ArrayList<ByteBuffer>();
-            long rows = 0;
-            for (long bytes = 0; next < blocks.size() && bytes < ROW_GROUP_BYTES / 2 && rows < ROW_GROUP_ROWS; next++) {
-                ByteBuffer block = blocks.get(next).duplicate();
-                bytes += block.remaining();
-                rows += Varint.read(block);
-                group.add(block);
-            }
-            writeRowGroup(rows, writer -> group.forEach(writer::addSaved));
-            if (group.stream().anyMatch(ByteBuffer::hasRemaining)) {
-                throw new IOException("a block has more columns than its schema");
-            }
+    /** Takes a block of this schema. */
+    void writeBlock(ByteBuffer shared) throws IOException {
+        ByteBuffer block = shared.slice().order(ByteOrder.LITTLE_ENDIAN);
+        rowsInBlocks += Varint.read(block);
+        bytesInBlocks += Varint.read(block);
+        blocks.add(block);
+        if (bytesInBlocks >= ROW_GROUP_BYTES || rowsInBlocks >= ROW_GROUP_ROWS) {
+            writeRowGroup();
         }
     }
 
@@ -110,6 +99,9 @@ public final class ParquetWriter {
         if (pendingRows > 0) {
             writePending();
         }
+        if (!blocks.isEmpty()) {
+            writeRowGroup();
+        }
         start();
         long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
         var order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
@@ -126,25 +118,25 @@ public final class ParquetWriter {
     }
 
     private void writePending() throws IOException {
-        writeRowGroup(pendingRows, writer -> {
-            for (Rows rows : pending) {
-                writer.add(rows.batch, rows.from, rows.to, rows.rowBytes);
-            }
-        });
+        writeBlock(PageBlocks.encode(schema, pending));
         pending.clear();
         pendingRows = 0;
         pendingBytes = 0;
     }
 
-    private void writeRowGroup(long rows, Filler filler) throws IOException {
+    private void writeRowGroup() throws IOException {
         start();
         long start = position;
         long uncompressedBytes = 0;
         var chunks = new ArrayList<ColumnChunk>(written.leaves().size());
         try (var work = Workspace.borrow()) {
             for (Leaf leaf : written.leaves()) {
-                var writer = new ChunkWriter(leaf, work, true);
-                filler.fill(writer);
+                var writer = new ChunkWriter(leaf, work);
+                for (ByteBuffer block : blocks) {
+                    for (int segments = block.getInt(); segments > 0; segments--) {
+                        writer.addSegment(block);
+                    }
+                }
                 ColumnMetaData chunk = writer.finish(out, position);
                 fileBounds.get(chunks.size()).add(writer.bounds());
                 chunks.add(new ColumnChunk(0).setMeta_data(chunk));
@@ -152,9 +144,15 @@ public final class ParquetWriter {
                 uncompressedBytes += chunk.total_uncompressed_size;
             }
         }
-        rowGroups.add(new RowGroup(chunks, uncompressedBytes, rows)
+        if (blocks.stream().anyMatch(ByteBuffer::hasRemaining)) {
+            throw new IOException("a block has more columns than its schema");
+        }
+        rowGroups.add(new RowGroup(chunks, uncompressedBytes, rowsInBlocks)
                 .setFile_offset(start)
                 .setTotal_compressed_size(position - start));
+        blocks.clear();
+        rowsInBlocks = 0;
+        bytesInBlocks = 0;
     }
 
     private List<ColumnSummary> summarizeColumns(long rows) {

@@ -21,12 +21,13 @@ final class Workspace implements AutoCloseable {
     /** The chunk's finished pages. */
     final ByteSink pages = new ByteSink(16 << 10);
 
-    /** A pack block in the making. */
+    /** A block or a file in the making. */
     final ByteSink block = new ByteSink(16 << 10);
 
     private final ByteSink compressed = new ByteSink(16 << 10);
     private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(ZSTD_LEVEL);
     private int[] integers = new int[0];
+    private int[] otherIntegers = new int[0];
     private volatile long idleSinceNanos;
 
     private Workspace() {}
@@ -42,6 +43,14 @@ final class Workspace implements AutoCloseable {
             integers = new int[count + count / 2];
         }
         return integers;
+    }
+
+    /** The same again, for a caller that needs two at once. */
+    int[] otherIntegers(int count) {
+        if (otherIntegers.length < count) {
+            otherIntegers = new int[count + count / 2];
+        }
+        return otherIntegers;
     }
 
     /** The compressed bytes, until the next call. */

@@ -1,24 +1,46 @@
 package io.tidewater.simulator.lake;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import java.nio.ByteBuffer;
 import java.util.Iterator;
 import java.util.List;
+import java.util.function.Predicate;
 
-/** Pack blocks in the native encoding. */
+/** Blocks of "columns" that are one batch in the native encoding. */
 public final class ToyBlocks implements BlockCodec {
-    @Override
-    public byte[] encode(RowBatch batch) {
-        return BatchCodec.encode(batch);
+    private final Predicate<TableDefinition> unencodable;
+
+    public ToyBlocks() {
+        this(_ -> false);
+    }
+
+    ToyBlocks(Predicate<TableDefinition> unencodable) {
+        this.unencodable = unencodable;
     }
 
     @Override
-    public Iterator<RowBatch> decode(Schema schema, List<ByteBuffer> blocks) {
-        return List.of(BatchCodec.decodeAll(
-                        schema, blocks.stream().map(ByteBuffer::slice).toList()))
-                .iterator();
+    public List<Block> encode(TableDefinition table, List<Block> run) {
+        requireEncodable(table);
+        int schemaId = run.getFirst().schemaId();
+        RowBatch rows = Block.decodeBatches(table.schemas().get(schemaId), run);
+        return List.of(new Block(schemaId, Block.Form.COLUMNS, ByteBuffer.wrap(BatchCodec.encode(rows))));
+    }
+
+    @Override
+    public Iterator<RowBatch> decode(Schema schema, List<Block> run) {
+        return List.of(Block.decodeBatches(schema, run)).iterator();
+    }
+
+    void requireEncodable(TableDefinition table) {
+        if (unencodable.test(table)) {
+            throw new TidewaterException(ErrorCode.LIMIT_EXCEEDED, "the encoder cannot handle " + table.name());
+        }
     }
 }

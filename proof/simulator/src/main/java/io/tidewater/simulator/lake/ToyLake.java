@@ -1,13 +1,12 @@
 package io.tidewater.simulator.lake;
 
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.Iterators;
+import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.store.ObjectStore;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -33,12 +33,12 @@ public final class ToyLake implements Lake {
 
     private final ObjectStore store;
     private final Executor threads;
-    private final Predicate<TableDefinition> unencodable;
+    private final ToyBlocks blocks;
 
     public ToyLake(ObjectStore store, Executor threads, Predicate<TableDefinition> unencodable) {
         this.store = store;
         this.threads = threads;
-        this.unencodable = unencodable;
+        this.blocks = new ToyBlocks(unencodable);
     }
 
     public static long[] idsIn(byte[] dataFile) {
@@ -63,38 +63,31 @@ public final class ToyLake implements Lake {
 
     @Override
     public BlockCodec blocks() {
-        return new ToyBlocks();
-    }
-
-    /** Half of the tables, so that the others still need helpers. */
-    @Override
-    public boolean canJoin(TableDefinition table, long bytes) {
-        return table.id().hashCode() % 2 == 0;
+        return blocks;
     }
 
     @Override
-    public Encoded join(TableDefinition table, List<ByteBuffer> blocks, String keyPrefix) {
-        return encode(table, blocks().decode(table.schema(), blocks), keyPrefix);
-    }
-
-    @Override
-    public Encoded encode(TableDefinition table, Iterator<RowBatch> batches, String keyPrefix) {
-        if (unencodable.test(table)) {
-            throw new TidewaterException(ErrorCode.LIMIT_EXCEEDED, "the encoder cannot handle " + table.name());
-        }
-        long[] ids = Rows.idsOf(batches);
-        // Larger merges make two files, so that one can be stored while the other is not.
+    public Iterator<Encoded> join(TableDefinition table, List<Block> rows, String keyPrefix, int pieces) {
+        blocks.requireEncodable(table);
+        long[] ids = Rows.idsOf(Iterators.flatMap(
+                Block.runs(rows).iterator(),
+                run -> blocks.decode(table.schemas().get(run.getFirst().schemaId()), run)));
+        // Larger merges make two files, so that one can be stored while the other is not. Half of those take two steps.
         int cut = ids.length > ROWS_PER_MERGED_FILE ? ids.length / 2 : 0;
         List<DataFile> files = new ArrayList<>();
         List<Upload> uploads = new ArrayList<>();
         for (long[] part : List.of(Arrays.copyOfRange(ids, 0, cut), Arrays.copyOfRange(ids, cut, ids.length))) {
             if (part.length > 0) {
-                var upload = new Upload(keyPrefix + files.size() + DATA_SUFFIX, dataFileOf(part));
+                var upload = new Upload(keyPrefix + "d" + files.size() + DATA_SUFFIX, dataFileOf(part));
                 uploads.add(upload);
                 files.add(new DataFile(upload.key(), part.length, upload.bytes().length, new byte[0]));
             }
         }
-        return new Encoded(files, uploads);
+        return ids.length % 2 == 0
+                ? List.of(new Encoded(files, uploads)).iterator()
+                : IntStream.range(0, files.size())
+                        .mapToObj(i -> new Encoded(List.of(files.get(i)), List.of(uploads.get(i))))
+                        .iterator();
     }
 
     @Override

@@ -1,0 +1,145 @@
+package io.tidewater.lake.merge;
+
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.Iterators;
+import io.tidewater.core.port.Block;
+import io.tidewater.core.port.Lake.Encoded;
+import io.tidewater.core.port.Lake.Upload;
+import io.tidewater.lake.iceberg.FileDetails;
+import io.tidewater.lake.object.CheckedKeys;
+import io.tidewater.lake.parquet.FileSummary;
+import io.tidewater.lake.parquet.PageBlocks;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.SequencedMap;
+import java.util.function.Supplier;
+
+/**
+ * Makes one piece of a pass into data files, some at a time. A file keeps the schema that its rows were written in, as
+ * Iceberg allows, so added columns cost nothing. Memory is bounded however many partitions the rows fall into.
+ */
+public final class BlockJoiner implements Iterator<Encoded> {
+    private static final long STEP_BYTES = 8 << 20;
+    private static final int STEP_FILES = 64;
+
+    /** Decoded rows held while they are sorted into many partitions. Past this, each partition gets another file. */
+    private static final long SORTING_BYTES = 64 << 20;
+
+    /** Rows of more partitions than this wait as they are, since their blocks could be many times larger. */
+    private static final int MOST_ENCODED_AT_ONCE = 8;
+
+    /** A merge's list of files is held until its commit. Past this size, further files are listed without bounds. */
+    private static final long MOST_DETAIL_BYTES = 16 << 20;
+
+    /** Past this many files in a merge, the rows of further partitions share files that are listed under none. */
+    private static final int MOST_FILES = 100_000;
+
+    private record Target(int schemaId, ByteBuffer label) {}
+
+    private final TableDefinition table;
+    private final PartitionedBlocks codec;
+    private final String stem;
+    private final int mostFiles;
+    private final Iterator<List<Block>> runs;
+    private final SequencedMap<Target, List<Supplier<List<ByteBuffer>>>> sorted = new LinkedHashMap<>();
+    private Iterator<RowBatch> decoding = Collections.emptyIterator();
+    private int decodingSchemaId;
+    private long detailBytesLeft;
+    private int written;
+
+    /** The files' keys are {@code stem} and a number. The merge has this many {@code pieces}. */
+    public BlockJoiner(TableDefinition table, PartitionedBlocks codec, List<Block> blocks, String stem, int pieces) {
+        this.table = table;
+        this.codec = codec;
+        this.stem = stem;
+        this.mostFiles = Math.ceilDiv(MOST_FILES, pieces);
+        this.detailBytesLeft = MOST_DETAIL_BYTES / pieces;
+        this.runs = Block.runs(blocks).iterator();
+    }
+
+    @Override
+    public boolean hasNext() {
+        return !sorted.isEmpty() || decoding.hasNext() || runs.hasNext();
+    }
+
+    @Override
+    public Encoded next() {
+        if (sorted.isEmpty()) {
+            sort();
+        }
+        var files = new ArrayList<DataFile>();
+        var uploads = new ArrayList<Upload>();
+        for (long bytes = 0; !sorted.isEmpty() && bytes < STEP_BYTES && files.size() < STEP_FILES; ) {
+            var next = sorted.pollFirstEntry();
+            Schema schema = PartitionedBlocks.writtenSchema(table.schemas().get(next.getKey().schemaId));
+            PageBlocks.Joined file = PageBlocks.join(
+                    schema,
+                    Iterators.map(
+                            Iterators.flatMap(
+                                    next.getValue().iterator(),
+                                    blocks -> blocks.get().iterator()),
+                            PartitionedBlocks::withoutLabel));
+            FileSummary summary =
+                    detailBytesLeft > 0 ? file.summary() : file.summary().lean(schema);
+            Upload upload = CheckedKeys.name(stem + written++, ".parquet", file.bytes());
+            byte[] details = FileDetails.encode(next.getKey().label, summary);
+            uploads.add(upload);
+            files.add(new DataFile(upload.key(), summary.rows(), file.bytes().length, details));
+            detailBytesLeft -= details.length;
+            bytes += file.bytes().length;
+        }
+        return new Encoded(files, uploads);
+    }
+
+    private void sort() {
+        for (long held = 0; held < SORTING_BYTES && (decoding.hasNext() || runs.hasNext()); ) {
+            if (decoding.hasNext()) {
+                held += sortRows(decodingSchemaId, decoding.next());
+                continue;
+            }
+            List<Block> run = runs.next();
+            int schemaId = run.getFirst().schemaId();
+            if (run.getFirst().form() == Block.Form.COLUMNS) {
+                run.forEach(
+                        block -> add(schemaId, PartitionedBlocks.labelOf(block.bytes()), () -> List.of(block.bytes())));
+            } else {
+                decodingSchemaId = schemaId;
+                decoding = codec.decode(table.schemas().get(schemaId), run);
+            }
+        }
+    }
+
+    /** Gives the bytes that stay in memory until the files are written. */
+    private long sortRows(int schemaId, RowBatch rows) {
+        List<Partitioner.Part> parts = codec.partitionerOf(table, schemaId).split(rows, mostFiles);
+        boolean now = parts.size() <= MOST_ENCODED_AT_ONCE;
+        long held = now ? 0 : rows.sizeBytes() + (long) Integer.BYTES * rows.rowCount() + 256L * parts.size();
+        for (Partitioner.Part part : parts) {
+            Supplier<List<ByteBuffer>> blocks = () -> PartitionedBlocks.blocksOf(part);
+            if (now) {
+                List<ByteBuffer> encoded = blocks.get();
+                held += encoded.stream().mapToLong(ByteBuffer::remaining).sum();
+                blocks = () -> encoded;
+            }
+            add(schemaId, ByteBuffer.wrap(part.label()), blocks);
+        }
+        return held;
+    }
+
+    private void add(int schemaId, ByteBuffer label, Supplier<List<ByteBuffer>> blocks) {
+        var target = new Target(schemaId, label);
+        if (written + sorted.size() >= mostFiles && !sorted.containsKey(target)) {
+            target = new Target(
+                    schemaId,
+                    ByteBuffer.wrap(codec.partitionerOf(table, schemaId).labelOfNone()));
+        }
+        sorted.computeIfAbsent(target, _ -> new ArrayList<>()).add(blocks);
+    }
+}

@@ -1,0 +1,105 @@
+package io.tidewater.lake.merge;
+
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.Iterators;
+import io.tidewater.core.port.Block;
+import io.tidewater.core.port.BlockCodec;
+import io.tidewater.lake.iceberg.FileDetails;
+import io.tidewater.lake.iceberg.IcebergSchemas;
+import io.tidewater.lake.iceberg.PartitionSpecs;
+import io.tidewater.lake.parquet.PageBlocks;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+
+/** Pack blocks that each hold one partition's rows, labelled with the start of their file's {@link FileDetails}. */
+public final class PartitionedBlocks implements BlockCodec {
+    private static final int MOST_PARTITIONS = 1024;
+
+    /** A block repeats every column's header and bounds, which outweighs the rows if each partition has only a few. */
+    private static final int MOST_GROWTH = 2;
+
+    private static final int GROWTH_ALLOWANCE_BYTES = 4 << 10;
+
+    private final PartitionSpecs specs;
+
+    public PartitionedBlocks(PartitionSpecs specs) {
+        this.specs = specs;
+    }
+
+    @Override
+    public List<Block> encode(TableDefinition table, List<Block> run) {
+        int schemaId = run.getFirst().schemaId();
+        RowBatch rows = Block.decodeBatches(table.schemas().get(schemaId), run);
+        List<Partitioner.Part> parts = partitionerOf(table, schemaId).split(rows, MOST_PARTITIONS);
+        if (parts.size() > MOST_PARTITIONS) {
+            return run;
+        }
+        long room = GROWTH_ALLOWANCE_BYTES
+                + MOST_GROWTH * run.stream().mapToLong(Block::sizeBytes).sum();
+        var blocks = new ArrayList<Block>(parts.size());
+        for (Partitioner.Part part : parts) {
+            for (ByteBuffer block : blocksOf(part)) {
+                blocks.add(new Block(schemaId, Block.Form.COLUMNS, block));
+                room -= block.remaining();
+            }
+            if (room < 0) {
+                return run;
+            }
+        }
+        return blocks;
+    }
+
+    @Override
+    public Iterator<RowBatch> decode(Schema schema, List<Block> run) {
+        return switch (run.getFirst().form()) {
+            case BATCH -> List.of(Block.decodeBatches(schema, run)).iterator();
+            case COLUMNS ->
+                Iterators.map(
+                        PageBlocks.decode(
+                                writtenSchema(schema),
+                                run.stream()
+                                        .map(block -> withoutLabel(block.bytes()))
+                                        .toList()),
+                        rows -> new RowBatch(schema, rows.rowCount(), rows.columns()));
+            case FORMAT_1 ->
+                PageBlocks.decode(
+                        schema,
+                        run.stream()
+                                .map(block -> PageBlocks.fromFormat1(block.bytes()))
+                                .toList());
+        };
+    }
+
+    Partitioner partitionerOf(TableDefinition table, int schemaId) {
+        return new Partitioner(table.schemas().get(schemaId), specs.of(table, schemaId));
+    }
+
+    /** The schema of blocks and files, which differs from the table's only inside nested columns. */
+    static Schema writtenSchema(Schema schema) {
+        return schema.fields().stream().anyMatch(field -> field.type().isNested())
+                ? IcebergSchemas.asReadersSee(schema)
+                : schema;
+    }
+
+    static RowBatch asWritten(RowBatch rows) {
+        return new RowBatch(writtenSchema(rows.schema()), rows.rowCount(), rows.columns());
+    }
+
+    static List<ByteBuffer> blocksOf(Partitioner.Part part) {
+        return PageBlocks.encode(part.label(), asWritten(part.rows()));
+    }
+
+    static ByteBuffer labelOf(ByteBuffer block) {
+        return PageBlocks.sized(block.duplicate());
+    }
+
+    static ByteBuffer withoutLabel(ByteBuffer block) {
+        ByteBuffer rest = block.duplicate();
+        PageBlocks.sized(rest);
+        return rest;
+    }
+}
