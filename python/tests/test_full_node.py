@@ -57,13 +57,13 @@ def write(node: Node, sizes: list[int], pause: float) -> list[int | TidewaterErr
     """Each batch's number or failure, in the order in which they were reported."""
     outcomes: asyncio.Queue[int | TidewaterError] = asyncio.Queue()
 
-    def reporter(number: int) -> Callable[[TidewaterError | None], None]:
-        return lambda failure: outcomes.put_nowait(failure or number)
+    def reporter(number: int) -> Callable[[int | TidewaterError], None]:
+        return lambda outcome: outcomes.put_nowait(number if isinstance(outcome, int) else outcome)
 
     async def run() -> list[int | TidewaterError]:
         pipeline = await Pipeline.open(Router(["http://a"], node, Random(1), None), "web.clicks", "job", 0)
         for number, size in enumerate(sizes):
-            pipeline.submit(bytes(size), 1, None, reporter(number))
+            pipeline.submit(memoryview(bytes(size)), 1, None, reporter(number))
             await asyncio.sleep(pause)
         async with asyncio.timeout(3600):
             return [await outcomes.get() for _ in sizes]

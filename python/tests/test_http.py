@@ -84,11 +84,9 @@ def test_a_scan_that_is_cut_anywhere_raises(node: Node) -> None:
                 tw.scan("web.clicks").to_arrow()
 
 
-def test_a_full_buffer_blocks_until_closing_the_client_fails_the_stream(
-    node: Node, caplog: pytest.LogCaptureFixture
-) -> None:
+def test_a_full_buffer_blocks_until_closing_the_client_fails_the_stream(node: Node) -> None:
     with ThreadPoolExecutor() as threads:
-        with tidewater.connect(node.url) as tw:
+        with pytest.raises(TidewaterError, match="acknowledged"), tidewater.connect(node.url, connect_timeout=2) as tw:
             stream = tw.stream("web.clicks", "job", buffer_bytes=1)
             first = stream.append([{"id": 1}])
             second = threads.submit(stream.append, [{"id": 2}])
@@ -97,9 +95,8 @@ def test_a_full_buffer_blocks_until_closing_the_client_fails_the_stream(
 
         assert isinstance(first.exception(), TidewaterError)
         assert isinstance(second.exception(), TidewaterError)
-    with pytest.raises(TidewaterError, match="closed"):
+    with pytest.raises(TidewaterError, match="acknowledged"):
         stream.close()
-    assert "1 batches for web.clicks unacknowledged" in caplog.text
 
 
 def test_a_checkpoint_stops_waiting_only_when_given_a_timeout(node: Node) -> None:

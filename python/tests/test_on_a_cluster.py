@@ -3,15 +3,12 @@
 import multiprocessing
 import os
 import signal
-import subprocess
-from collections.abc import Iterator
-from dataclasses import dataclass
-from pathlib import Path
 
 import pandas as pd
 import polars as pl
 import pyarrow as pa
 import pytest
+from conftest import Cluster
 from every_type import ROWS, SCHEMA
 
 import tidewater
@@ -19,43 +16,14 @@ from tidewater import Client, TidewaterError
 from tidewater._cluster import RouteTable
 from tidewater._protocol import position_of
 
-LAUNCHER = Path(__file__).parents[2] / "tidewater"
 IDS = pa.schema({"id": "int64"})
 
 
-@dataclass
-class Cluster:
-    directory: Path
-    urls: list[str]
-
-    def pid_of_owner(self, tw: Client, table: str) -> int:
-        routes = RouteTable()
-        routes.learn_all(tw.status()["routes"])
-        index = self.urls.index(str(routes.owner_of(position_of(table))))
-        return int((self.directory / f"node-{index}.pid").read_text())
-
-
-@pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    directory = tmp_path_factory.mktemp("dev")
-    with pytest.MonkeyPatch.context() as patch:
-        for name in [name for name in os.environ if name.startswith(("TIDEWATER_", "AWS_"))]:
-            patch.delenv(name)
-        command = [str(LAUNCHER), "dev", "--dir", str(directory), "--port", "0"]
-        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
-            try:
-                assert dev.stdout and any(line.startswith("ready") for line in dev.stdout)
-                urls = (directory / "env").read_text().partition("TIDEWATER_URL=")[2].split()[0].strip("'\"")
-                patch.setenv("TIDEWATER_URL", urls)
-                yield Cluster(directory, urls.split(","))
-            finally:
-                dev.terminate()
-
-
-@pytest.fixture
-def tw(cluster: Cluster) -> Iterator[Client]:
-    with tidewater.connect() as client:
-        yield client
+def pid_of_owner(cluster: Cluster, tw: Client, table: str) -> int:
+    routes = RouteTable()
+    routes.learn_all(tw.status()["routes"])
+    index = cluster.urls.index(str(routes.owner_of(position_of(table))))
+    return int((cluster.directory / f"node-{index}.pid").read_text())
 
 
 def ids_in(rows: tidewater.Scan | tidewater.Receipt) -> list[int]:
@@ -128,6 +96,48 @@ def test_a_writer_carries_on_through_schema_changes_until_its_table_is_dropped(t
         tw.scan("changing.t").to_arrow()
 
 
+def test_a_dotted_name_is_a_nested_field_unless_it_is_quoted(tw: Client) -> None:
+    tw.create_table(
+        "nested.t", {"context": pa.struct({"n": pa.int32()}), "route": pa.list_(pa.struct({"x": pa.int32()}))}
+    )
+    tw.add_column("nested.t", "Context.locale", "string")
+    tw.add_column("nested.t", "route.label", "string")
+    tw.add_column("nested.t", '"a.b"', "int")
+    tw.widen_column("nested.t", "route.element.x", "long")
+    tw.widen_column("nested.t", "a.b", "long")
+    row = {"context": {"n": 1, "locale": "nb"}, "route": [{"x": 2**40, "label": "home"}], "a.b": 2**40}
+    with tw.stream("nested.t", "job") as stream:
+        stream.append([row])
+
+    assert tw.checkpoint("nested.t").to_arrow().to_pylist() == [row]
+    for path in ("contxt.locale", "context.n.deeper"):
+        with pytest.raises(TidewaterError, match="there is no struct"):
+            tw.add_column("nested.t", path, "string")
+
+
+def test_pandas_gets_every_digit_of_a_long_beside_a_null(tw: Client) -> None:
+    big, long = 2**53 + 1, pa.int64()
+    schema = {
+        "a": long,
+        "full": long,
+        "list": pa.list_(long),
+        "struct": pa.struct({"n": long}),
+        "map": pa.map_(long, long),
+    }
+    tw.create_table("py.longs", schema)
+    with tw.stream("py.longs", "job") as stream:
+        stream.append([{"a": big, "full": big, "list": [big, None], "struct": {"n": big}, "map": {big: big, 1: None}}])
+        stream.append([{"full": 0, "struct": {}}])
+
+    frame = tw.checkpoint("py.longs").to_pandas()
+
+    assert [str(dtype) for dtype in frame.dtypes[:2]] == ["Int64", "int64"]
+    first = frame.to_dict("records")[0]
+    longs = [first["a"], first["full"], first["list"][0], first["struct"]["n"], *first["map"][0]]
+    assert list(map(int, longs)) == [big] * 6
+    assert tw.scan("py.longs", ["a"]).to_pandas()["a"].tolist() == [big, pd.NA]
+
+
 def append_one(number: int) -> None:
     with tidewater.stream("py.forks", f"worker-{number}") as stream:
         stream.append([{"id": number}])
@@ -146,7 +156,7 @@ def test_the_shared_client_works_in_forked_workers(tw: Client) -> None:
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["frozen", "killed"])
 def test_every_row_lands_once_when_the_owner_fails(tw: Client, cluster: Cluster, fault: signal.Signals) -> None:
     table = tw.create_table(f"py.{fault.name}", IDS).name
-    owner = cluster.pid_of_owner(tw, table)
+    owner = pid_of_owner(cluster, tw, table)
     try:
         with tw.stream(table, "job", buffer_bytes=20_000) as stream:
             for number in range(300):

@@ -4,15 +4,20 @@ import asyncio
 import json
 import math
 from collections import Counter
+from collections.abc import Callable
 from pathlib import Path
 from random import Random
 from typing import Any
 
+import pyarrow as pa
 import pytest
 from fake_clock import FakeClockLoop
 
 from tidewater import ErrorCode, Stream, Ticket, TidewaterError, _schema
+from tidewater._batches import stream_of
 from tidewater._checkpoint import Checkpoints
+from tidewater._fitting import Fitter
+from tidewater._outbox import Outbox
 from tidewater._pipeline import Pipeline
 from tidewater._protocol import Message
 from tidewater._router import Router
@@ -76,11 +81,28 @@ class ScriptedNodes:
             assert "abandoned" not in step or index in self.abandoned, step
 
 
+class ThisLoop:
+    patience = 0.0
+
+    def post(self, task: Callable[[], None]) -> None:
+        task()
+
+    def check_may_wait(self) -> None:
+        raise AssertionError("the script has ended, and the stream still waits")
+
+
+def reject_all(call: Message) -> Callable[[], Message]:
+    """Stands in for a conversion, which the scripts leave out because Java needs none. It gets only bad rows."""
+    rejected = [{"row": row, "message": "a value is required"} for row in range(len(json.loads(call["rows"])))]
+    no_rows = stream_of(pa.schema([pa.field("id", pa.int64(), False)]).empty_table())
+    return lambda: {"rejected": rejected, "rows": no_rows}
+
+
 async def write(router: Router, what: Message) -> Message:
     rejected: list[object] = []
     pipeline = await Pipeline.open(router, what["table"], what["name"], what.get("epoch", 0))
     on_rejected = (lambda row, _: rejected.append(row)) if "set_aside" in what else None
-    stream = Stream(pipeline, lambda task: task(), 1 << 20, on_rejected)
+    stream = Stream(Outbox(pipeline, ThisLoop(), 1 << 20), Fitter(pipeline.table.schema, reject_all, on_rejected))
     appended = []
     for batch in what["batches"]:
         if "after_ms" in batch:

@@ -5,14 +5,16 @@ import threading
 from collections.abc import Awaitable, Callable, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar, overload
+from weakref import WeakSet
 
 import pyarrow as pa
 
 from . import _schema
-from ._batches import ArrowStream, OnRejected, schema_of
 from ._checkpoint import Checkpoints, Progress, Ticket
 from ._errors import ErrorCode, TidewaterError
+from ._fitting import ArrowStream, Fitter, OnRejected, schema_of
 from ._http import parse_url
+from ._outbox import Outbox
 from ._results import Receipt, Scan
 from ._router import Router
 from ._session import Session, Settings
@@ -41,9 +43,9 @@ class Client:
         connect_timeout: float | None = 30.0,
     ) -> None:
         self._given = url, token, ca_file, connect_timeout
-        self._lock = threading.Lock()
         self._current: Session | None = None
         self._closed = False
+        _clients.add(self)
 
     def _settings(self) -> Settings:
         url, token, ca_file, connect_timeout = self._given
@@ -58,7 +60,7 @@ class Client:
         )
 
     def _session(self) -> Session:
-        with self._lock:
+        with _lock:
             if self._closed:
                 raise TidewaterError(ErrorCode.UNAVAILABLE, "the client is closed")
             if self._current is None or self._current.process != os.getpid():
@@ -88,7 +90,10 @@ class Client:
         return self._run(lambda router: Tables(router).names(namespace))
 
     def add_column(self, table: str, column: str, column_type: pa.DataType | str) -> Table:
-        """Adds an optional column, of an Arrow type or a name such as "long". Writers that are open carry on."""
+        """Adds an optional column, or a field such as `context.locale`. Writers that are open carry on.
+
+        Its type is an Arrow type or a name such as "long".
+        """
         return self._run(lambda r: Tables(r).alter(table, lambda old: _schema.with_column(old, column, column_type)))
 
     def widen_column(self, table: str, column: str, wider: pa.DataType | str) -> Table:
@@ -116,7 +121,8 @@ class Client:
             raise ValueError("buffer_bytes must be positive")
         session = self._session()
         pipeline = session.run(lambda: session.open_stream(table, name, epoch))
-        return Stream(pipeline, session.post, buffer_bytes, on_rejected)
+        fitter = Fitter(pipeline.table.schema, lambda call: session.start(lambda: pipeline.convert(call)), on_rejected)
+        return Stream(Outbox(pipeline, session, buffer_bytes), fitter)
 
     def list_streams(self, table: str) -> list[StreamState]:
         return self._run(lambda router: Tables(router).streams(table))
@@ -177,18 +183,48 @@ class Client:
         return self._run(lambda router: router.ask({"op": "status"}))
 
     def close(self) -> None:
-        """Drops every connection and fails whatever is unanswered. Close streams first."""
-        with self._lock:
+        """Waits for the batches of streams that are still open, or raises, and then drops every connection."""
+        self._close(flush=True)
+
+    def _close(self, *, flush: bool) -> None:
+        with _lock:
             self._closed = True
         if self._current is not None:
-            self._current.close()
+            self._current.close(flush=flush)
 
     def __enter__(self) -> Self:
         return self
 
-    def __exit__(self, *_: object) -> None:
-        self.close()
+    def __exit__(self, kind: type[BaseException] | None, *_: object) -> None:
+        self._close(flush=kind is not KeyboardInterrupt)
 
+    def __reduce__(self) -> tuple[Any, ...]:
+        """A pickle says where the cluster is. It may be saved anywhere, so it never holds the token."""
+        settings = self._settings() if self._current is None else self._current.settings
+        return _client_of, (",".join(settings.seeds), settings.ca_file, settings.connect_timeout)
+
+
+def _client_of(url: str, ca_file: str | None, connect_timeout: float | None) -> Client:
+    """Copies share a client, which borrows the token of any that this process has used for the same nodes."""
+    with _lock:
+        used = [client._current.settings for client in list(_clients) if client._current is not None]
+        token = next((each.token for each in used if each.token and ",".join(each.seeds) == url), None)
+        if (copy := _copies.get((url, token))) is None or copy._closed:
+            here = ca_file if ca_file and os.path.exists(ca_file) else None
+            copy = _copies[url, token] = Client(url, token=token, ca_file=here, connect_timeout=connect_timeout)
+        return copy
+
+
+def _renew_lock() -> None:
+    global _lock
+    _lock = threading.RLock()
+
+
+_lock = threading.RLock()
+_clients: WeakSet[Client] = WeakSet()
+_copies: dict[tuple[str, str | None], Client] = {}
+if hasattr(os, "register_at_fork"):
+    os.register_at_fork(after_in_child=_renew_lock)
 
 connect = Client
 

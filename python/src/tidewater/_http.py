@@ -77,7 +77,7 @@ class HttpTransport:
             with connection_faults(address):
                 body = await response.read()
         try:
-            return [dict(reply) for reply in json.loads(body)["replies"]]
+            return [_with_rows(dict(reply)) for reply in json.loads(body)["replies"]]
         except (KeyError, TypeError, ValueError):
             raise TidewaterError(ErrorCode.UNAVAILABLE, f"{address} sent a response that is not Tidewater's") from None
 
@@ -92,6 +92,10 @@ class HttpTransport:
 
     async def close(self) -> None:
         await self._session.close()
+
+
+def _with_rows(reply: Message) -> Message:
+    return reply | {"rows": base64.b64decode(reply["rows"])} if "rows" in reply else reply
 
 
 def _envelope(calls: list[Message]) -> Iterator[bytes]:

@@ -1,56 +1,130 @@
-"""Takes Python's dicts and lists apart into Arrow columns in the shape of a table."""
+"""Packs the dicts whose values are already exactly their columns' types. It converts nothing and refuses nothing."""
 
-from collections.abc import Mapping, Sequence
+from collections.abc import Callable, Sequence
+from contextlib import suppress
+from datetime import date, datetime, timezone
+from decimal import Decimal
 from typing import Any
+from uuid import UUID
+from zoneinfo import ZoneInfo
 
 import pyarrow as pa
 
-from ._columns import MisfitError, from_scalars, match_names, within
+_Test = Callable[[Any], bool]
+
+# Arrow packs a value of these classes unchanged, or raises.
+_CLASSES = {
+    pa.bool_(): bool,
+    pa.int32(): int,
+    pa.int64(): int,
+    pa.float64(): float,
+    pa.string(): str,
+    pa.binary(): bytes,
+    pa.date32(): date,
+}
 
 
-def from_python(values: Sequence[Any], target: pa.DataType) -> pa.Array:
-    """Python objects in the shape of `target`, for `conform` to finish. Arrow alone would turn 1.5 into 1."""
-    if pa.types.is_struct(target):
-        return _struct_from_python(values, target)
-    if pa.types.is_map(target):
-        entry = pa.struct({"key": target.key_type, "value": target.item_type})
-        pairs = [value.items() if isinstance(value, Mapping) else value for value in values]
-        entries = [None if row is None else [_entry(pair) for pair in row] for row in pairs]
-        return from_python(entries, pa.list_(entry))
-    if pa.types.is_list(target):
-        if any(isinstance(value, str | bytes | Mapping) for value in values):
-            raise MisfitError("a list is needed")
-        offsets, elements = [0], list[Any]()
-        for value in values:
-            elements.extend(() if value is None else value)
-            offsets.append(len(elements))
-        return pa.ListArray.from_arrays(offsets, from_python(elements, target.value_type), mask=_nones(values))
-    return from_scalars(values, target)
+class Packer:
+    """The packing of one field's values."""
+
+    def __init__(self, field: pa.Field) -> None:
+        self.name: str = field.name
+        self._type = field.type
+        self._is_uuid = field.type == pa.uuid()
+        self._is_exact = _test_of_field(field)
+        if self._is_uuid:
+            self._is_exact = lambda value: type(value) is UUID or (value is None and field.nullable)
+        self._class = _CLASSES.get(field.type)
+        self._classes = {self._class, type(None)} if field.nullable else {self._class}
+
+    def pack(self, values: list[Any]) -> tuple[pa.Array, list[int]]:
+        """The column, and where it has a null in place of a value that is not exact. It may change `values`."""
+        if self._class is not None:
+            others: list[int] = []
+            if not set(map(type, values)) <= self._classes:
+                classes = self._classes
+                others = _blank(values, [at for at, value in enumerate(values) if type(value) not in classes])
+            with suppress(OverflowError, ValueError):
+                return pa.array(values, self._type), others
+            return self._pack_each(values, others)
+        return self._pack_each(values, [])
+
+    def _pack_each(self, values: list[Any], others: list[int]) -> tuple[pa.Array, list[int]]:
+        others += _blank(values, [at for at, exact in enumerate(map(self._is_exact, values)) if not exact])
+        if self._is_uuid:
+            return self._type.wrap_array(pa.array([value and value.bytes for value in values], pa.binary(16))), others
+        if all(value is None for value in values):
+            return pa.nulls(len(values), self._type), others
+        try:
+            return pa.array(values, self._type), others
+        except pa.ArrowNotImplementedError:
+            return pa.nulls(len(values), self._type), list(range(len(values)))
 
 
-def _entry(pair: Any) -> Any:
-    return pair if isinstance(pair, Mapping) else dict(zip(("key", "value"), pair, strict=True))
+def pack(rows: Sequence[Any], packers: list[Packer], schema: pa.Schema) -> tuple[pa.Table, list[int]]:
+    """A row for each row, and in order those among them that only stand in for a row that is not exact."""
+    names = set(schema.names)
+    others: set[int] = set()
+    if set(map(type, rows)) != {dict} or not all(map(names.issuperset, rows)):
+        others = {at for at, row in enumerate(rows) if type(row) is not dict or not names.issuperset(row)}
+        rows = [{} if at in others else row for at, row in enumerate(rows)]
+    columns: list[pa.Array] = []
+    for packer in packers:
+        if len(others) == len(rows):
+            columns.append(pa.nulls(len(rows), schema.field(len(columns)).type))
+            continue
+        name = packer.name
+        column, inexact = packer.pack([row.get(name) for row in rows])
+        columns.append(column)
+        others.update(inexact)
+    return pa.Table.from_arrays(columns, schema=schema), sorted(others)
 
 
-def _nones(values: Sequence[Any]) -> pa.Array:
-    return pa.array([value is None for value in values], pa.bool_())
+def _blank(values: list[Any], positions: list[int]) -> list[int]:
+    for at in positions:
+        values[at] = None
+    return positions
 
 
-def _struct_from_python(rows: Sequence[Any], target: pa.StructType) -> pa.Array:
-    names = {field.name for field in target}
-    named = [{} if row is None else _by_name(row, names, target) for row in rows]
-    children = []
-    for field in target:
-        name = field.name
-        with within(name):
-            children.append(from_python([row.get(name) for row in named], field.type))
-    return pa.StructArray.from_arrays(children, names=[field.name for field in target], mask=_nones(rows))
+def _test_of_field(field: pa.Field) -> _Test:
+    test, nullable = _test_of(field.type), bool(field.nullable)
+    return lambda value: nullable if value is None else test(value)
 
 
-def _by_name(row: Any, names: set[str], target: pa.StructType) -> Mapping[str, Any]:
-    if not isinstance(row, dict | Mapping):
-        raise MisfitError(f"a dict is needed, not {type(row).__name__}")
-    if row.keys() <= names:
-        return row
-    values = list(row.values())
-    return {name: values[position] for name, position in match_names(list(row), target).items()}
+def _test_of(arrow: pa.DataType) -> _Test:
+    if pa.types.is_integer(arrow):
+        fitting = range(-(1 << arrow.bit_width - 1), 1 << arrow.bit_width - 1)
+        return lambda value: type(value) is int and value in fitting
+    if pa.types.is_string(arrow):
+        return lambda value: type(value) is str and (value.isascii() or _is_unicode(value))
+    if arrow in _CLASSES:
+        kind = _CLASSES[arrow]
+        return lambda value: type(value) is kind
+    if pa.types.is_timestamp(arrow):
+        zones = (timezone, ZoneInfo) if arrow.tz else (type(None),)
+        return lambda value: type(value) is datetime and type(value.tzinfo) in zones and 1 < value.year < 9999
+    if pa.types.is_decimal(arrow):
+        step, bound = Decimal(f"1e-{arrow.scale}"), Decimal(f"1e{arrow.precision - arrow.scale}")
+        return lambda value: type(value) is Decimal and value.same_quantum(step) and value.copy_abs() < bound
+    if pa.types.is_list(arrow):
+        element = _test_of_field(arrow.value_field)
+        return lambda value: type(value) is list and all(map(element, value))
+    if pa.types.is_map(arrow) and (pa.types.is_string(arrow.key_type) or pa.types.is_integer(arrow.key_type)):
+        key, item = _test_of(arrow.key_type), _test_of_field(arrow.item_field)
+        return lambda value: type(value) is dict and all(map(key, value)) and all(map(item, value.values()))
+    if pa.types.is_struct(arrow):
+        fields = {field.name: _test_of_field(field) for field in arrow}
+        return lambda value: (
+            type(value) is dict
+            and value.keys() <= fields.keys()
+            and all(test(value.get(name)) for name, test in fields.items())
+        )
+    return lambda _: False
+
+
+def _is_unicode(text: str) -> bool:
+    try:
+        text.encode()
+    except UnicodeEncodeError:
+        return False
+    return True

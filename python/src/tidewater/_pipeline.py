@@ -8,6 +8,7 @@ from collections.abc import Callable
 from dataclasses import dataclass
 from typing import Self
 
+from . import _schema
 from ._errors import ErrorCode, TidewaterError
 from ._protocol import Message, tablet_of
 from ._requests import MAX_STREAM_BYTES
@@ -25,7 +26,7 @@ _WINDOW_BATCHES = 5000
 class _Slot:
     call: Message
     next_offset: int
-    on_outcome: Callable[[TidewaterError | None], None]
+    on_outcome: Callable[[int | TidewaterError], None]
     attempt: asyncio.Future[Message] | None = None
     sent_at: float = 0.0
     stored: bool = False
@@ -47,6 +48,7 @@ class Pipeline:
         self.table = table
         self.opened = opened
         self._router = router
+        self._schema = _schema.from_arrow(table.schema)
         self._append = table.call("append", tablet) | {
             "stream": opened["name"],
             "token": opened["token"],
@@ -70,12 +72,13 @@ class Pipeline:
         call = table.call("open_stream", tablet) | {"stream": stream, "writer": str(uuid.uuid4()), "epoch": epoch}
         return cls(router, table, tablet, (await router.call(call))["stream"])
 
-    @property
-    def unacknowledged(self) -> int:
-        return len(self._window) + len(self._unsent)
+    async def convert(self, fields: Message) -> Message:
+        """Any node would do, and the stream's owner is the one with a connection."""
+        place = {"table": self.table.name, "tablet": self._append["tablet"], "schema": self._schema}
+        return await self._router.call({"op": "convert_rows", **place, **fields})
 
     def submit(
-        self, rows: bytes, count: int, cursor: str | None, on_outcome: Callable[[TidewaterError | None], None]
+        self, rows: memoryview, count: int, cursor: str | None, on_outcome: Callable[[int | TidewaterError], None]
     ) -> None:
         if self._failure is not None:
             on_outcome(self._failure)
@@ -171,7 +174,7 @@ class Pipeline:
             self._window_bytes -= len(slot.call["rows"])
             self._earned_bytes += len(slot.call["rows"])
             self._last_was_late = slot.late
-            slot.on_outcome(None)
+            slot.on_outcome(slot.next_offset)
         if self._window and self._window[0].refusal is not None:
             self.fail(self._window[0].refusal)
         elif self._window and self._window[0].overtook:

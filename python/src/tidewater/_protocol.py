@@ -19,6 +19,7 @@ _RESULT_OF = {
     "list_streams": "streams",
     "delete_stream": "done",
     "append": "appended",
+    "convert_rows": "converted",
     "seal": "sealed",
     "compact": "progress",
     "watch": "progress",

@@ -45,8 +45,23 @@ class Scan:
         return self.to_reader().read_all()
 
     def to_pandas(self, **options: Any) -> "pandas.DataFrame":
-        """`options` are those of `pyarrow.Table.to_pandas`."""
-        return self.to_arrow().to_pandas(**options)
+        """`options` are those of `pyarrow.Table.to_pandas`. Integers beside nulls stay integers, never floats."""
+        import pandas
+
+        table = self.to_arrow()
+        nullable = {pa.int32(): pandas.Int32Dtype(), pa.int64(): pandas.Int64Dtype()}
+        mapper = options.get("types_mapper") or (lambda _: None)
+        masked = {
+            name: column.to_pandas(types_mapper=nullable.get)
+            for name, column in zip(table.column_names, table.columns, strict=True)
+            if pa.types.is_integer(column.type) and column.null_count and mapper(column.type) is None
+            if "integer_object_nulls" not in options
+        }
+        places = {name: table.column_names.index(name) for name in masked}
+        frame = table.drop_columns(list(masked)).to_pandas(**{"integer_object_nulls": True} | options)
+        for name, series in masked.items():
+            frame.insert(places[name], name, series)
+        return frame
 
     def to_polars(self) -> "polars.DataFrame":
         import polars

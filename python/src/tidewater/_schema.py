@@ -1,5 +1,6 @@
 """Schemas between Arrow and the Iceberg JSON that nodes speak."""
 
+import copy
 import itertools
 import re
 from collections.abc import Iterable, Iterator
@@ -35,6 +36,8 @@ _NAMES = {
     pa.date64(): "date",
 }
 
+_PATH_PART = r"""(?:"(?:[^"]|"")+"|`(?:[^`]|``)+`|[^."`][^.]*)"""
+
 
 def to_arrow(schema: Message) -> pa.Schema:
     return pa.schema(_arrow_type(schema))
@@ -54,17 +57,52 @@ def from_arrow(schema: pa.Schema) -> Message:
     return _struct(schema, itertools.count(1))
 
 
-def with_column(schema: Message, name: str, column_type: pa.DataType | str) -> Message:
+def with_column(schema: Message, path: str, column_type: pa.DataType | str) -> Message:
+    changed = copy.deepcopy(schema)
+    *parents, name = _parts_of(path)
+    parent: Any = changed
+    for part in parents:
+        parent = place[0][place[1]] if (place := _place_of(part, parent)) else None
+    while _item_of(parent):
+        parent = parent[_item_of(parent)]
+    if not isinstance(parent, dict):
+        message = f'there is no struct "{".".join(parents)}": to add a top-level column with a dot, quote its name'
+        raise TidewaterError(ErrorCode.BAD_REQUEST, message)
     ids = itertools.count(max(_ids_in(schema)) + 1)
-    added = {"id": next(ids), "name": name, "required": False, "type": _iceberg_type(column_type, ids)}
-    return schema | {"fields": [*schema["fields"], added]}
+    parent["fields"].append({"id": next(ids), "name": name, "required": False, "type": _iceberg_type(column_type, ids)})
+    return changed
 
 
-def with_wider_column(schema: Message, name: str, wider: pa.DataType | str) -> Message:
-    if all(field["name"].lower() != name.lower() for field in schema["fields"]):
-        raise TidewaterError(ErrorCode.BAD_REQUEST, f'there is no column "{name}"')
-    change = {"type": _iceberg_type(wider, itertools.count())}
-    return schema | {"fields": [f | change if f["name"].lower() == name.lower() else f for f in schema["fields"]]}
+def with_wider_column(schema: Message, path: str, wider: pa.DataType | str) -> Message:
+    changed = copy.deepcopy(schema)
+    holder: Message = {"type": changed}
+    key = "type"
+    for part in [path] if _place_of(path, schema) else _parts_of(path):
+        if not (place := _place_of(part, holder[key])):
+            raise TidewaterError(ErrorCode.BAD_REQUEST, f'there is no column "{path}"')
+        holder, key = place
+    holder[key] = _iceberg_type(wider, itertools.count())
+    return changed
+
+
+def _parts_of(path: str) -> list[str]:
+    """Splits at the dots that are outside quotes."""
+    if not re.fullmatch(rf"{_PATH_PART}(\.{_PATH_PART})*", path):
+        raise TidewaterError(ErrorCode.BAD_REQUEST, f'"{path}" is not the name of a column or a field')
+    parts = re.findall(rf"{_PATH_PART}(?=\.|\Z)", path)
+    return [part[1:-1].replace(2 * part[0], part[0]) if part[0] in '"`' else part for part in parts]
+
+
+def _item_of(iceberg: Any) -> str | None:
+    return {"list": "element", "map": "value"}.get(iceberg["type"]) if isinstance(iceberg, dict) else None
+
+
+def _place_of(name: str, parent: Any) -> tuple[Message, str] | None:
+    """Where the type of a part is kept. A list's `element` or a map's `value` need not be named on the way."""
+    if item := _item_of(parent):
+        return (parent, item) if name.lower() == item else _place_of(name, parent[item])
+    fields = parent["fields"] if isinstance(parent, dict) else []
+    return next(((field, "type") for field in fields if field["name"].lower() == name.lower()), None)
 
 
 def _ids_in(node: Any) -> Iterator[int]:

@@ -1,10 +1,12 @@
 """The thread on which a client's protocol runs."""
 
 import asyncio
-import atexit
 import concurrent.futures
-import logging
+
+# Libraries import this on demand, which fails in a thread that has outlived the main one.
+import concurrent.futures.thread
 import os
+import sys
 import threading
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
@@ -14,10 +16,13 @@ from weakref import WeakSet
 
 from ._errors import ErrorCode, TidewaterError
 from ._http import HttpTransport
+from ._outbox import Outbox
 from ._pipeline import Pipeline
 from ._router import Router
 
 T = TypeVar("T")
+
+_PATIENCE_WITHOUT_TIMEOUT = 30.0
 
 
 @dataclass(frozen=True)
@@ -32,79 +37,140 @@ def _closed() -> TidewaterError:
     return TidewaterError(ErrorCode.UNAVAILABLE, "the client is closed")
 
 
+class _Loop(asyncio.SelectorEventLoop):
+    """Looks names up on threads of its own. The usual executor refuses work once the main thread has ended."""
+
+    def run_in_executor(self, executor: Any, func: Callable[..., T], *args: Any) -> asyncio.Future[T]:  # type: ignore[override]
+        outcome: concurrent.futures.Future[T] = concurrent.futures.Future()
+        outcome.set_running_or_notify_cancel()
+
+        def run() -> None:
+            try:
+                outcome.set_result(func(*args))
+            except Exception as failure:
+                outcome.set_exception(failure)
+
+        threading.Thread(target=run, name="tidewater-helper", daemon=True).start()
+        return asyncio.wrap_future(outcome, loop=self)
+
+
 class Session:
-    """An event loop with its router and connections. It belongs to the process that started it."""
+    """An event loop with its router and connections. It belongs to the process that started it.
+
+    It is not closed at exit, since other exit handlers may still use it.
+    """
 
     def __init__(self, settings: Settings) -> None:
         self.process = os.getpid()
+        self.settings = settings
+        self.patience = settings.connect_timeout or _PATIENCE_WITHOUT_TIMEOUT
         self._pipelines: WeakSet[Pipeline] = WeakSet()
-        self._lock = threading.Lock()
+        self._lock = threading.RLock()
         self._closed = False
         started: concurrent.futures.Future[None] = concurrent.futures.Future()
-        self._thread = threading.Thread(
-            target=lambda: asyncio.run(self._serve(settings, started)), name="tidewater", daemon=True
-        )
+        self._thread = threading.Thread(target=self._run_loop, args=[started], name="tidewater", daemon=True)
+        self.check_may_wait()
         self._thread.start()
         started.result()
-        atexit.register(self.close)
 
-    async def _serve(self, settings: Settings, started: concurrent.futures.Future[None]) -> None:
+    def _run_loop(self, started: concurrent.futures.Future[None]) -> None:
+        try:
+            with asyncio.Runner(loop_factory=_Loop) as runner:
+                runner.run(self._serve(started))
+        except Exception as failure:
+            if started.done():
+                raise
+            started.set_exception(failure)
+
+    async def _serve(self, started: concurrent.futures.Future[None]) -> None:
         self._loop = asyncio.get_running_loop()
         self._stop = asyncio.Event()
+        settings = self.settings
         try:
             self.transport = HttpTransport(settings.token, settings.ca_file)
         except OSError as unusable:
-            started.set_exception(TidewaterError(ErrorCode.BAD_REQUEST, f"cannot read {settings.ca_file}: {unusable}"))
-            return
+            raise TidewaterError(ErrorCode.BAD_REQUEST, f"cannot read {settings.ca_file}: {unusable}") from None
         self.router = Router(settings.seeds, self.transport, Random(), settings.connect_timeout)
         started.set_result(None)
-        await self._stop.wait()
-        for pipeline in self._pipelines:
-            if pipeline.unacknowledged:
-                message = "closed with %d batches for %s unacknowledged, which may not be stored: close streams first"
-                logging.getLogger("tidewater").warning(message, pipeline.unacknowledged, pipeline.table.name)
-            pipeline.fail(_closed())
-        for task in asyncio.all_tasks() - {asyncio.current_task()}:
-            task.cancel()
-        await self.transport.close()
+        try:
+            await self._stop.wait()
+        finally:
+            # A callback that calls `sys.exit` ends the loop too, and nobody may be left waiting for it.
+            with self._lock:
+                self._closed = True
+            await asyncio.sleep(0)
+            for pipeline in list(self._pipelines):
+                pipeline.fail(_closed())
+            for task in asyncio.all_tasks() - {asyncio.current_task()}:
+                task.cancel()
+            await self.transport.close()
 
     async def open_stream(self, table: str, name: str, epoch: int) -> Pipeline:
         pipeline = await Pipeline.open(self.router, table, name, epoch)
         self._pipelines.add(pipeline)
         return pipeline
 
-    def _check_usable(self) -> None:
+    def _check_process(self) -> None:
+        """It comes before any lock, which a fork may have copied while another thread held it."""
         if self.process != os.getpid():
             raise TidewaterError(ErrorCode.BAD_REQUEST, "a stream or scan cannot be used after a fork: open it again")
-        if self._closed:
-            raise _closed()
 
-    def post(self, task: Callable[[], None]) -> None:
-        with self._lock:
-            self._check_usable()
-            self._loop.call_soon_threadsafe(task)
-
-    def run(self, start: Callable[[], Coroutine[Any, Any, T]], timeout: float | None = None) -> T:
-        """Waits for a coroutine, and cancels it on a timeout or an interrupt."""
+    def check_may_wait(self) -> None:
+        self._check_process()
         if threading.current_thread() is self._thread:
             raise RuntimeError("a callback cannot wait for the client that runs it")
-        with self._lock:
-            self._check_usable()
-            future = asyncio.run_coroutine_threadsafe(start(), self._loop)
-        try:
-            return future.result(timeout)
-        except concurrent.futures.CancelledError:
-            raise _closed() from None
-        finally:
-            future.cancel()
+        if sys.is_finalizing():
+            raise RuntimeError("Python has stopped its threads, and the client's among them")
 
-    def close(self) -> None:
-        if self.process != os.getpid():
-            return
-        atexit.unregister(self.close)
+    def post(self, task: Callable[[], None]) -> None:
+        self._check_process()
         with self._lock:
-            if not self._closed:
-                self._closed = True
-                self._loop.call_soon_threadsafe(self._stop.set)
-        if threading.current_thread() is not self._thread:
+            if self._closed:
+                raise _closed()
+            self._loop.call_soon_threadsafe(task)
+
+    def start(self, begin: Callable[[], Coroutine[Any, Any, T]], timeout: float | None = None) -> Callable[[], T]:
+        """Starts a coroutine, and gives a function that waits for it and cancels it on a timeout or an interrupt."""
+        self.check_may_wait()
+        with self._lock:
+            if self._closed:
+                raise _closed()
+            future = asyncio.run_coroutine_threadsafe(begin(), self._loop)
+
+        def wait() -> T:
+            try:
+                return future.result(timeout)
+            except concurrent.futures.CancelledError:
+                raise _closed() from None
+            finally:
+                future.cancel()
+
+        return wait
+
+    def run(self, begin: Callable[[], Coroutine[Any, Any, T]], timeout: float | None = None) -> T:
+        return self.start(begin, timeout)()
+
+    def close(self, *, flush: bool) -> None:
+        """With `flush`, it first waits for the streams' batches, and raises if any is not stored."""
+        if self.process != os.getpid() or sys.is_finalizing():
+            return
+        elsewhere = threading.current_thread() is not self._thread
+        failures = []
+        try:
+            for outbox in [outbox for outbox in list(Outbox.unsettled) if outbox.loop is self]:
+                try:
+                    if not flush:
+                        outbox.abandon()
+                    elif elsewhere:
+                        outbox.flush(self.patience)
+                except TidewaterError as failure:
+                    failures.append(failure)
+        finally:
+            with self._lock:
+                if not self._closed:
+                    self._closed = True
+                    self._loop.call_soon_threadsafe(self._stop.set)
+        if elsewhere:
             self._thread.join()
+        if failures:
+            raise failures[0]

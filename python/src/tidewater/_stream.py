@@ -1,17 +1,18 @@
 """A job's side of a stream."""
 
-import threading
-from collections.abc import Callable
+import os
+import sys
 from concurrent.futures import Future
-from functools import partial
 from types import TracebackType
 from typing import Self
 
 import pyarrow as pa
 
-from ._batches import OnRejected, Rows, encode
+from . import _exits
+from ._batches import encode
 from ._errors import ErrorCode, TidewaterError
-from ._pipeline import Pipeline
+from ._fitting import Fitter, Rows
+from ._outbox import Outbox
 
 _MAX_CURSOR_BYTES = 16 << 10
 
@@ -23,110 +24,80 @@ class Stream:
     cursor that it gets then says where to resume.
     """
 
-    def __init__(
-        self,
-        pipeline: Pipeline,
-        on_loop: Callable[[Callable[[], None]], None],
-        buffer_bytes: int,
-        on_rejected: OnRejected | None,
-    ) -> None:
-        self._pipeline = pipeline
-        self._on_loop = on_loop
-        self._buffer_bytes = buffer_bytes
-        self._on_rejected = on_rejected
-        self._changed = threading.Condition()
-        self._next_offset: int = pipeline.opened["next_offset"]
-        self._cursor: str | None = pipeline.opened.get("cursor")
-        self._buffered = 0
-        self._closed = False
-        self._failure: TidewaterError | None = None
+    def __init__(self, outbox: Outbox, fitter: Fitter) -> None:
+        self._outbox = outbox
+        self._fitter = fitter
+        self._process = os.getpid()
+        self._in_block = False
+        _exits.watch()
 
     @property
     def schema(self) -> pa.Schema:
         """The schema when the stream was opened. It stays valid for this writer however the table changes."""
-        return self._pipeline.table.schema
+        return self._fitter.schema
 
     @property
     def cursor(self) -> str | None:
         """The newest stored cursor. Just after opening, it says where to resume; it is None for a new stream."""
-        return self._cursor
+        return self._outbox.cursor
 
     @property
     def next_offset(self) -> int:
-        return self._next_offset
+        return self._outbox.next_offset
 
     def append(self, rows: Rows = (), *, cursor: str | None = None) -> Future[int]:
-        """Queues a batch, waiting only while the buffer is full. Without rows it moves only the cursor.
+        """Queues a batch. It waits while the buffer is full, and for a node to convert values of other types.
 
-        The future gives the offset after the batch once it is durable. It can be ignored, because `close` raises if
-        any batch failed. If this method refuses the rows, none of them was queued.
+        Without rows it moves only the cursor. The future gives the offset after the batch once it is durable. It can be
+        ignored, because `close` raises if any batch failed. If this method refuses the rows, none of them was queued.
 
         Rows past the 32 MiB of one batch go in as several, each visible once it is stored. They cannot have a cursor,
         since no one cursor would be true of a part of them.
         """
+        if sys.is_finalizing():
+            _exits.fail(f"rows were appended to {self._outbox.name} after Python had stopped its threads")
+        self._check_process()
         if not isinstance(cursor, str | None):
             raise TypeError(f"a cursor is text, not {type(cursor).__name__}")
         if cursor is not None and len(cursor.encode()) > _MAX_CURSOR_BYTES:
             raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
-        batches = encode(rows, self.schema, self._on_rejected, divisible=cursor is None)
-        return [self._queue(encoded, count, cursor) for encoded, count in batches][-1]
-
-    def _queue(self, encoded: bytes, count: int, cursor: str | None) -> Future[int]:
-        acknowledged: Future[int] = Future()
-        acknowledged.set_running_or_notify_cancel()
-        with self._changed:
-            self._changed.wait_for(lambda: self._buffered < self._buffer_bytes)
-            self._raise_failure()
-            if self._closed:
-                raise TidewaterError(ErrorCode.BAD_REQUEST, "the stream is closed")
-            on_outcome = partial(self._settled, acknowledged, self._next_offset + count, len(encoded), cursor)
-            self._on_loop(partial(self._pipeline.submit, encoded, count, cursor, on_outcome))
-            self._next_offset += count
-            self._buffered += len(encoded)
+        self._outbox.check_open()
+        batches = encode(self._fitter.fit(rows), divisible=cursor is None)
+        acknowledged = [self._outbox.put(encoded, count, cursor) for encoded, count in batches][-1]
+        if _exits.is_ending() or (not self._in_block and _exits.in_pool_worker()):
+            self._outbox.flush(self._outbox.loop.patience if _exits.is_ending() else None)
         return acknowledged
 
-    def _settled(
-        self, acknowledged: Future[int], offset: int, size: int, cursor: str | None, failure: TidewaterError | None
-    ) -> None:
-        with self._changed:
-            self._buffered -= size
-            self._failure = self._failure or failure
-            if failure is None and cursor is not None:
-                self._cursor = cursor
-            self._changed.notify_all()
-        if failure is None:
-            acknowledged.set_result(offset)
-        else:
-            acknowledged.set_exception(failure)
-
-    def _raise_failure(self) -> None:
-        if self._failure is not None:
-            raise TidewaterError(self._failure.code, self._failure.message)
-
     def flush(self) -> int:
-        """Waits until every batch is durable, and returns the next offset."""
-        with self._changed:
-            self._changed.wait_for(lambda: self._buffered == 0)
-            self._raise_failure()
-            return self._next_offset
+        """Waits until every batch so far is durable, and returns the offset after them."""
+        self._check_process()
+        return self._outbox.flush()
 
     def close(self) -> None:
-        """Waits for every acknowledgement, or raises."""
-        self._closed = True
-        self.flush()
+        """Waits for every acknowledgement, or raises. A forked child leaves the batches to its parent."""
+        self._close(None)
 
     def abandon(self) -> None:
         """Stops at once. Batches that were not acknowledged fail, though a first part of them may be stored."""
-        self._closed = True
-        cause = TidewaterError(ErrorCode.UNAVAILABLE, "the stream was abandoned before the batch was acknowledged")
-        self._on_loop(partial(self._pipeline.fail, cause))
+        if self._process == os.getpid():
+            self._outbox.abandon()
+
+    def _close(self, patience: float | None) -> None:
+        if self._process == os.getpid():
+            self._outbox.closed = True
+            self._outbox.flush(patience)
+
+    def _check_process(self) -> None:
+        if self._process != os.getpid():
+            raise TidewaterError(ErrorCode.BAD_REQUEST, "a stream cannot be used after a fork: open another")
 
     def __enter__(self) -> Self:
+        self._in_block = True
         return self
 
     def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, _: TracebackType | None) -> None:
-        # Ctrl-C must work while the cluster is down, and the cursor makes stopping safe.
+        # Ctrl-C and `sys.exit` must work while the cluster is down, and the cursor makes stopping safe.
         if isinstance(error, KeyboardInterrupt):
             self.abandon()
         else:
-            self.close()
+            self._close(self._outbox.loop.patience if isinstance(error, SystemExit) else None)

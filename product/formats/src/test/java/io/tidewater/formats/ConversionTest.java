@@ -25,7 +25,7 @@ class ConversionTest {
             string                         | null                  | struct<a int>    | null
             list<string>                   | []                    | list<long>       | []
             struct<B long, a long>         | {"a": 1, "B": 2}      | struct<a int, b int, c int> | {a=1, b=2, c=null}
-            list<struct<k string, v long>> | [{"k": "a", "v": 1}]  | map<string, int> | {a=1}
+            list<struct<value long, key string>> | [{"key": "a", "value": 1}] | map<string, int> | {a=1}
             """)
     void aValueThatFitsChangesType(String from, String value, String to, String expected) throws IOException {
         assertThat(String.valueOf(convert(from, value, to).get(0, "v"))).isEqualTo(expected);
@@ -37,12 +37,12 @@ class ConversionTest {
             double       | 7.5                 | long                | "7.5" does not fit in long
             double       | 1e300               | float               | does not fit in float
             timestamp    | "2024-01-31 10:00"  | date                | is not a valid date
-            timestamptz  | "2024-01-31 10:00Z" | timestamp           | without a time zone
-            long         | 501                 | string              | the input has long, and the table has string
+            timestamptz  | "2024-01-31 10:00Z" | timestamp           | the input has timestamptz, and the table has timestamp
+            long         | 501                 | date                | the input has long, and the table has date
             binary       | "/w=="              | string              | row 1, column "v": the text is not valid UTF-8
             long         | null                | long not null       | row 1, column "v": a value is required
             list<long>   | [1, 2, null]        | list<long not null> | row 1, column "v.element": a value is required
-            list<struct<k int, v int>> | [{"k": 1}, {"k": 1}] | map<int, int> | the key "1" appears twice
+            list<struct<key int>> | [{"key": 1}, {"key": 1}] | map<int, int> | the key "1" appears twice
             """)
     void aValueThatWouldChangeIsRefused(String from, String value, String to, String message) {
         assertThatThrownBy(() -> convert(from, value, to)).hasMessageContaining(message);

@@ -116,7 +116,7 @@ public final class NodeServer implements AutoCloseable {
         metrics.watch(cache);
         metrics.watch(connections, admission);
 
-        var gateway = new Gateway(node, metrics.latencies());
+        var gateway = new Gateway(node, metrics.latencies(), threads.decoding());
         var client = new ClientLogic(gateway, threads.loop());
         var generations = new GenerationReader(store, cache, lake.blocks(), threads.bulk());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());

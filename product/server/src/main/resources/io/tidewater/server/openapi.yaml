@@ -292,6 +292,7 @@ components:
         - $ref: '#/components/schemas/AppendCall'
         - $ref: '#/components/schemas/ListStreamsCall'
         - $ref: '#/components/schemas/DeleteStreamCall'
+        - $ref: '#/components/schemas/ConvertRowsCall'
         - $ref: '#/components/schemas/SealCall'
         - $ref: '#/components/schemas/CompactCall'
         - $ref: '#/components/schemas/WatchCall'
@@ -391,6 +392,18 @@ components:
         tablet: {type: integer, format: int32}
         stream: {type: string}
         token: {type: integer, format: int64}
+    ConvertRowsCall:
+      type: object
+      description: Fits rows to a schema by the value rules, and stores nothing.
+      required: [op, table, tablet, schema, rows]
+      properties:
+        op: {const: convert_rows}
+        table: {$ref: '#/components/schemas/TableName'}
+        tablet: {type: integer, format: int32}
+        schema: {$ref: '#/components/schemas/Schema'}
+        tagged: {type: boolean}
+        set_aside: {type: boolean}
+        rows: {type: string, contentEncoding: base64}
     SealCall:
       type: object
       description: Only tablet 0 may leave out table_id.
@@ -460,6 +473,7 @@ components:
         - $ref: '#/components/schemas/OpenedReply'
         - $ref: '#/components/schemas/StreamsReply'
         - $ref: '#/components/schemas/AppendedReply'
+        - $ref: '#/components/schemas/ConvertedReply'
         - $ref: '#/components/schemas/SealedReply'
         - $ref: '#/components/schemas/ProgressReply'
         - $ref: '#/components/schemas/TabletReply'
@@ -513,6 +527,15 @@ components:
       properties:
         result: {const: appended}
         next_offset: {type: integer, format: int64}
+    ConvertedReply:
+      type: object
+      required: [result, rejected, rows]
+      properties:
+        result: {const: converted}
+        rejected:
+          type: array
+          items: {type: object, properties: {row: {type: integer, format: int64}, message: {type: string}}}
+        rows: {type: string, contentEncoding: base64}
     SealedReply:
       type: object
       required: [result, table_id, tablets, generation]

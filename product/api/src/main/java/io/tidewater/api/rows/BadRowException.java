@@ -54,6 +54,12 @@ public final class BadRowException extends TidewaterException {
         return new TidewaterException(ErrorCode.BAD_ROWS, describe("line " + line, column, reason));
     }
 
+    /** The message says where the row is. A stack trace adds nothing, and would be most of the cost of setting one aside. */
+    @Override
+    public synchronized Throwable fillInStackTrace() {
+        return this;
+    }
+
     private static String describe(String place, String column, String reason) {
         String where =
                 column.isEmpty() ? place : (place.isEmpty() ? "" : place + ", ") + "column " + Lexer.show(column);

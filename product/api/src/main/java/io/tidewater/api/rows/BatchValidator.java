@@ -150,7 +150,12 @@ final class BatchValidator {
             if (type instanceof Type.MapOf map) {
                 ColumnBuilder keys = new ColumnBuilder(map.key());
                 BatchDecoder.read(in.from(itemsStart), keys, items, false);
-                checkDistinct(map.key().type(), keys.build(), in.from(lengthsStart));
+                Column built = keys.build();
+                BatchInput lengths = in.from(lengthsStart);
+                for (int from = 0, to; from < built.size(); from = to) {
+                    to = from + lengths.readVarint();
+                    checkDistinct(map.key().type(), built, from, to);
+                }
             }
         } catch (BadRowException e) {
             throw e.row() < 0 ? e : e.atRow(slotOf(nulls, ownerOf(e.row(), in.from(lengthsStart))));
@@ -158,14 +163,12 @@ final class BatchValidator {
     }
 
     /** Sorts rather than hashes, so that chosen keys cannot make it slow. */
-    private static void checkDistinct(Type type, Column keys, BatchInput lengths) {
+    static void checkDistinct(Type type, Column keys, int from, int to) {
         Set<Integer> seen = new TreeSet<>(ValueOrder.of(type, keys, keys)::compare);
-        for (int key = 0; key < keys.size(); seen.clear()) {
-            for (int end = key + lengths.readVarint(); key < end; key++) {
-                if (!seen.add(key)) {
-                    String shown = Lexer.show(ValueText.format(type, keys, key));
-                    throw new BadRowException("the key " + shown + " appears twice").atRow(key);
-                }
+        for (int key = from; key < to; key++) {
+            if (!seen.add(key)) {
+                String shown = Lexer.show(ValueText.format(type, keys, key));
+                throw new BadRowException("the key " + shown + " appears twice").atRow(key);
             }
         }
     }

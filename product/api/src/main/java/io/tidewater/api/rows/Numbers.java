@@ -73,7 +73,7 @@ final class Numbers {
         }
     }
 
-    private static BigDecimal toDecimal(Number number) {
+    static BigDecimal toDecimal(Number number) {
         return number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());
     }
 

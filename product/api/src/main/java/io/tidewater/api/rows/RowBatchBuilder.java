@@ -1,11 +1,11 @@
 package io.tidewater.api.rows;
 
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.schema.Type;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -34,20 +34,20 @@ public final class RowBatchBuilder {
         return columns.get(index);
     }
 
-    /** Adds one value for each column, in the schema's order. {@link Values} lists the classes. */
+    /** Adds one value for each column, in the schema's order, and a struct as a Map or likewise as a List. {@link Values} lists the classes. */
     public RowBatchBuilder addRow(@Nullable Object... values) {
-        return add(Arrays.asList(values));
+        return add(() -> Arrays.asList(values), true);
     }
 
     /** Adds values by column name. Missing optional columns are null, and unknown names are refused. */
     public RowBatchBuilder addRow(Map<String, ?> values) {
-        return add(values);
+        return add(() -> Values.inOrder(schema.fields(), values), false);
     }
 
-    private RowBatchBuilder add(Object values) {
+    private RowBatchBuilder add(Supplier<List<?>> values, boolean byPosition) {
         int row = rowCount();
         try {
-            Values.appendFields(new Type.Struct(schema.fields()), columns::get, values);
+            Values.appendFields(schema.fields(), columns::get, values.get(), byPosition);
             return this;
         } catch (BadRowException e) {
             columns.forEach(column -> column.truncate(row));

@@ -23,7 +23,8 @@ public final class ValueText {
     /** Far more digits than any type holds. Parsing a number takes time quadratic in its length. */
     private static final int MAX_NUMBER_LENGTH = 1_000;
 
-    private static final Pattern UUID_TEXT = Pattern.compile("\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12}");
+    private static final Pattern UUID_TEXT = Pattern.compile(
+            "(\\p{XDigit}{8})(-?)(\\p{XDigit}{4})\\2(\\p{XDigit}{4})\\2(\\p{XDigit}{4})\\2(\\p{XDigit}{12})");
     private static final Pattern DATE_TIME = Pattern.compile(
             "(\\d{4})[-/.](\\d\\d?)[-/.](\\d\\d?)"
                     + "(?:[T ](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,6})0{0,3})?)? ?(Z|UTC|[-+]\\d\\d(?::?\\d\\d)?)?)?",
@@ -64,7 +65,7 @@ public final class ValueText {
                 case FLOAT, DOUBLE -> parseFloating(type, text);
                 case DATE, TIMESTAMP, TIMESTAMPTZ -> parseTime(type, text);
                 case BINARY -> Base64.getDecoder().decode(text);
-                case UUID -> UUID.fromString(match(UUID_TEXT, text).group());
+                case UUID -> UUID.fromString(match(UUID_TEXT, text).replaceFirst("$1-$3-$4-$5-$6"));
                 case LIST, MAP, STRUCT -> throw new IllegalArgumentException();
             };
         } catch (IllegalArgumentException | DateTimeException e) {

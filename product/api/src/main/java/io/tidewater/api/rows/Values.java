@@ -1,8 +1,6 @@
 package io.tidewater.api.rows;
 
 import io.tidewater.api.schema.Field;
-import io.tidewater.api.schema.Lexer;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -24,8 +22,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Values as Java objects: Boolean, Integer, Long, Float, Double, BigDecimal, LocalDate, LocalDateTime (timestamp),
- * Instant (timestamptz), String, byte[], UUID, List, Map, and a Map by field name for a struct. On the way in, a number
- * of any class is taken if it fits, and so are OffsetDateTime and ZonedDateTime, and a List for a struct.
+ * Instant (timestamptz), String, byte[], UUID, List, Map, and a Map by field name for a struct. On the way in, {@link
+ * ValueRules} says which other classes a column takes.
  */
 public final class Values {
     private Values() {}
@@ -102,8 +100,19 @@ public final class Values {
         return values;
     }
 
-    static void append(ColumnBuilder column, @Nullable Object value) {
+    static void append(ColumnBuilder column, @Nullable Object given) {
+        append(column, given, false);
+    }
+
+    /** In a row that is itself given {@code byPosition}, a struct may be a list of its fields' values. */
+    private static void append(ColumnBuilder column, @Nullable Object given, boolean byPosition) {
         Type type = column.field().type();
+        if (byPosition && type.kind() == Type.Kind.STRUCT && given instanceof List<?> values) {
+            appendFields(type.children(), column::child, values, true);
+            column.endValue();
+            return;
+        }
+        Object value = given == null ? null : ValueRules.convert(given, type);
         if (value == null) {
             if (column.field().required()) {
                 throw BadRowException.nullInRequired();
@@ -112,90 +121,94 @@ public final class Values {
             return;
         }
         switch (type.kind()) {
-            case BOOLEAN -> column.appendBoolean(as(Boolean.class, value, type));
-            case INT -> column.appendInt(Numbers.toInt(as(Number.class, value, type)));
-            case LONG -> column.appendLong(Numbers.toLong(as(Number.class, value, type)));
-            case FLOAT -> column.appendFloat(Numbers.toFloat(as(Number.class, value, type)));
-            case DOUBLE -> column.appendDouble(Numbers.toDouble(as(Number.class, value, type)));
-            case DECIMAL -> Numbers.appendDecimal(column, as(Number.class, value, type));
-            case DATE -> column.appendInt(Times.days(as(LocalDate.class, value, type)));
-            case TIMESTAMP ->
-                column.appendLong(
-                        Times.micros(as(LocalDateTime.class, value, type).toInstant(ZoneOffset.UTC)));
-            case TIMESTAMPTZ -> column.appendLong(Times.micros(as(Instant.class, Times.withoutZone(value), type)));
-            case STRING ->
-                column.appendString(as(CharSequence.class, value, type).toString());
-            case BINARY -> column.appendBytes(as(byte[].class, value, type));
-            case UUID -> {
-                UUID uuid = as(UUID.class, value, type);
+            case BOOLEAN -> column.appendBoolean((Boolean) value);
+            case INT -> column.appendInt(Numbers.toInt((Number) value));
+            case LONG -> column.appendLong(Numbers.toLong((Number) value));
+            case FLOAT -> column.appendFloat(Numbers.toFloat((Number) value));
+            case DOUBLE -> column.appendDouble(Numbers.toDouble((Number) value));
+            case DECIMAL -> Numbers.appendDecimal(column, (Number) value);
+            case DATE -> column.appendInt(Times.days((LocalDate) value));
+            case TIMESTAMP -> column.appendLong(Times.micros(((LocalDateTime) value).toInstant(ZoneOffset.UTC)));
+            case TIMESTAMPTZ -> column.appendLong(Times.micros((Instant) value));
+            case STRING -> column.appendString(value.toString());
+            case BINARY -> column.appendBytes((byte[]) value);
+            case UUID ->
                 column.appendBytes(ByteBuffer.allocate(Layout.WIDE_BYTES)
-                        .putLong(uuid.getMostSignificantBits())
-                        .putLong(uuid.getLeastSignificantBits())
+                        .putLong(((UUID) value).getMostSignificantBits())
+                        .putLong(((UUID) value).getLeastSignificantBits())
                         .array());
-            }
-            case LIST -> {
-                Collection<?> elements = as(Collection.class, value, type);
-                elements.forEach(element -> appendNamed(column.child(0), element));
-            }
-            case MAP -> {
-                Map<?, ?> entries = as(Map.class, value, type);
-                entries.keySet().forEach(key -> appendNamed(column.child(0), key));
-                entries.values().forEach(entry -> appendNamed(column.child(1), entry));
-            }
-            case STRUCT -> appendFields(type, column::child, value);
+            case LIST -> ((Collection<?>) value).forEach(element -> appendNamed(column.child(0), element, byPosition));
+            case MAP ->
+                appendEntries(
+                        column, value instanceof Map<?, ?> map ? map.entrySet() : (Collection<?>) value, byPosition);
+            case STRUCT ->
+                appendFields(type.children(), column::child, inOrder(type.children(), (Map<?, ?>) value), byPosition);
         }
         if (type.isNested()) {
             column.endValue();
         }
     }
 
-    /** Appends a row or a struct, given by name or by position. */
-    static void appendFields(Type struct, IntFunction<ColumnBuilder> columns, Object value) {
-        List<Field> fields = struct.children();
-        List<?> values = value instanceof List<?> list ? list : inOrder(fields, as(Map.class, value, struct));
+    /** Keys that differ as given may be the same once converted, so they are compared afterwards. */
+    private static void appendEntries(ColumnBuilder map, Collection<?> entries, boolean byPosition) {
+        List<Field> parts = map.field().type().children();
+        ColumnBuilder keys = new ColumnBuilder(parts.get(0));
+        for (Object entry : entries) {
+            appendFields(parts, part -> part == 0 ? keys : map.child(1), pair(parts, entry), byPosition);
+        }
+        Column converted = keys.build();
+        BatchValidator.checkDistinct(parts.get(0).type(), converted, 0, converted.size());
+        map.child(0).appendRange(converted, 0, converted.size());
+    }
+
+    private static List<?> pair(List<Field> parts, @Nullable Object entry) {
+        if (entry instanceof Map.Entry<?, ?> pair) {
+            return Arrays.asList(pair.getKey(), pair.getValue());
+        } else if (entry instanceof Map<?, ?> named) {
+            return inOrder(parts, named);
+        } else if (entry instanceof List<?> pair) {
+            return pair;
+        }
+        throw new BadRowException(
+                "expected a key and a value, found " + (entry == null ? "null" : ValueRules.describe(entry)));
+    }
+
+    /** Appends a row or a struct. */
+    static void appendFields(
+            List<Field> fields, IntFunction<ColumnBuilder> columns, List<?> values, boolean byPosition) {
         if (values.size() != fields.size()) {
             throw new BadRowException("expected " + fields.size() + " values, found " + values.size());
         }
         for (int i = 0; i < fields.size(); i++) {
-            appendNamed(columns.apply(i), values.get(i));
+            appendNamed(columns.apply(i), values.get(i), byPosition);
         }
     }
 
-    private static List<?> inOrder(List<Field> fields, Map<?, ?> byName) {
-        List<@Nullable Object> values = new ArrayList<>(fields.size());
+    /** A value for each field. Names that are spelt exactly, as nearly all are, need no {@link ColumnNames}. */
+    static List<?> inOrder(List<Field> fields, Map<?, ?> byName) {
+        @Nullable Object[] values = new Object[fields.size()];
         int found = 0;
-        for (Field field : fields) {
-            Object value = byName.get(field.name());
-            values.add(value);
-            found += value != null || byName.containsKey(field.name()) ? 1 : 0;
+        for (int i = 0; i < values.length; i++) {
+            String name = fields.get(i).name();
+            values[i] = byName.get(name);
+            found += values[i] != null || byName.containsKey(name) ? 1 : 0;
         }
         if (found < byName.size()) {
-            for (Object name : byName.keySet()) {
-                if (fields.stream().noneMatch(field -> field.name().equals(name))) {
-                    throw unknownColumn(String.valueOf(name), fields);
-                }
+            List<?> given = new ArrayList<>(byName.values());
+            int[] positions = new ColumnNames(fields)
+                    .positionsIn(byName.keySet().stream().map(String::valueOf).toList());
+            for (int i = 0; i < values.length; i++) {
+                values[i] = positions[i] < 0 ? null : given.get(positions[i]);
             }
         }
-        return values;
+        return Arrays.asList(values);
     }
 
-    public static BadRowException unknownColumn(String name, List<Field> known) {
-        return new BadRowException("the table has no such column; it has " + Schema.listNames(known)).within(name);
-    }
-
-    private static void appendNamed(ColumnBuilder column, @Nullable Object value) {
+    private static void appendNamed(ColumnBuilder column, @Nullable Object value, boolean byPosition) {
         try {
-            append(column, value);
+            append(column, value, byPosition);
         } catch (BadRowException e) {
             throw e.within(column.field().name());
         }
-    }
-
-    private static <T> T as(Class<T> expected, Object value, Type type) {
-        if (!expected.isInstance(value)) {
-            throw new BadRowException("expected " + type + ", found the "
-                    + value.getClass().getSimpleName() + " " + Lexer.show(String.valueOf(value)));
-        }
-        return expected.cast(value);
     }
 }

@@ -109,6 +109,17 @@ public sealed interface Call<R extends Reply> {
             implements ToTablet<Reply.Appended> {}
 
     /**
+     * Asks any node to fit rows to a schema by the value rules, for a client that has no copy of them. Nothing is stored.
+     *
+     * @param table with {@code tablet}, where the rows are bound
+     * @param tagged the rows are tagged JSON, not an Arrow stream
+     * @param setAside reads on past a row that does not fit
+     */
+    @JsonTypeName("convert_rows")
+    record ConvertRows(TableName table, int tablet, Schema schema, boolean tagged, boolean setAside, byte[] rows)
+            implements Call<Reply.Converted> {}
+
+    /**
      * Seals the tablet's open generation, unless it is empty.
      *
      * @param tableId may be left out for the home tablet, whose reply gives it

@@ -75,6 +75,12 @@ public sealed interface Reply {
     @JsonTypeName("appended")
     record Appended(long nextOffset) implements Reply {}
 
+    /** The rows that do not fit, counted from 0, and the others as an Arrow stream. */
+    @JsonTypeName("converted")
+    record Converted(List<Rejected> rejected, byte[] rows) implements Reply {
+        public record Rejected(long row, String message) {}
+    }
+
     /**
      * One tablet's part of a ticket.
      *

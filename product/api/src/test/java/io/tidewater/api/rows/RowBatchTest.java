@@ -31,8 +31,8 @@ class RowBatchTest {
     void aRefusedRowIsNamedAndLeavesNoTrace() {
         RowBatchBuilder builder = RowBatch.builder(SCHEMA).addRow(1, List.of("a", "b"), -1.5);
 
-        assertThatThrownBy(() -> builder.addRow(9, Arrays.asList(null, "x", 5), 1))
-                .hasMessage("row 2, column \"tags.element\": expected string, found the Integer \"5\"");
+        assertThatThrownBy(() -> builder.addRow(9, Arrays.asList(null, "x", List.of(5)), 1))
+                .hasMessage("row 2, column \"tags.element\": expected string, found a list");
         assertThatThrownBy(() -> builder.addRow(9, null, 0.001))
                 .hasMessage("row 2, column \"price\": \"0.001\" does not fit in decimal(9,2)");
         assertThatThrownBy(() -> builder.addRow(Map.of("id", 9, "prize", 1))).hasMessageContaining("\"prize\"");

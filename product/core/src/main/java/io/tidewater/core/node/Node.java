@@ -156,6 +156,9 @@ public final class Node {
             case Call.GetRoutes routes -> steward().directory().answer(routes, reply);
             case Call.GetStatus _ -> reply.complete(steward().clusterStatus());
             case Call.EncodePass pass -> resources.encoder().help(pass, reply);
+            case Call.ConvertRows _ ->
+                throw new TidewaterException(
+                        ErrorCode.BAD_REQUEST, "rows are converted by the node that receives them");
             case Call.Relay relay -> peers.relay(relay, reply);
             case Call.ProbeBucket probe ->
                 env.store()

@@ -23,9 +23,11 @@ final class ArrayCopier {
     private static final int LONGEST_INLINE_VIEW = 12;
 
     private final Budget budget;
+    private final boolean dropsNanos;
     private final Map<Long, Column> dictionaries = new HashMap<>();
 
-    ArrayCopier(Budget budget) {
+    ArrayCopier(Budget budget, boolean dropsNanos) {
+        this.dropsNanos = dropsNanos;
         this.budget = budget;
     }
 
@@ -162,16 +164,16 @@ final class ArrayCopier {
                 new BigInteger(bigEndian), ((Type.Decimal) out.field().type()).scale()));
     }
 
-    private static void appendTime(long count, long nanosEach, ColumnBuilder out) {
+    private void appendTime(long count, long nanosEach, ColumnBuilder out) {
         boolean date = out.field().type().kind() == Type.Kind.DATE;
         long targetNanos = date ? Times.MICROS_PER_DAY * 1_000 : 1_000;
         long value = count;
         if (nanosEach < targetNanos) {
-            if (count % (targetNanos / nanosEach) != 0) {
+            if (count % (targetNanos / nanosEach) != 0 && (date || !dropsNanos)) {
                 throw new BadRowException(
                         date ? "a date has a time of day" : "a timestamp has nanoseconds: round it to microseconds");
             }
-            value = count / (targetNanos / nanosEach);
+            value = Math.floorDiv(count, targetNanos / nanosEach);
         } else if (nanosEach > targetNanos) {
             value = count * (nanosEach / targetNanos);
             if (value / (nanosEach / targetNanos) != count) {

@@ -9,6 +9,7 @@ import io.tidewater.formats.arrow.ArrowMessages.Frame;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.Budget;
 import io.tidewater.formats.batch.Conversion;
+import io.tidewater.formats.batch.Rejections;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -16,6 +17,7 @@ import java.io.PushbackInputStream;
 import java.io.UncheckedIOException;
 import java.lang.foreign.MemorySegment;
 import java.nio.BufferUnderflowException;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -32,10 +34,13 @@ public final class ArrowReader implements BatchReader {
     /** Rows copied between looks at the batch's size. */
     private static final int ROWS_PER_STEP = 64;
 
+    /** What holding one more column of a batch costs, whatever its length. */
+    private static final int COLUMN_OVERHEAD = 64;
+
     private final ArrowMessages messages;
     private final List<ArrowField> fields;
     private final Map<Long, ArrowField> dictionaryFields = new HashMap<>();
-    private final RowBatchBuilder rows;
+    private RowBatchBuilder rows;
     private final Budget buffers;
     private final Budget copied;
     private final ArrayCopier copier;
@@ -52,13 +57,13 @@ public final class ArrowReader implements BatchReader {
     }
 
     public ArrowReader(InputStream in) throws IOException {
-        this(messagesOf(in), Limits.MAX_FILE_BATCH_BYTES);
+        this(messagesOf(in), Limits.MAX_FILE_BATCH_BYTES, false);
     }
 
-    private ArrowReader(ArrowMessages messages, long limit) throws IOException {
+    private ArrowReader(ArrowMessages messages, long limit, boolean dropsNanos) throws IOException {
         buffers = new Budget(limit);
         copied = new Budget(limit);
-        copier = new ArrayCopier(copied);
+        copier = new ArrayCopier(copied, dropsNanos);
         this.messages = messages;
         fields = checked(() -> ArrowSchemaParser.parse(messages.readSchema(buffers)));
         rows = RowBatch.builder(
@@ -69,11 +74,18 @@ public final class ArrowReader implements BatchReader {
     /** All the record batches as one valid batch of a table's schema. One budget covers them all. */
     public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
         try {
-            ArrowMessages messages = FileMessages.startsFile(bytes)
-                    ? new FileMessages(MemorySegment.ofArray(bytes))
-                    : new StreamMessages(new ByteArrayInputStream(bytes));
-            ArrowReader reader = new ArrowReader(messages, limitBytes);
+            ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes, false);
             return Conversion.byName(checked(reader::readAll), target, new Budget(limitBytes));
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The rows of a program's frame that fit a table. Nanoseconds are dropped, as they are from a time object. */
+    public static RowBatch decodeFrame(byte[] bytes, Schema target, int limitBytes, Rejections rejections) {
+        try {
+            ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes, true);
+            return checked(() -> reader.new Sieve(target, limitBytes, rejections).readAll());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -108,6 +120,12 @@ public final class ArrowReader implements BatchReader {
             }
         }
         return !ended || rows.rowCount() > 0;
+    }
+
+    private static ArrowMessages messagesOf(byte[] bytes) {
+        return FileMessages.startsFile(bytes)
+                ? new FileMessages(MemorySegment.ofArray(bytes))
+                : new StreamMessages(new ByteArrayInputStream(bytes));
     }
 
     private static ArrowMessages messagesOf(InputStream in) throws IOException {
@@ -179,6 +197,53 @@ public final class ArrowReader implements BatchReader {
             throw e.atRow(e.row() + shift);
         }
         nextRow += count;
+    }
+
+    /** Halves a range that does not convert until the rows at fault stand alone. */
+    private final class Sieve {
+        private final Schema target;
+        private final int limitBytes;
+        private final Rejections rejections;
+        private final List<RowBatch> kept = new ArrayList<>();
+        private final Budget keptBytes;
+        private long rowsBefore;
+
+        Sieve(Schema target, int limitBytes, Rejections rejections) {
+            this.target = target;
+            this.limitBytes = limitBytes;
+            this.rejections = rejections;
+            keptBytes = new Budget(limitBytes);
+        }
+
+        RowBatch readAll() throws IOException {
+            kept.add(Conversion.byName(rows.build(), target));
+            while (nextRecordBatch() && sift(0, rowCount)) {
+                rowsBefore += rowCount;
+            }
+            return RowBatch.concat(kept);
+        }
+
+        /** Says whether to read on. */
+        private boolean sift(int from, int to) {
+            try {
+                rows = RowBatch.builder(schema());
+                copied.reset();
+                nextRow = from;
+                copyRows(to - from);
+                RowBatch fitted = Conversion.byName(rows.build(), target, new Budget(limitBytes));
+                keptBytes.spendBytes(fitted.sizeBytes() + (long) COLUMN_OVERHEAD * target.size());
+                kept.add(fitted);
+                return true;
+            } catch (BadRowException e) {
+                if (e.row() < 0) {
+                    throw e;
+                }
+                int middle = (from + to) >>> 1;
+                return to - from == 1
+                        ? rejections.reject(e.atRow(rowsBefore + from))
+                        : sift(from, middle) && sift(middle, to);
+            }
+        }
     }
 
     /** Flatbuffers for Java has no verifier: a wrong offset shows as a failed bounds check, a missing table as null. */

@@ -30,6 +30,7 @@ final class ArrowSchemaParser {
     static final String UUID_EXTENSION = "arrow.uuid";
 
     private static final ByteBuffer UUID_EXTENSION_BYTES = UTF_8.encode(UUID_EXTENSION);
+    private static final ByteBuffer PERIOD_EXTENSION_BYTES = UTF_8.encode("pandas.period");
     private static final long[] NANOS_BY_TIME_UNIT = {1_000_000_000, 1_000_000, 1_000, 1};
     private static final long NANOS_PER_DAY = 86_400_000_000_000L;
 
@@ -85,6 +86,10 @@ final class ArrowSchemaParser {
     }
 
     private static ArrowField primitive(String name, org.apache.arrow.flatbuf.Field source) {
+        if (isMarked(source, PERIOD_EXTENSION_BYTES)) {
+            // Its storage counts periods since 1970, which no one means by the value.
+            throw unsupported("pandas.period");
+        }
         return switch (typeName(source)) {
             case "Null" -> leaf(name, Type.STRING, Storage.NULL, 0);
             case "Bool" -> leaf(name, Type.BOOLEAN, Storage.BITS, 0);
@@ -112,7 +117,7 @@ final class ArrowSchemaParser {
             case "BinaryView" -> leaf(name, Type.BINARY, Storage.VIEW, 16);
             case "FixedSizeBinary" -> {
                 int width = ((FixedSizeBinary) source.type(new FixedSizeBinary())).byteWidth();
-                boolean uuid = width == Layout.WIDE_BYTES && isMarkedAsUuid(source);
+                boolean uuid = width == Layout.WIDE_BYTES && isMarked(source, UUID_EXTENSION_BYTES);
                 yield leaf(name, uuid ? Type.UUID : Type.BINARY, Storage.FIXED_BYTES, width);
             }
             default -> throw unsupported(typeName(source));
@@ -167,9 +172,9 @@ final class ArrowSchemaParser {
         return leaf(name, Type.decimal(precision, source.scale()), Storage.DECIMAL, bytesOf(source.bitWidth(), 32));
     }
 
-    private static boolean isMarkedAsUuid(org.apache.arrow.flatbuf.Field source) {
+    private static boolean isMarked(org.apache.arrow.flatbuf.Field source, ByteBuffer extension) {
         for (int i = 0; i < Math.min(source.customMetadataLength(), ArrowMessages.METADATA_ENTRIES_READ); i++) {
-            if (UUID_EXTENSION_BYTES.equals(source.customMetadata(i).valueAsByteBuffer())) {
+            if (extension.equals(source.customMetadata(i).valueAsByteBuffer())) {
                 return true;
             }
         }

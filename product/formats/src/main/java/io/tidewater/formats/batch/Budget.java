@@ -4,6 +4,7 @@ import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.ColumnBuilder;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
 
 /** Counts what a batch will take in memory, before it is allocated, and refuses to pass the limit. */
@@ -52,7 +53,17 @@ public final class Budget {
         }
     }
 
-    private static long slotsPerNull(Type type) {
+    /** The most slots that one item of any list or map in the type can fill with nulls. */
+    public static long widestItem(Type type) {
+        long widest = 0;
+        for (Field child : type.children()) {
+            long own = type instanceof Type.Struct ? 0 : slotsPerNull(child.type());
+            widest = Math.max(widest, Math.max(own, widestItem(child.type())));
+        }
+        return widest;
+    }
+
+    public static long slotsPerNull(Type type) {
         long slots = 1;
         if (type instanceof Type.Struct struct) {
             for (int i = 0; i < struct.fields().size(); i++) {

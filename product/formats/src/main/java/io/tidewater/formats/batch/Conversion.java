@@ -4,30 +4,23 @@ import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.ColumnBuilder;
-import io.tidewater.api.rows.Layout;
+import io.tidewater.api.rows.ColumnNames;
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.rows.ValueText;
+import io.tidewater.api.rows.ValueRules;
 import io.tidewater.api.rows.Values;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.schema.Type.Kind;
 import java.util.ArrayList;
-import java.util.EnumSet;
 import java.util.List;
-import java.util.Set;
-import java.util.function.IntConsumer;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Fits rows of any schema to a table's, by column name. Missing optional columns are null and unknown ones are refused.
- * A value changes type if it fits: a number to any numeric type, a date or time to another, and text to what it spells.
+ * {@link ValueRules} converts each value.
  */
 public final class Conversion {
-    private static final Set<Kind> NUMBERS = EnumSet.of(Kind.INT, Kind.LONG, Kind.FLOAT, Kind.DOUBLE, Kind.DECIMAL);
-    private static final Set<Kind> TIMES = EnumSet.of(Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
-    private static final Set<Kind> BYTES = EnumSet.of(Kind.STRING, Kind.BINARY);
-
     private final Budget budget;
 
     private Conversion(Budget budget) {
@@ -56,19 +49,28 @@ public final class Conversion {
         for (int i = 0; i < positions.length; i++) {
             int at = positions[i];
             Field field = target.get(i);
-            converted.add(at < 0 ? nulls(field, size) : field(source.get(at).type(), columns.get(at), field, parent));
+            converted.add(at < 0 ? nulls(field, size) : field(source.get(at).type(), columns.get(at), field));
+        }
+        // Afterwards, so that one row's null does not hide a column that is of the wrong kind in every row.
+        for (int i = 0; i < positions.length; i++) {
+            checkRequired(converted.get(i), target.get(i), parent);
         }
         return converted;
     }
 
-    private Column field(Type from, Column column, Field target, @Nullable Column parent) {
+    private static void checkRequired(Column column, Field field, @Nullable Column parent) {
+        for (int i = 0; field.required() && column.nulls() != null && i < column.size(); i++) {
+            if (column.isNull(i) && (parent == null || !parent.isNull(i))) {
+                throw BadRowException.nullInRequired().atRow(i).within(field.name());
+            }
+        }
+    }
+
+    private Column field(Type from, Column column, Field target) {
         try {
             int nulls = 0;
-            for (int i = 0; column.nulls() != null && i < column.size(); i++) {
-                if (column.isNull(i) && target.required() && (parent == null || !parent.isNull(i))) {
-                    throw BadRowException.nullInRequired().atRow(i);
-                }
-                nulls += column.isNull(i) ? 1 : 0;
+            while (nulls < column.size() && column.isNull(nulls)) {
+                nulls++;
             }
             // A library that sees only nulls cannot know the type, so any will do.
             return nulls == column.size() ? nulls(target, nulls) : convert(from, column, target);
@@ -89,68 +91,53 @@ public final class Conversion {
             return new Column.Structs(
                     byName(from.children(), structs.children(), to.children(), column.size(), column), column.nulls());
         }
-        if (column instanceof Column.Repeated repeated && Layout.of(to) == Layout.REPEATED) {
+        if (column instanceof Column.Repeated repeated && from.kind() == to.kind()) {
             return repeated(from, repeated, to);
         }
+        // These keep their bits, and the batch's last check covers their values.
         if (from.equals(to)
-                || (BYTES.contains(from.kind()) && BYTES.contains(to.kind()))
+                || (from.kind() == Kind.STRING && to.kind() == Kind.BINARY)
+                || (from.kind() == Kind.BINARY && to.kind() == Kind.STRING)
                 || (from.kind() == Kind.TIMESTAMP && to.kind() == Kind.TIMESTAMPTZ)) {
             return column;
         }
+        boolean taken = ValueRules.takes(to.kind(), from.kind());
+        if (!taken && from.isNested()) {
+            throw mismatch(from, to);
+        }
         ColumnBuilder out = new ColumnBuilder(target);
-        IntConsumer appendSlot = slotConverter(from, column, out);
-        budget.spendSlots(column.size());
+        budget.spendSlots(slotsIn(column) * Math.max(Budget.slotsPerNull(to), Budget.widestItem(to)));
         for (int i = 0; i < column.size(); i++) {
             try {
                 if (column.isNull(i)) {
                     out.appendNull();
                 } else {
-                    appendSlot.accept(i);
+                    out.append(Values.getPresent(from, column, i));
                 }
             } catch (BadRowException e) {
-                throw e.atRow(i);
+                throw taken ? e.atRow(i) : mismatch(from, to);
             }
         }
         return out.build();
     }
 
-    private static IntConsumer slotConverter(Type from, Column column, ColumnBuilder out) {
-        Type to = out.field().type();
-        if (NUMBERS.contains(from.kind()) && NUMBERS.contains(to.kind())) {
-            return i -> out.append(Values.get(from, column, i));
-        }
-        if ((from.kind() == Kind.STRING && !to.isNested())
-                || (from.kind() == Kind.UUID && to.kind() == Kind.STRING)
-                || (TIMES.contains(from.kind()) && TIMES.contains(to.kind()))) {
-            return i -> out.append(ValueText.parse(to, ValueText.format(from, column, i)));
-        }
-        if (from.kind() == Kind.BINARY && to.kind() == Kind.UUID && column instanceof Column.Bytes bytes) {
-            return i -> {
-                if (bytes.length(i) != Layout.WIDE_BYTES) {
-                    throw new BadRowException("a uuid has 16 bytes, not " + bytes.length(i));
-                }
-                out.appendRange(bytes, i, i + 1);
-            };
-        }
-        throw mismatch(from, to);
+    private static long slotsIn(Column column) {
+        List<Column> children = switch (column) {
+            case Column.Repeated repeated -> repeated.children();
+            case Column.Structs structs -> structs.children();
+            default -> List.of();
+        };
+        return column.size() + children.stream().mapToLong(Conversion::slotsIn).sum();
     }
 
     private Column repeated(Type from, Column.Repeated column, Type to) {
-        List<Field> fields = from.children();
-        List<Column> children = column.children();
-        if (to.kind() == Kind.MAP && children.size() == 1 && children.get(0) instanceof Column.Structs entries) {
-            // Polars has no maps, and holds them as lists of key-value structs.
-            fields = fields.get(0).type().children();
-            children = entries.children();
-        }
-        if (children.size() != to.children().size()) {
-            throw mismatch(from, to);
-        }
         try {
             List<Column> converted = new ArrayList<>();
-            for (int i = 0; i < children.size(); i++) {
-                converted.add(field(
-                        fields.get(i).type(), children.get(i), to.children().get(i), null));
+            for (int i = 0; i < to.children().size(); i++) {
+                Field part = to.children().get(i);
+                converted.add(
+                        field(from.children().get(i).type(), column.children().get(i), part));
+                checkRequired(converted.get(i), part, null);
             }
             return new Column.Repeated(column.offsets(), converted, column.nulls());
         } catch (BadRowException e) {

@@ -2,11 +2,11 @@ package io.tidewater.formats.csv;
 
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnBuilder;
+import io.tidewater.api.rows.ColumnNames;
 import io.tidewater.api.rows.ValueText;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.Budget;
-import io.tidewater.formats.batch.ColumnNames;
 import io.tidewater.formats.json.JsonColumns;
 import io.tidewater.formats.text.TextBatchReader;
 import java.io.IOException;

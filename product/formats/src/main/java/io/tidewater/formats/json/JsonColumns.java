@@ -4,11 +4,12 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnBuilder;
+import io.tidewater.api.rows.ColumnNames;
+import io.tidewater.api.rows.ValueRules;
 import io.tidewater.api.rows.ValueText;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.Budget;
-import io.tidewater.formats.batch.ColumnNames;
 import java.io.IOException;
 import java.util.IdentityHashMap;
 import java.util.List;
@@ -76,6 +77,11 @@ public final class JsonColumns {
             budget.appendNulls(out, 1);
             return;
         }
+        if (token == JsonToken.VALUE_NUMBER_FLOAT && parser.getTextCharacters()[parser.getTextOffset()] == 'N') {
+            budget.spendSlots(Budget.slotsPerNull(type));
+            out.append(Double.NaN);
+            return;
+        }
         if (!fits(token, type)) {
             String found = token.isScalarValue()
                     ? "a single value"
@@ -84,11 +90,17 @@ public final class JsonColumns {
         }
         budget.spendSlots(1);
         switch (type) {
-            case Type.Primitive _ -> appendText(parser.getText(), out);
+            case Type.Primitive _ -> appendScalar(parser, out);
             case Type.Struct struct -> appendObject(parser, struct.fields(), out::child);
             case Type.ListOf _ -> {
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
                     appendNamed(parser, out.child(0));
+                }
+            }
+            case Type.MapOf _
+            when token == JsonToken.START_ARRAY -> {
+                while (parser.nextToken() != JsonToken.END_ARRAY) {
+                    appendEntry(parser, out);
                 }
             }
             case Type.MapOf _ -> {
@@ -109,8 +121,38 @@ public final class JsonColumns {
         return switch (type) {
             case Type.Primitive _ -> token.isScalarValue();
             case Type.ListOf _ -> token == JsonToken.START_ARRAY;
-            case Type.MapOf _, Type.Struct _ -> token == JsonToken.START_OBJECT;
+            case Type.MapOf _ -> token.isStructStart();
+            case Type.Struct _ -> token == JsonToken.START_OBJECT;
         };
+    }
+
+    /** An entry as Polars writes it, with a key and a value by name, or as pandas does, in a pair. */
+    private void appendEntry(JsonParser parser, ColumnBuilder map) throws IOException {
+        if (parser.currentToken() == JsonToken.START_OBJECT) {
+            appendObject(parser, map.field().type().children(), map::child);
+            return;
+        }
+        boolean pair = parser.currentToken() == JsonToken.START_ARRAY;
+        int parts = 0;
+        while (pair && parser.nextToken() != JsonToken.END_ARRAY && parts++ < 2) {
+            appendNamed(parser, map.child(parts - 1));
+        }
+        if (parts != 2) {
+            throw new BadRowException("expected a key and a value in each item");
+        }
+    }
+
+    /** A number is read from its digits, so that nothing is rounded on the way, and a string column keeps them. */
+    private void appendScalar(JsonParser parser, ColumnBuilder out) throws IOException {
+        JsonToken token = parser.currentToken();
+        Type.Kind kind = out.field().type().kind();
+        if (token.isBoolean()) {
+            out.append(parser.getBooleanValue());
+        } else if (token.isNumeric() && !ValueRules.isNumber(kind) && kind != Type.Kind.STRING) {
+            out.append(parser.isNaN() ? (Object) parser.getDoubleValue() : parser.getDecimalValue());
+        } else {
+            appendText(parser.getText(), out);
+        }
     }
 
     private void appendText(String text, ColumnBuilder out) {

@@ -50,6 +50,7 @@ public record Grant(Map<String, Role> roles) {
                     require(Role.READ, list.namespace());
                 }
             }
+            case Call.ConvertRows convert -> require(Role.WRITE, convert.table().namespace());
             case Call.GetRoutes _, Call.GetStatus _ -> {}
             default -> require(Role.ADMIN, EVERYWHERE);
         }

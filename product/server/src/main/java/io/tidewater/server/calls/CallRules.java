@@ -83,6 +83,7 @@ public final class CallRules {
                 within("position", split.position(), 0, HashSpace.SIZE - 1);
                 name("shard", split.shard(), MAX_SHORT_TEXT);
             }
+            case Call.ConvertRows convert -> schema(convert.schema());
             case Call.DropTable drop -> tableId(drop.tableId());
             case Call.ListStreams list -> tableId(list.tableId());
             case Call.Seal seal -> tableId(seal.tableId());

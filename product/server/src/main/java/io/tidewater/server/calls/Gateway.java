@@ -4,9 +4,11 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.core.node.Node;
+import io.tidewater.formats.RowConverter;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.metrics.Latencies;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 
 /**
@@ -16,8 +18,10 @@ import java.util.function.Supplier;
 public final class Gateway {
     private final Node node;
     private final Latencies latencies;
+    private final Executor conversions;
 
-    public Gateway(Node node, Latencies latencies) {
+    public Gateway(Node node, Latencies latencies, Executor conversions) {
+        this.conversions = conversions;
         this.node = node;
         this.latencies = latencies;
     }
@@ -53,6 +57,10 @@ public final class Gateway {
     CompletableFuture<? extends Reply> submit(Call<?> call, Grant grant, boolean direct) {
         if (call instanceof Call.Routed<?> routed && (!direct || isPartialListing(call, grant))) {
             return callerFor(grant).call(routed);
+        }
+        if (call instanceof Call.ConvertRows rows) {
+            return checked(
+                    call, grant, () -> CompletableFuture.supplyAsync(() -> RowConverter.convert(rows), conversions));
         }
         if (call instanceof Call.GetStatus) {
             return status(grant);

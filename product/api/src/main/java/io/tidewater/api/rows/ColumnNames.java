@@ -1,8 +1,7 @@
-package io.tidewater.formats.batch;
+package io.tidewater.api.rows;
 
-import io.tidewater.api.rows.BadRowException;
-import io.tidewater.api.rows.Values;
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Schema;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -33,7 +32,7 @@ public final class ColumnNames {
         }
         index = loose.get(name.strip());
         if (index == null) {
-            throw Values.unknownColumn(name, fields);
+            throw new BadRowException("the table has no such column; it has " + Schema.listNames(fields)).within(name);
         }
         return index;
     }

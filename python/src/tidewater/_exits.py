@@ -1,0 +1,72 @@
+"""Keeps a process from ending well while rows that it appended are not stored."""
+
+import atexit
+import os
+import sys
+from contextlib import suppress
+from typing import NoReturn
+
+from ._errors import TidewaterError
+from ._outbox import Outbox
+
+_exit = os._exit
+_ending = False
+
+
+def in_pool_worker() -> bool:
+    """A pool kills its workers when it is done, which leaves them no last chance to flush."""
+    multiprocessing = sys.modules.get("multiprocessing")
+    return multiprocessing is not None and multiprocessing.current_process().daemon
+
+
+def is_ending() -> bool:
+    """Whether the last chance to flush has passed."""
+    return _ending
+
+
+def watch() -> None:
+    """Forked children end through `os._exit`, which runs no handlers, so it is wrapped."""
+    if os._exit is _exit:
+        os._exit = _exit_once_stored
+
+
+def _exit_once_stored(status: int) -> NoReturn:
+    if status == 0:
+        _store_or_fail()
+    _exit(status)
+
+
+def _store_or_fail() -> None:
+    global _ending
+    _ending = True
+    failures = []
+    for outbox in list(Outbox.unsettled):
+        try:
+            outbox.flush(outbox.loop.patience)
+        except (TidewaterError, RuntimeError, KeyboardInterrupt) as failure:
+            failures.append(f"rows of {outbox.name} may not be stored: {str(failure) or 'interrupted'}")
+            if isinstance(failure, KeyboardInterrupt):
+                break
+    if failures:
+        fail(*failures)
+
+
+def fail(*reasons: str) -> NoReturn:
+    """An exception can no longer change the exit status."""
+    with suppress(Exception):
+        sys.stdout.flush()
+    with suppress(Exception):
+        print(*(f"tidewater: {reason}" for reason in reasons), sep="\n", file=sys.stderr, flush=True)
+    _exit(1)
+
+
+@atexit.register
+def _at_exit() -> None:
+    """It runs once every thread but the daemons has ended. Ctrl-C must work while the cluster is down."""
+    if not isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) or hasattr(sys, "ps1"):
+        _store_or_fail()
+
+
+if hasattr(os, "register_at_fork"):
+    # The parent answers for its own batches.
+    os.register_at_fork(after_in_child=Outbox.unsettled.clear)

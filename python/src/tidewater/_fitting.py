@@ -1,0 +1,231 @@
+"""Turns whatever a job appends into rows that a node will accept.
+
+The value rules live in the nodes. Values that are already of their columns' types need none, and all others are sent to
+a node as they are, to be converted or rejected. That happens before a batch gets its offset: renumbering the batches
+behind a refused one would give one offset two meanings, and a late copy of the first could then be stored.
+"""
+
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import suppress
+from typing import Any, Protocol, TypeAlias
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+from . import _frames, _objects, _tagged
+from ._batches import PART_BYTES, check_size, divide, stream_of
+from ._errors import ErrorCode, TidewaterError
+from ._protocol import Message
+
+_CONVERSIONS_AT_ONCE = 4
+_DICTS_AT_A_TIME = 5000
+
+
+class ArrowStream(Protocol):
+    """An Arrow table or record batch, a pandas or Polars frame, or anything else that exports Arrow."""
+
+    def __arrow_c_stream__(self, requested_schema: Any = None) -> Any: ...
+
+
+Rows: TypeAlias = ArrowStream | Iterable[Mapping[str, Any]]
+OnRejected: TypeAlias = Callable[[Mapping[str, Any], TidewaterError], None]
+
+# Starts a `convert_rows` call with these fields, and gives a function that waits for its reply.
+Convert: TypeAlias = Callable[[Message], Callable[[], Message]]
+
+# Some rows of the input, and the number that each has there.
+_Piece: TypeAlias = tuple[pa.Table | list[Any], Sequence[int]]
+
+
+def schema_of(like: Any) -> pa.Schema:
+    """The columns of a frame or table, or of anything that `pyarrow.schema` takes."""
+    if _frames.is_frame_of("pandas", like):
+        return pa.Schema.from_pandas(_frames.with_named_index(like), preserve_index=False)
+    if hasattr(like, "__arrow_c_stream__"):
+        return pa.RecordBatchReader.from_stream(like).schema
+    if isinstance(like, str):
+        raise TypeError('a schema is a pyarrow.Schema, a frame, or a dict such as {"id": "int64", "url": "string"}')
+    return pa.schema(like)
+
+
+class Fitter:
+    """Fits rows to one schema. Thread-safe."""
+
+    def __init__(self, schema: pa.Schema, convert: Convert, on_rejected: OnRejected | None) -> None:
+        self.schema = schema
+        self._convert = convert
+        self._on_rejected = on_rejected
+        self._packers = {field.name: _objects.Packer(field) for field in schema}
+
+    def fit(self, rows: Any) -> pa.Table:
+        """The rows that fit, in order and in the table's schema."""
+        rejected: dict[int, str] = {}
+        row_at: Callable[[int], Any]
+        if _frames.is_frame_of("polars", rows) and {"Object", "Int128", "UInt128"} & set(map(str, rows.dtypes)):
+            # Arrow has no such types, and Polars would export the addresses of its objects.
+            rows = rows.to_dicts()
+        if _frames.is_frame_of("pandas", rows):
+            frame = _frames.with_named_index(rows)
+            parts, row_at = self._from_pandas(frame, rejected), lambda at: frame.iloc[[at]].to_dict("records")[0]
+        elif hasattr(rows, "__arrow_c_stream__"):
+            table = rows if isinstance(rows, pa.Table) else pa.table(rows)
+            parts, row_at = self._from_arrow(table, rejected), lambda at: _row_of(table, at)
+        elif hasattr(rows, "collect"):
+            raise TypeError("append takes rows, not a query: collect() it first")
+        elif isinstance(rows, Mapping | str | bytes):
+            raise TypeError("append takes a table, a frame or a list of dicts: write [row], or pyarrow.table(columns)")
+        else:
+            listed = list(rows)
+            parts, row_at = self._from_dicts(listed, rejected), listed.__getitem__
+        if self._on_rejected is not None:
+            for number in sorted(rejected):
+                self._on_rejected(row_at(number), _refusal(number, rejected[number]))
+        if not parts:
+            return pa.Table.from_batches([], self.schema)
+        return parts[0] if len(parts) == 1 else pa.concat_tables(parts)
+
+    def _from_dicts(self, rows: list[Any], rejected: dict[int, str]) -> list[pa.Table]:
+        packed: list[tuple[pa.Table, int, list[int]]] = []
+
+        def inexact() -> Iterator[_Piece]:
+            for start in range(0, len(rows), _DICTS_AT_A_TIME):
+                some = rows[start : start + _DICTS_AT_A_TIME]
+                table, others = _objects.pack(some, list(self._packers.values()), self.schema)
+                packed.append((table, start, others))
+                if others:
+                    yield [some[at] for at in others], [start + at for at in others]
+
+        converted = iter(self._converted(inexact(), rejected))
+        return [
+            _merged(table, next(converted), others, [at for at in others if start + at not in rejected])
+            if others
+            else table
+            for table, start, others in packed
+        ]
+
+    def _from_arrow(self, given: pa.Table, rejected: dict[int, str]) -> list[pa.Table]:
+        table = _frames.sliceable(given)
+        if table is None:
+            self._check_columns(pa.Table.from_arrays([pa.nulls(0)] * given.num_columns, given.column_names))
+            return self._from_dicts(given.to_pylist(), rejected)
+        parts: list[pa.Table | None] = []
+
+        def inexact() -> Iterator[_Piece]:
+            start = 0
+            for part in divide(table):
+                parts.append(_frames.as_table(part, self.schema))
+                if parts[-1] is None:
+                    yield part, range(start, start + part.num_rows)
+                start += part.num_rows
+
+        if not table.num_rows and not table.num_columns:
+            return []
+        converted = iter(self._converted(inexact(), rejected))
+        return [next(converted) if part is None else part for part in parts]
+
+    def _from_pandas(self, frame: Any, rejected: dict[int, str]) -> list[pa.Table]:
+        if len(frame) and not len(frame.columns):
+            raise TidewaterError(ErrorCode.BAD_ROWS, "the input has rows but no columns")
+        names, series = [str(name) for name in frame.columns], [column for _, column in frame.items()]
+        columns = list(map(self._from_series, names, series))
+        if all(column is not None for column in columns):
+            return self._from_arrow(pa.Table.from_arrays(columns, names), rejected)
+        samples = [pa.nulls(1) if column is None else _first_value(column) for column in columns]
+        self._check_columns(pa.Table.from_arrays(samples, names))
+        rows = zip(*map(_objects_in, series), strict=True)
+        return self._from_dicts([dict(zip(names, row, strict=True)) for row in rows], rejected)
+
+    def _from_series(self, name: str, series: Any) -> pa.Array | pa.ChunkedArray | None:
+        """None for objects that are not exact. Arrow would guess one type for them all, and force each into it."""
+        categories = getattr(series.dtype, "categories", None)
+        if (series if categories is None else categories).dtype != object:
+            with suppress(pa.ArrowException, TypeError, ValueError):
+                return pa.array(series)
+        if name not in self._packers:
+            return None
+        column, others = self._packers[name].pack(_objects_in(series))
+        return None if others else column
+
+    def _check_columns(self, sample: pa.Table) -> None:
+        """What is wrong with a whole column must refuse a frame, even one that then travels row by row."""
+        self._convert({"rows": stream_of(sample), "set_aside": True})()
+
+    def _converted(self, pieces: Iterator[_Piece], rejected: dict[int, str]) -> list[pa.Table]:
+        """A table for each piece. The next pieces are prepared while a node works."""
+        under_way: deque[Callable[[], pa.Table]] = deque()
+        tables = []
+        for piece in pieces:
+            under_way.append(self._start(piece, rejected))
+            if len(under_way) == _CONVERSIONS_AT_ONCE:
+                tables.append(under_way.popleft()())
+        return tables + [finish() for finish in under_way]
+
+    def _start(self, piece: _Piece, rejected: dict[int, str]) -> Callable[[], pa.Table]:
+        rows, numbers = piece
+
+        def in_halves() -> pa.Table:
+            half = len(numbers) // 2
+            halves = iter([(rows[:half], numbers[:half]), (rows[half:], numbers[half:])])
+            return pa.concat_tables(self._converted(halves, rejected))
+
+        tagged = isinstance(rows, list)
+        encoded = _tagged.dumps(rows) if tagged else stream_of(rows)
+        if len(encoded) > 2 * PART_BYTES and len(numbers) > 1:
+            return in_halves
+        check_size(len(encoded) // 2 if tagged else len(encoded), 1)
+        wait = self._convert({"tagged": tagged, "set_aside": self._on_rejected is not None, "rows": encoded})
+
+        def finish() -> pa.Table:
+            try:
+                reply = wait()
+            except TidewaterError as refusal:
+                if refusal.code is ErrorCode.LIMIT_EXCEEDED and len(numbers) > 1:
+                    return in_halves()
+                raise
+            for bad in reply["rejected"]:
+                if self._on_rejected is None:
+                    raise _refusal(numbers[bad["row"]], bad["message"])
+                rejected[numbers[bad["row"]]] = bad["message"]
+            table = pa.ipc.open_stream(reply["rows"]).read_all()
+            return table if table.schema == self.schema else table.cast(self.schema)
+
+        return finish
+
+
+def _merged(packed: pa.Table, converted: pa.Table, stand_ins: list[int], accepted: list[int]) -> pa.Table:
+    """The packed rows, with each stand-in replaced by its converted row or left out."""
+    if len(stand_ins) == packed.num_rows:
+        return converted
+    sources: list[int | None] = list(range(packed.num_rows))
+    for at in stand_ins:
+        sources[at] = None
+    for source, at in enumerate(accepted, packed.num_rows):
+        sources[at] = source
+    return (pa.concat_tables([packed, converted]) if accepted else packed).take(
+        pc.drop_null(pa.array(sources, pa.int32()))
+    )
+
+
+def _refusal(number: int, message: str) -> TidewaterError:
+    return TidewaterError(ErrorCode.BAD_ROWS, f"row {number + 1}, {message}")
+
+
+def _first_value(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    return column.slice(max(0, pc.index(column.is_valid(), True).as_py()), 1)
+
+
+def _objects_in(series: Any) -> list[Any]:
+    """To pandas, NaN is a missing value."""
+    values = list(series.array) if str(series.dtype).lower() == "float32" else series.tolist()
+    return [None if missing else value for value, missing in zip(values, series.isna().tolist(), strict=True)]
+
+
+def _row_of(table: pa.Table, at: int) -> Mapping[str, Any]:
+    def shown(scalar: pa.Scalar) -> Any:
+        try:
+            return scalar.as_py()
+        except (ValueError, OverflowError):
+            return scalar
+
+    return {name: shown(column[at]) for name, column in zip(table.column_names, table.columns, strict=True)}

@@ -1,0 +1,133 @@
+"""Lays Arrow columns out anew, and tells which already hold a table's values. It changes no value and refuses none."""
+
+import sys
+from datetime import date, datetime
+from typing import Any
+
+import pyarrow as pa
+import pyarrow.compute as pc
+
+_TEXT = (pa.string(), pa.large_string())
+_BYTES = (pa.binary(), pa.large_binary())
+_WITHOUT_VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
+_YEARS = {
+    "date32": [pa.scalar(day).value for day in (date.min, date.max)],
+    "timestamp": [pa.scalar(time).value for time in (datetime.min, datetime.max)],
+}
+
+
+def is_frame_of(library: str, rows: Any) -> bool:
+    module = sys.modules.get(library)
+    return module is not None and isinstance(rows, module.DataFrame)
+
+
+def with_named_index(frame: Any) -> Any:
+    """A pandas frame's named index is a column, and an unnamed one is left out."""
+    levels = [name for name in frame.index.names if name is not None]
+    return frame.reset_index(levels) if levels else frame
+
+
+def sliceable(table: pa.Table) -> pa.Table | None:
+    """Without views and dictionaries, all of which would travel with every slice. None if a node cannot read it."""
+    try:
+        types = [_sliceable_type(arrow) for arrow in table.schema.types]
+        if types == table.schema.types:
+            return table
+        columns = [
+            pa.chunked_array([_relaid(chunk, arrow) for chunk in column.chunks], arrow)
+            for column, arrow in zip(table.columns, types, strict=True)
+        ]
+        return pa.Table.from_arrays(columns, table.column_names)
+    except NotImplementedError:
+        return None
+
+
+def _relaid(array: pa.Array, arrow: pa.DataType) -> pa.Array:
+    if pa.types.is_dictionary(array.type):
+        return _relaid(array.dictionary, arrow).take(array.indices)
+    return array if array.type == arrow else array.cast(arrow)
+
+
+def _sliceable_type(arrow: pa.DataType) -> pa.DataType:
+    if isinstance(arrow, pa.BaseExtensionType):
+        return arrow
+    if pa.types.is_dictionary(arrow):
+        return _sliceable_type(arrow.value_type)
+    if isinstance(arrow, pa.ListViewType | pa.LargeListViewType) or (
+        pa.types.is_decimal(arrow) and not 0 <= arrow.scale <= arrow.precision <= 38
+    ):
+        raise NotImplementedError
+    if not arrow.num_fields:
+        return _WITHOUT_VIEWS.get(arrow, arrow)
+    given = [arrow.field(at) for at in range(arrow.num_fields)]
+    fields = [field.with_type(_sliceable_type(field.type)) for field in given]
+    if fields == given:
+        return arrow
+    if pa.types.is_map(arrow):
+        return pa.map_(*fields[0].type)
+    return pa.struct(fields) if pa.types.is_struct(arrow) else pa.large_list(fields[0])
+
+
+def as_table(table: pa.Table, schema: pa.Schema) -> pa.Table | None:
+    """The rows in the table's schema, if that is only a matter of layout and a node would surely take them."""
+    try:
+        if table.schema != schema:
+            given = dict(zip(table.column_names, table.columns, strict=True))
+            if not 0 < len(given) == table.num_columns or not given.keys() <= set(schema.names):
+                return None
+            columns = [_as_column(given.get(field.name), field, table.num_rows) for field in schema]
+            table = pa.Table.from_arrays(columns, schema=schema)
+        fields = zip(table.columns, schema, strict=True)
+        return table if all(_is_valid(chunk, field) for column, field in fields for chunk in column.chunks) else None
+    except (pa.ArrowException, TypeError):
+        return None
+
+
+def _as_column(column: pa.ChunkedArray | None, field: pa.Field, length: int) -> pa.Array | pa.ChunkedArray:
+    if column is None and not field.nullable:
+        raise TypeError
+    if column is None or column.null_count == length:
+        return pa.nulls(length, field.type)
+    if column.type == field.type:
+        return column
+    if not _differ_in_layout(column.type, field.type):
+        raise TypeError
+    return column.cast(field.type, safe=True)
+
+
+def _differ_in_layout(given: pa.DataType, wanted: pa.DataType) -> bool:
+    """Between such types, Arrow's safe cast keeps each value or raises."""
+    if pa.types.is_timestamp(given) and pa.types.is_timestamp(wanted):
+        return (given.tz is None) == (wanted.tz is None)
+    if pa.types.is_decimal128(given) and pa.types.is_decimal128(wanted):
+        return bool(given.scale == wanted.scale)
+    if pa.types.is_list(wanted) and (pa.types.is_list(given) or pa.types.is_large_list(given)):
+        return _differ_in_layout(given.value_type, wanted.value_type)
+    if pa.types.is_struct(given) and pa.types.is_struct(wanted):
+        return given.names == wanted.names and all(
+            _differ_in_layout(a.type, b.type) for a, b in zip(given, wanted, strict=True)
+        )
+    return (
+        given == wanted
+        or (pa.types.is_integer(given) and pa.types.is_integer(wanted))
+        or any(given in layouts and wanted in layouts for layouts in (_TEXT, _BYTES))
+    )
+
+
+def _is_valid(array: pa.Array, field: pa.Field, nulls_of_parent: int = 0) -> bool:
+    arrow = field.type
+    if not field.nullable and array.null_count > nulls_of_parent:
+        return False
+    if array.null_count == len(array):
+        return True
+    if pa.types.is_struct(arrow):
+        return all(_is_valid(child, part, array.null_count) for child, part in zip(array.flatten(), arrow, strict=True))
+    if pa.types.is_list(arrow):
+        return _is_valid(array.flatten(), arrow.value_field)
+    if pa.types.is_temporal(arrow):
+        first, last = _YEARS["timestamp" if pa.types.is_timestamp(arrow) else "date32"]
+        return all(first <= end.value <= last for end in pc.min_max(array).values())
+    if pa.types.is_string(arrow) or pa.types.is_decimal(arrow):
+        array.validate(full=True)
+    # Whether two keys are the same is for a node to say.
+    return not pa.types.is_map(arrow)

@@ -1,0 +1,84 @@
+"""Writes Python's values as JSON in which none loses its class or a digit, for a node to convert."""
+
+import base64
+import json
+import sys
+import uuid
+from collections.abc import Iterable, Mapping
+from datetime import date, datetime
+from decimal import Decimal
+from typing import Any
+
+import pyarrow as pa
+
+_AS_THEY_ARE = frozenset({str, float, bool, type(None)})
+_LONG = range(-(2**63), 2**63)
+
+# No schema is nested this deep, and a list that holds itself must end somewhere.
+_DEEPEST = 100
+_LONGEST_NAME = 10_000
+
+
+def dumps(rows: Iterable[Any]) -> bytes:
+    return json.dumps([_tagged(row, 0) for row in rows], separators=(",", ":"), check_circular=False).encode()
+
+
+def _tagged(value: Any, depth: int) -> Any:
+    kind = type(value)
+    if kind in _AS_THEY_ARE or (kind is int and value in _LONG):
+        return value
+    if depth > _DEEPEST:
+        return ["endless nesting", "..."]
+    if kind is dict or isinstance(value, Mapping):
+        if all(type(key) is str and len(key) < _LONGEST_NAME for key in value):
+            return {
+                key: item if type(item) in _AS_THEY_ARE else _tagged(item, depth + 1) for key, item in value.items()
+            }
+        return ["map", *(_tagged(part, depth + 1) for pair in value.items() for part in pair)]
+    if kind is list:
+        return ["list", *(_tagged(item, depth + 1) for item in value)]
+    return _other(value, depth)
+
+
+def _other(value: Any, depth: int) -> Any:
+    if (pandas := sys.modules.get("pandas")) and (value is pandas.NaT or value is pandas.NA):
+        return None
+    if isinstance(value, datetime):
+        return ["timestamp" if value.utcoffset() is None else "timestamptz", value.isoformat()]
+    if isinstance(value, date):
+        return ["date", value.isoformat()]
+    if isinstance(value, str | float):
+        return value
+    if isinstance(value, int | Decimal):
+        exact = Decimal(value)
+        return ["decimal", str(exact)] if exact.is_finite() else float("nan" if exact.is_nan() else exact)
+    if isinstance(value, bytes | bytearray | memoryview):
+        return ["binary", base64.b64encode(bytes(value)).decode()]
+    if isinstance(value, uuid.UUID):
+        return ["uuid", str(value)]
+    if (numpy := sys.modules.get("numpy")) and isinstance(value, numpy.generic | numpy.ndarray) and not value.ndim:
+        return None if value is numpy.ma.masked else _from_numpy(numpy, value[()], depth)
+    if isinstance(value, pa.Scalar):
+        return _tagged(value.as_py(), depth + 1)
+    if isinstance(value, Iterable):
+        return _tagged(list(value), depth + 1)
+    return [f"Python {type(value).__name__}", str(value)[:100]]
+
+
+def _from_numpy(numpy: Any, value: Any, depth: int) -> Any:
+    """`item()` would turn a time of nanoseconds into an integer, and give a 32-bit float digits that it never had."""
+    if isinstance(value, numpy.datetime64 | numpy.timedelta64) and numpy.isnat(value):
+        return None
+    if isinstance(value, numpy.datetime64):
+        whole_days = numpy.datetime_data(value.dtype)[0] in ("Y", "M", "W", "D")
+        return [
+            "date" if whole_days else "timestamp",
+            str(numpy.datetime_as_string(value, "D" if whole_days else "us")),
+        ]
+    if isinstance(value, numpy.timedelta64 | numpy.void | numpy.complexfloating):
+        return [f"NumPy {type(value).__name__}", str(value)[:100]]
+    if isinstance(value, numpy.float16 | numpy.float32):
+        return ["float", repr(float(value))]
+    if isinstance(value, numpy.longdouble):
+        return _other(Decimal(str(value)), depth)
+    return _tagged(value.item() if isinstance(value, numpy.generic) else value, depth + 1)

@@ -1,0 +1,45 @@
+"""Real processes, started once by `tidewater dev`."""
+
+import os
+import subprocess
+from collections.abc import Iterator
+from dataclasses import dataclass
+from pathlib import Path
+
+import pytest
+
+import tidewater
+
+LAUNCHER = Path(__file__).parents[2] / "tidewater"
+
+
+@dataclass
+class Cluster:
+    directory: Path
+    urls: list[str]
+
+
+@pytest.fixture(scope="session")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    yield from running(tmp_path_factory.mktemp("dev"))
+
+
+def running(directory: Path, *options: str) -> Iterator[Cluster]:
+    with pytest.MonkeyPatch.context() as patch:
+        for name in [name for name in os.environ if name.startswith(("TIDEWATER_", "AWS_"))]:
+            patch.delenv(name)
+        command = [str(LAUNCHER), "dev", "--dir", str(directory), "--port", "0", *options]
+        with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
+            try:
+                assert dev.stdout and any(line.startswith("ready") for line in dev.stdout)
+                urls = (directory / "env").read_text().partition("TIDEWATER_URL=")[2].split()[0].strip("'\"")
+                patch.setenv("TIDEWATER_URL", urls)
+                yield Cluster(directory, urls.split(","))
+            finally:
+                dev.terminate()
+
+
+@pytest.fixture
+def tw(cluster: Cluster) -> Iterator[tidewater.Client]:
+    with tidewater.connect() as client:
+        yield client
