@@ -104,6 +104,7 @@
                   <include>org.apache.parquet:parquet-common</include>
                   <include>org.apache.parquet:parquet-encoding</include>
                   <include>org.apache.parquet:parquet-format-structures</include>
+                  <include>org.brotli:dec</include>
                   <include>org.jspecify:*</include>
                   <include>org.slf4j:*</include>
                 </includes>

@@ -44,6 +44,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class LocalParquetFileTest {
     private Path path;
@@ -78,6 +79,27 @@ class LocalParquetFileTest {
         }
 
         assertThat(Rows.asText(read())).isEqualTo(Rows.asText(rows));
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void readsTheOldLz4CodecWithAndWithoutHadoopsFraming(boolean framed) throws IOException {
+        var type = MessageTypeParser.parseMessageType("message m { required int32 x; }");
+        // A block of eight literals, which are two values.
+        byte[] page = HexFormat.of().parseHex((framed ? "0000000800000009" : "") + "80" + "0700000008000000");
+        try (var writer = new ParquetFileWriter(
+                new LocalOutputFile(path), type, ParquetFileWriter.Mode.CREATE, 1024, 0, 64, 64, false)) {
+            writer.start();
+            writer.startBlock(2);
+            writer.startColumn(type.getColumns().getFirst(), 2, CompressionCodecName.LZ4);
+            var none = Statistics.createStats(type.getType(0));
+            writer.writeDataPage(2, 8, BytesInput.from(page), none, 2, Encoding.RLE, Encoding.RLE, Encoding.PLAIN);
+            writer.endColumn();
+            writer.endBlock();
+            writer.end(Map.of());
+        }
+
+        assertThat(Rows.asText(read())).containsExactly("[x=7]", "[x=8]");
     }
 
     @Test

@@ -98,19 +98,20 @@ public record Schema(List<Field> fields) {
         return this;
     }
 
-    /** This schema with an optional column at the end. */
-    public Schema addColumn(String name, Type type) {
-        List<Field> extended = new ArrayList<>(fields);
-        extended.addAll(numbered(List.of(Field.optional(name, type)), idsAfter(highestId())));
-        return new Schema(extended).validate();
+    /**
+     * This schema with an optional column at the end, or for a path such as {@code context.locale}, at the end of that
+     * struct. A name with a dot in it goes in double quotes.
+     */
+    public Schema addColumn(String path, Type type) {
+        ColumnPath column = ColumnPath.parse(path);
+        List<Field> added = numbered(List.of(Field.optional(column.name(), type)), idsAfter(highestId()));
+        return new Schema(column.add(fields, added.get(0))).validate();
     }
 
-    /** This schema with one column of a wider type. See {@link Type#widensTo}. */
-    public Schema widen(String name, Type wider) {
-        Field old = field(name);
-        Schema next = new Schema(fields.stream()
-                .map(field -> field.id() == old.id() ? field.withType(wider) : field)
-                .toList());
+    /** This schema with one column, or a field at a path, of a wider type. See {@link Type#widensTo}. */
+    public Schema widen(String path, Type wider) {
+        ColumnPath column = indexOf(path) >= 0 ? new ColumnPath(List.of(), path) : ColumnPath.parse(path);
+        Schema next = new Schema(column.retype(fields, wider));
         next.checkEvolvesFrom(this);
         return next;
     }

@@ -101,4 +101,39 @@ class SchemaTest {
         assertThatThrownBy(clashing::validate).hasMessageContaining("unique");
         assertThatThrownBy(() -> clashing.checkEvolvesFrom(before)).hasMessageContaining("above 2");
     }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '\'', textBlock = """
+            c struct<a int>              | C.b         | c struct<a int, b long>
+            c struct<d struct<a int>>    | c.d.page no | c struct<d struct<a int, "page no" long>>
+            c list<struct<a int>>        | c.b         | c list<struct<a int, b long>>
+            c list<struct<a int>>        | c.element.b | c list<struct<a int, b long>>
+            c map<string, struct<a int>> | c.b         | c map<string, struct<a int, b long>>
+            "x.y" struct<a int>          | `x.y`."b.c" | "x.y" struct<a int, "b.c" long>
+            c int                        | "c.b"       | c int, "c.b" long
+            """)
+    void aPathAddsAFieldInsideItsStruct(String before, String path, String after) {
+        Schema added = Schema.parse(before).addColumn(path, Type.LONG);
+
+        assertThat(added).hasToString(after);
+        added.checkEvolvesFrom(Schema.parse(before));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', quoteCharacter = '\'', textBlock = """
+            c struct<a int>       | c.a       | c struct<a long>
+            c list<int>           | c.element | c list<long>
+            c list<struct<a int>> | c.a       | c list<struct<a long>>
+            "c.a" int             | c.a       | "c.a" long
+            """)
+    void aPathWidensAFieldInsideItsParent(String before, String path, String after) {
+        assertThat(Schema.parse(before).widen(path, Type.LONG)).hasToString(after);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"contxt.locale, no column \"contxt\"", "id.x, a long cannot", "context.a, twice", "No., quote"})
+    void aPathThatLeadsToNoStructAddsNothing(String path, String reason) {
+        assertThatThrownBy(() -> Schema.parse("id long, context struct<a int>").addColumn(path, Type.LONG))
+                .hasMessageContaining(reason);
+    }
 }

@@ -7,6 +7,9 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.batch.BatchReader;
+import io.tidewater.formats.context.FolderValues;
+import io.tidewater.formats.context.FooterTypes;
+import io.tidewater.formats.context.PandasIndex;
 import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.lake.parquet.LocalParquetFile;
 import java.io.IOException;
@@ -18,6 +21,7 @@ import java.security.DigestInputStream;
 import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.HexFormat;
+import java.util.Iterator;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.zip.GZIPInputStream;
@@ -31,6 +35,7 @@ public final class Input {
     private final Optional<FileFormat> streamed;
     private final CsvOptions csv;
     private final Terminal terminal;
+    private final FolderValues folders;
     private @Nullable Path file;
 
     public Input(String name, InputFlags flags, Terminal terminal) throws IOException {
@@ -40,18 +45,31 @@ public final class Input {
         this.name = name;
         this.terminal = terminal;
         this.file = !name.equals(STDIN) && Files.isRegularFile(Path.of(name)) ? Path.of(name) : null;
+        this.folders = new FolderValues(file == null ? Path.of("/") : file);
         this.streamed = flags.streamedFormatOf(name, file);
         this.csv = flags.csvOptions();
     }
 
+    String name() {
+        return name;
+    }
+
+    FolderValues folders() {
+        return folders;
+    }
+
     public Schema inferSchema() throws IOException {
+        return folders.addTo(ownSchema());
+    }
+
+    private Schema ownSchema() throws IOException {
         if (streamed.isPresent()) {
             try (InputStream in = open()) {
                 return streamed.get().inferSchema(in, csv, note -> terminal.note("note: " + note));
             }
         }
         try (LocalParquetFile parquet = openParquet()) {
-            return Schema.of(parquet.schema().fields());
+            return rowsOf(parquet).schema();
         }
     }
 
@@ -62,7 +80,11 @@ public final class Input {
 
     /** The SHA-256 of its bytes. From then on a pipe can be read any number of times. */
     String fingerprint() throws IOException {
-        try (var in = new DigestInputStream(Files.newInputStream(onDisk()), MessageDigest.getInstance("SHA-256"))) {
+        return fingerprint(Files.newInputStream(onDisk()));
+    }
+
+    static String fingerprint(InputStream bytes) throws IOException {
+        try (var in = new DigestInputStream(bytes, MessageDigest.getInstance("SHA-256"))) {
             in.transferTo(OutputStream.nullOutputStream());
             return "sha256:" + HexFormat.of().formatHex(in.getMessageDigest().digest());
         } catch (NoSuchAlgorithmException e) {
@@ -72,15 +94,31 @@ public final class Input {
 
     /** Passes on the rows after the first {@code skip}, as valid batches of a table's schema. */
     void read(Schema table, long skip, Consumer<RowBatch> sink) throws IOException {
+        Schema own = folders.toRead(table);
         if (streamed.isPresent()) {
             try (InputStream in = open()) {
-                drain(streamed.get().reader(in, table, csv).skipping(skip), sink);
+                drain(
+                        folders.filling(streamed.get().reader(in, own, csv), table)
+                                .skipping(skip),
+                        sink);
             }
         } else {
             try (LocalParquetFile parquet = openParquet()) {
-                drain(BatchReader.converting(parquet.batches(), table).skipping(skip), sink);
+                drain(
+                        folders.filling(BatchReader.converting(rowsOf(parquet), own), table)
+                                .skipping(skip),
+                        sink);
             }
         }
+    }
+
+    private static PandasIndex rowsOf(LocalParquetFile parquet) {
+        FooterTypes.check(parquet.properties());
+        Iterator<RowBatch> batches = parquet.batches();
+        return new PandasIndex(
+                () -> batches.hasNext() ? batches.next() : null,
+                parquet.schema(),
+                parquet.properties().get("pandas"));
     }
 
     private static void drain(BatchReader reader, Consumer<RowBatch> sink) throws IOException {

@@ -1,7 +1,5 @@
 package io.tidewater.cli.table;
 
-import io.tidewater.api.schema.Field;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
@@ -12,11 +10,17 @@ import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.client.table.Tables;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Parameters;
 
 /** A change to one column, which running writers survive. */
 abstract sealed class ColumnCommand extends ClientAction {
+    private static final Pattern PATH_AND_TYPE = Pattern.compile(
+            "\\s*((?:\"[^\"]*+\"|`[^`]*+`|[^\\s:\"`])++)[\\s:]+(.+?)(?:(?<!not)\\s+null)?\\s*",
+            Pattern.CASE_INSENSITIVE | Pattern.DOTALL);
+
     @Parameters(index = "0", paramLabel = "TABLE", description = "The table.")
     private TableName table;
 
@@ -25,25 +29,21 @@ abstract sealed class ColumnCommand extends ClientAction {
             arity = "1..2",
             paramLabel = "NAME TYPE",
             hideParamSyntax = true,
-            description = "The column and its type, as two arguments or one.")
+            description = "The column, or a struct's field such as context.locale, and its type.")
     private List<String> words;
 
     abstract CompletableFuture<Reply.Table> change(Tables tables, TableName table, String column, Type type);
 
     @Override
     protected Exit run(Session session, Terminal terminal) {
-        Field column = words.size() == 2 ? Field.optional(words.getFirst(), Type.parse(words.getLast())) : parse();
-        var changed =
-                Description.of(session.await(table, change(session.tables(), table, column.name(), column.type())));
-        return report(terminal, changed, changed.columnList().toString());
-    }
-
-    private Field parse() {
-        Schema parsed = Schema.parse(String.join(" ", words));
-        if (parsed.size() > 1 || parsed.field(0).required()) {
-            throw badUsage("give one column, without `not null`");
+        Matcher joined = PATH_AND_TYPE.matcher(words.getFirst());
+        List<String> parts = words.size() == 1 && joined.matches() ? List.of(joined.group(1), joined.group(2)) : words;
+        if (parts.size() == 1 || parts.getLast().matches("(?is).*\\bnot\\s+null\\s*")) {
+            throw badUsage("give one column and its type, without `not null`");
         }
-        return parsed.field(0);
+        Type type = Type.parse(parts.getLast());
+        var changed = Description.of(session.await(table, change(session.tables(), table, parts.getFirst(), type)));
+        return report(terminal, changed, changed.columnList().toString());
     }
 
     @Command(

@@ -12,6 +12,7 @@ import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
 import java.nio.file.Path;
 import java.util.Iterator;
+import java.util.Map;
 
 /**
  * A user's Parquet file, read in memory that does not depend on its size. Whatever is wrong with its contents fails as
@@ -42,6 +43,11 @@ public final class LocalParquetFile implements Closeable {
 
     public Schema schema() {
         return schema;
+    }
+
+    /** What the footer says beside the columns. */
+    public Map<String, String> properties() {
+        return reader.properties();
     }
 
     public long rowCount() {

@@ -8,8 +8,10 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.core.Iterators;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.Collectors;
 import org.apache.parquet.format.FileMetaData;
@@ -42,7 +44,7 @@ public final class ParquetReader {
     ParquetReader(Origin origin, FileMetaData metadata) throws IOException {
         this.origin = origin;
         this.metadata = metadata;
-        this.fields = StoredSchema.parse(metadata.schema);
+        this.fields = StoredSchema.parse(metadata.schema, StoredCalendar.of(properties()));
         if (metadata.row_groups.stream().mapToLong(group -> group.num_rows).sum() != metadata.num_rows) {
             throw new IOException("its row groups do not add up to its row count");
         }
@@ -84,6 +86,15 @@ public final class ParquetReader {
         return Iterators.flatMap(
                 rowGroups(wanted).iterator(),
                 group -> group.batches(range -> ByteBuffer.wrap(file, (int) range.offset(), range.length())));
+    }
+
+    /** What the footer says beside the columns. */
+    Map<String, String> properties() {
+        var properties = new HashMap<String, String>();
+        if (metadata.isSetKey_value_metadata()) {
+            metadata.key_value_metadata.forEach(pair -> properties.put(pair.key, pair.isSetValue() ? pair.value : ""));
+        }
+        return properties;
     }
 
     /** The file's own columns, numbered afresh. */

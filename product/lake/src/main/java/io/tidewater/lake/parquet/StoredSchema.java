@@ -15,16 +15,18 @@ import org.apache.parquet.format.SchemaElement;
 /** Reads the flattened schema of a footer, with the older spellings of lists and maps that the format allows. */
 final class StoredSchema {
     private final List<SchemaElement> elements;
+    private final StoredCalendar calendar;
     private int next = 1;
     private int nextColumn;
 
-    private StoredSchema(List<SchemaElement> elements) {
+    private StoredSchema(List<SchemaElement> elements, StoredCalendar calendar) {
+        this.calendar = calendar;
         this.elements = elements;
     }
 
     /** The top-level fields. Their ids are 0 if the file has none. */
-    static List<StoredField> parse(List<SchemaElement> elements) throws IOException {
-        return new StoredSchema(elements).fields(elements.getFirst(), Levels.ROOT, 0);
+    static List<StoredField> parse(List<SchemaElement> elements, StoredCalendar calendar) throws IOException {
+        return new StoredSchema(elements, calendar).fields(elements.getFirst(), Levels.ROOT, 0);
     }
 
     private List<StoredField> fields(SchemaElement parent, Levels levels, int depth) throws IOException {
@@ -47,7 +49,7 @@ final class StoredSchema {
 
     private StoredField value(SchemaElement element, Levels levels, boolean required, int depth) throws IOException {
         if (element.num_children == 0) {
-            var stored = StoredType.of(element);
+            var stored = StoredType.of(element, calendar);
             return new StoredField.Primitive(
                     field(element, stored.type(), required), levels, nextColumn++, element, stored.conversion());
         }

@@ -38,7 +38,24 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
         this(type, UnaryOperator.identity());
     }
 
-    static StoredType of(SchemaElement element) throws IOException {
+    static StoredType of(SchemaElement element, StoredCalendar calendar) throws IOException {
+        StoredType stored = of(element);
+        if (calendar.julian() && stored.type.equals(Type.DATE)) {
+            return stored.then(StoredCalendar::fromJulian);
+        }
+        boolean julian =
+                element.type == org.apache.parquet.format.Type.INT96 ? calendar.julianInt96() : calendar.julian();
+        // Spark never shifts a timestamp without a zone.
+        return julian && stored.type.equals(Type.TIMESTAMPTZ)
+                ? stored.then(micros -> StoredCalendar.requireSure(element.name, micros))
+                : stored;
+    }
+
+    private StoredType then(LongUnaryOperator function) {
+        return new StoredType(type, values -> mapNumbers(function).apply(conversion.apply(values)));
+    }
+
+    private static StoredType of(SchemaElement element) throws IOException {
         LogicalType logical = element.logicalType == null ? new LogicalType() : element.logicalType;
         ConvertedType legacy = element.converted_type;
         if (element.type == null) {
@@ -46,6 +63,10 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
         }
         if (logical.isSetTIME() || legacy == TIME_MILLIS || legacy == TIME_MICROS) {
             throw new IOException("column " + element.name + " is a time of day, which tables cannot hold;"
+                    + " save it as a string or a number");
+        }
+        if (legacy == ConvertedType.INTERVAL) {
+            throw new IOException("column " + element.name + " is a duration, which tables cannot hold;"
                     + " save it as a string or a number");
         }
         if (logical.isSetDECIMAL()) {

@@ -1,0 +1,134 @@
+package io.tidewater.formats.context;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.Column;
+import io.tidewater.api.rows.ColumnBuilder;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.rows.ValueText;
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
+import io.tidewater.formats.batch.BatchReader;
+import io.tidewater.formats.text.TypeGuess;
+import java.net.URLDecoder;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The values that a file's rows have by lying in folders such as {@code dt=2026-09-01}, as Hive, Spark and pyarrow write
+ * them. A row that has a value of its own keeps it.
+ */
+public final class FolderValues {
+    private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
+    private static final Pattern NOT_AN_ESCAPE = Pattern.compile("\\+|%(?!\\p{XDigit}{2})");
+
+    private final Map<String, String> values = new LinkedHashMap<>();
+
+    public FolderValues(Path file) {
+        Path whole = file.toAbsolutePath().normalize();
+        for (int i = 0; i < whole.getNameCount() - 1; i++) {
+            String[] parts = whole.getName(i).toString().split("=", 2);
+            if (parts.length == 2 && !parts[0].isEmpty()) {
+                values.put(unescape(parts[0]), unescape(parts[1]));
+            }
+        }
+    }
+
+    /** A file's own columns, followed by those that only its folders give. */
+    public Schema addTo(Schema own) {
+        var fields = new ArrayList<>(own.fields());
+        values.forEach((name, text) -> {
+            if (own.indexOf(name) < 0) {
+                var guess = new TypeGuess();
+                guess.see(text);
+                fields.add(Field.optional(name, guess.type()));
+            }
+        });
+        return Schema.of(fields);
+    }
+
+    /** The folders, as {@code name=value}, that give a value to a column of this table. */
+    public List<String> usedBy(Schema table) {
+        return values.entrySet().stream()
+                .filter(folder -> table.indexOf(folder.getKey()) >= 0)
+                .map(folder -> folder.getKey() + "=" + folder.getValue())
+                .toList();
+    }
+
+    /** The names of the folders for which this table has no column. */
+    public List<String> unusedBy(Schema table) {
+        return values.keySet().stream().filter(name -> table.indexOf(name) < 0).toList();
+    }
+
+    /** The schema to read the file in: the table's, but the columns that folders give may be missing. */
+    public Schema toRead(Schema table) {
+        var fields = new ArrayList<>(table.fields());
+        for (String name : values.keySet()) {
+            int at = table.indexOf(name);
+            if (at >= 0) {
+                Field field = fields.get(at);
+                fields.set(at, new Field(field.id(), field.name(), field.type(), false));
+            }
+        }
+        return new Schema(fields);
+    }
+
+    /** Turns batches of {@link #toRead} into the table's. */
+    public BatchReader filling(BatchReader source, Schema table) {
+        return () -> {
+            RowBatch batch = source.next();
+            if (batch == null) {
+                return null;
+            }
+            var columns = new ArrayList<>(batch.columns());
+            for (var folder : values.entrySet()) {
+                int at = table.indexOf(folder.getKey());
+                if (at >= 0 && columns.get(at).nulls() != null) {
+                    columns.set(at, fill(table.field(at), columns.get(at), folder.getKey(), folder.getValue()));
+                }
+            }
+            return new RowBatch(table, batch.rowCount(), columns);
+        };
+    }
+
+    private static Column fill(Field field, Column own, String name, String text) {
+        var filled = new ColumnBuilder(field);
+        try {
+            filled.append(parse(field.type(), text));
+        } catch (BadRowException e) {
+            throw e.withHint("from the folder " + name + "=" + text).within(field.name());
+        }
+        Column value = filled.build();
+        for (int row = 0; row < own.size(); row++) {
+            if (own.isNull(row)) {
+                filled.appendRange(value, 0, 1);
+            } else {
+                filled.appendRange(own, row, row + 1);
+            }
+        }
+        return filled.build();
+    }
+
+    private static @Nullable Object parse(Type type, String text) {
+        if (text.equals("NULL") && type.equals(Type.STRING)) {
+            throw new BadRowException("DuckDB means a null by NULL, and Spark the word; for a null, write " + NULL);
+        }
+        if (type.isNested()) {
+            throw new BadRowException("a folder cannot give a " + type);
+        }
+        return text.equals(NULL) || text.equals("NULL") ? null : ValueText.parse(type, text);
+    }
+
+    /** Writers escape with percent signs, but unlike a form they leave a plus alone. */
+    private static String unescape(String text) {
+        return URLDecoder.decode(
+                NOT_AN_ESCAPE.matcher(text).replaceAll(found -> found.group().equals("+") ? "%2B" : "%25"), UTF_8);
+    }
+}
