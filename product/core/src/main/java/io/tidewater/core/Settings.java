@@ -79,7 +79,7 @@ public record Settings(
     public static final class Builder {
         private int workers = 64;
         private int shards = 12;
-        private int shardsPerNode = 3;
+        private int shardsPerNode = 4;
         private Duration gather = Duration.ofMillis(100);
         private Duration packInterval = Duration.ofSeconds(8);
         private int packFanIn = 8;

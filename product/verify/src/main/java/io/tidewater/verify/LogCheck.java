@@ -72,7 +72,9 @@ final class LogCheck {
 
     private void readShardObject(String key) {
         Matcher name = SHARD_KEY.matcher(key);
-        if (!name.matches()) {
+        if (Keys.isMark(key)) {
+            reportedPositions.merge(Keys.shardOfMark(key), Keys.numberIn(key), Math::max);
+        } else if (!name.matches()) {
             faults.add("object %s is not one that Tidewater writes", key);
         } else if (name.group(2).equals("log")) {
             LogObject.decode(ShardId.parse(name.group(1), roots), Keys.numberIn(key), fetch(key));

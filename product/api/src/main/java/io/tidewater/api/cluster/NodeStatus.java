@@ -10,8 +10,8 @@ import org.jspecify.annotations.Nullable;
  * @param address its base URL
  * @param run names this run of its process
  * @param beat rises with every status that this run gives out
- * @param steady whether it may be handed shards: it has been up long enough, and its logs keep up
- * @param capacity the load that would keep all its cores busy; absent while it is quiet
+ * @param steady whether it may be handed shards: work does not queue there, and it has not failed lately
+ * @param capacity the load that would keep all its cores busy, or less if it has failed to keep up
  */
 public record NodeStatus(
         String address,

@@ -109,7 +109,7 @@ public final class Replay {
                             throw new TidewaterException(
                                     ErrorCode.CORRUPT,
                                     torn.getMessage() + ", and no snapshot in " + Keys.snapshotsOf(shard)
-                                            + " covers it");
+                                            + " covers it. " + Takeover.AFTER_A_LOSS);
                         }
                         return retry(shard, attempt);
                     });

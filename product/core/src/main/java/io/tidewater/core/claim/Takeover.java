@@ -1,5 +1,7 @@
 package io.tidewater.core.claim;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.Environment;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
@@ -15,6 +17,9 @@ import org.jspecify.annotations.Nullable;
 
 /** One attempt to become a shard's owner: replay, claim, and make sure that the claim is real (rules R3 and R4). */
 public final class Takeover {
+    static final String AFTER_A_LOSS =
+            "Put the missing objects back, or stop every node and run `tidewater accept-loss`";
+
     private static final Duration SECOND_THOUGHT = Duration.ofMillis(100);
 
     /** What to do about the claim that a shard already has. It decides who tries, never who owns. */
@@ -46,18 +51,31 @@ public final class Takeover {
     private final LogRecord.Claim mine;
     private final long servedEpoch;
     private final Judge judge;
+    private final Witness witness;
+    private final CompletableFuture<Void> marksRead;
     private long judgedEpoch = -1;
     private long judgedSinceNanos;
 
+    /** How far the log was known to have reached before the present replay began, once a replay has fallen short. */
+    private long owed;
+
     /** @param servedEpoch the last epoch at which this run of the node served the shard, or 0 */
     public Takeover(
-            Environment env, Replay replay, ShardId shard, LogRecord.Claim mine, long servedEpoch, Judge judge) {
+            Environment env,
+            Replay replay,
+            Witness witness,
+            ShardId shard,
+            LogRecord.Claim mine,
+            long servedEpoch,
+            Judge judge) {
         this.env = env;
         this.replay = replay;
         this.shard = shard;
         this.mine = mine;
         this.servedEpoch = servedEpoch;
         this.judge = judge;
+        this.witness = witness;
+        this.marksRead = witness.readMarks(shard);
     }
 
     /** Completes on the loop. If it fails, a claim may still land, and a later attempt will find it. */
@@ -72,7 +90,9 @@ public final class Takeover {
 
     /** Goes on from a replay that was begun elsewhere. */
     public CompletableFuture<Outcome> runFrom(CompletableFuture<Replay.Result> loaded) {
-        return env.loop().resume(loaded.thenCompose(this::saveInherited)).thenCompose(this::decide);
+        return env.loop()
+                .resume(marksRead.thenCompose(_ -> loaded).thenCompose(this::saveInherited))
+                .thenCompose(this::decide);
     }
 
     /** A child's log is meaningless without its first state, so that is stored before any claim. */
@@ -92,6 +112,14 @@ public final class Takeover {
         if (manifest.isSplit()) {
             return CompletableFuture.completedFuture(new FoundSplit());
         }
+        if (owed == 0 && manifest.position() < witness.reached(shard)) {
+            // Usually the replay is only older than the news.
+            owed = witness.reached(shard);
+            return run();
+        }
+        if (manifest.position() < owed) {
+            return unlessOvertaken(replayed, () -> refuse(manifest));
+        }
         if (mine.equals(last) && manifest.epoch() > servedEpoch) {
             return unlessOvertaken(
                     replayed, () -> CompletableFuture.completedFuture(new Won(manifest, replayed.snapshotPosition())));
@@ -108,6 +136,16 @@ public final class Takeover {
             case DISPLACE ->
                 manifest.endsWithFence() ? unlessOvertaken(replayed, () -> claim(replayed)) : claim(replayed);
         };
+    }
+
+    /** Serving it would pass the loss off as a shorter history, and overwrite the heartbeats that show otherwise. */
+    private CompletableFuture<Outcome> refuse(Manifest manifest) {
+        return env.loop().resume(witness.keep(shard.name(), owed)).thenApply(_ -> {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    "the log in " + Keys.logOf(shard) + " ends at position " + manifest.position()
+                            + ", but had reached " + owed + ". " + AFTER_A_LOSS);
+        });
     }
 
     private CompletableFuture<Outcome> unlessOvertaken(

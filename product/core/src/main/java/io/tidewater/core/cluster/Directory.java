@@ -13,9 +13,11 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +36,8 @@ public final class Directory {
      */
     public record Orphan(ShardId shard, String taker, Duration overdue) {}
 
+    private static final Duration REST = Duration.ofSeconds(30);
+
     private static final Comparator<Holder> CREDIBILITY = Comparator.<Holder, Boolean>comparing(
                     holder -> holder.node().storeReachable())
             .thenComparing(holder -> holder.shard().serving())
@@ -43,20 +47,30 @@ public final class Directory {
     private final Scheduler loop;
     private final Timing timing;
     private final Map<ShardId, Holder> lastHolders = new HashMap<>();
+    private final Map<ShardId, Long> lastLoads = new HashMap<>();
     private final Map<ShardId, Long> takeAtNanos = new HashMap<>();
     private final Map<CompletableFuture<Reply>, List<Route>> doubters = new LinkedHashMap<>();
     private Map<String, Holder> holders = Map.of();
     private Map<String, Route> routesByShard = Map.of();
     private Reply.Routes routes = new Reply.Routes(List.of(), List.of());
     private List<Orphan> orphans = List.of();
+    private long patientUntilNanos;
+    private long changedNanos;
 
     public Directory(ShardMap map, Scheduler loop, Timing timing) {
         this.map = map;
         this.loop = loop;
         this.timing = timing;
+        this.changedNanos = loop.nanoTime();
+        this.patientUntilNanos = loop.nanoTime();
     }
 
-    public void update(List<NodeStatus> live, Placement placement) {
+    /** No shard is dealt for this long. */
+    public void awaitOwners(Duration patience) {
+        patientUntilNanos = loop.nanoTime() + patience.toNanos();
+    }
+
+    public void update(List<NodeStatus> live, Heirs heirs) {
         holders = new HashMap<>();
         for (NodeStatus node : live) {
             for (ShardStatus shard : node.shards()) {
@@ -69,14 +83,21 @@ public final class Directory {
             Holder holder = holders.get(shard.name());
             if (holder != null && holder.node().storeReachable()) {
                 lastHolders.put(shard, holder);
+                if (holder.shard().serving()) {
+                    lastLoads.put(shard, holder.shard().load());
+                }
                 takeAtNanos.remove(shard);
             } else {
                 unheld.add(shard);
                 takeAtNanos.computeIfAbsent(
-                        shard, _ -> loop.nanoTime() + graceFor(shard, live).toNanos());
+                        shard,
+                        _ -> loop.nanoTime()
+                                + Math.max(
+                                        patientUntilNanos - loop.nanoTime(),
+                                        graceFor(shard, live).toNanos()));
             }
         }
-        Map<ShardId, String> dealt = placement.deal(unheld);
+        Map<ShardId, String> dealt = deal(unheld, heirs);
         orphans = dealt.entrySet().stream()
                 .map(deal -> new Orphan(
                         deal.getKey(),
@@ -84,6 +105,36 @@ public final class Directory {
                         Duration.ofNanos(loop.nanoTime() - takeAtNanos.getOrDefault(deal.getKey(), 0L))))
                 .toList();
         publish(dealt, live);
+    }
+
+    private Map<ShardId, String> deal(List<ShardId> unheld, Heirs heirs) {
+        var estates = new IdentityHashMap<NodeStatus, Map<String, String>>();
+        var takers = new HashMap<String, String>();
+        var strays = new ArrayList<String>();
+        for (ShardId shard : unheld) {
+            Holder last = lastHolders.get(shard);
+            String heir = last == null
+                    ? null
+                    : estates.computeIfAbsent(last.node(), heirs::of).get(shard.name());
+            if (heir == null) {
+                strays.add(shard.name());
+            } else {
+                takers.put(shard.name(), heir);
+            }
+        }
+        takers.putAll(heirs.ofStrays(strays));
+        var dealt = new LinkedHashMap<ShardId, String>();
+        unheld.forEach(
+                shard -> Optional.ofNullable(takers.get(shard.name())).ifPresent(taker -> dealt.put(shard, taker)));
+        return dealt;
+    }
+
+    /** The load that the shard was last known to have, or half of its parent's. */
+    public long lastLoadOf(ShardId shard) {
+        Long own = lastLoads.get(shard);
+        return own != null
+                ? own
+                : shard.parent(map.roots()).map(this::lastLoadOf).orElse(0L) / 2;
     }
 
     /** A live node that lets a shard go has usually passed it on, and news of the taker is on its way. */
@@ -115,6 +166,7 @@ public final class Directory {
                 live.stream().map(NodeStatus::address).toList());
         if (!next.equals(routes)) {
             routes = next;
+            changedNanos = loop.nanoTime();
             routesByShard = fresh;
             doubters.entrySet().stream()
                     .filter(doubter -> replaces(doubter.getValue()))
@@ -134,6 +186,11 @@ public final class Directory {
 
     public @Nullable Holder holderOf(ShardId shard) {
         return holders.get(shard.name());
+    }
+
+    /** Whether no route has changed for as long as a load takes to show. */
+    public boolean isAtRest() {
+        return loop.nanoTime() - changedNanos > REST.toNanos();
     }
 
     public List<Orphan> orphans() {

@@ -17,7 +17,7 @@ public record Heartbeat(NodeStatus status, int restarts) {
         return Envelope.HEARTBEAT.write(this);
     }
 
-    static CompletableFuture<Optional<Heartbeat>> fetch(ObjectStore store, String address) {
+    public static CompletableFuture<Optional<Heartbeat>> fetch(ObjectStore store, String address) {
         String key = Keys.heartbeat(address);
         return store.find(key)
                 .thenApply(found -> found.map(bytes -> Envelope.HEARTBEAT.read(key, bytes, Heartbeat.class)));

@@ -1,14 +1,18 @@
 package io.tidewater.core.cluster;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Environment;
+import io.tidewater.core.claim.Witness;
 import io.tidewater.core.layout.Keys;
+import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -19,11 +23,13 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Which nodes are alive, and what they say. Nodes ping each other. A peer is dead when nothing listens at its address,
+ * Which nodes are alive, and what they say. A node watches its neighbours on the {@link Ring} closely, and pings
+ * the others in turn, so its work does not grow with the cluster. A peer is dead when nothing listens at its address,
  * or when it is silent and its heartbeat is seen not to move; so a cut between peers starts no duel. Runs on the loop.
  */
 public final class Membership {
@@ -35,12 +41,18 @@ public final class Membership {
     private final Timing timing;
     private final Supplier<NodeStatus> ownStatus;
     private final Runnable onChange;
+    private final Witness witness;
     private final TreeMap<String, Peer> peers = new TreeMap<>();
     private int restarts;
+    private List<String> formerShards = List.of();
+    private boolean ringChanged;
+    private long latenessNanos;
+    private long slownessNanos;
     private long lastTickNanos;
     private long lastHeartbeatNanos;
     private long nextDiscoveryNanos;
     private long connectedNanos;
+    private boolean joined;
     private boolean left;
 
     /** @param onChange called when a peer dies, or says something new about which shards it has */
@@ -52,6 +64,7 @@ public final class Membership {
         this.timing = timing;
         this.ownStatus = ownStatus;
         this.onChange = onChange;
+        this.witness = new Witness(env.store());
     }
 
     /** Announces this node and finds the others. Gives the count of its recent restarts. */
@@ -63,19 +76,46 @@ public final class Membership {
                                             < timing.oblivion().toMillis())
                             .map(beat -> beat.restarts() + 1)
                             .orElse(0);
-                    return beat().exceptionally(_ -> null);
+                    last.ifPresent(beat -> formerShards = beat.status().shards().stream()
+                            .filter(ShardStatus::serving)
+                            .map(ShardStatus::id)
+                            .toList());
+                    return last.map(beat -> keepEvidence(beat.status())).orElseGet(Futures::done);
                 })
+                .thenCompose(_ -> beat().exceptionally(_ -> null))
                 .thenCompose(_ -> discover())
                 .thenApply(_ -> {
                     lastTickNanos = loop.nanoTime();
                     connectedNanos = lastTickNanos;
+                    joined = true;
                     return restarts;
                 });
     }
 
     public CompletableFuture<Void> leave() {
         left = true;
-        return env.store().delete(List.of(Keys.heartbeat(address)));
+        return Futures.done()
+                .thenComposeAsync(_ -> joined ? keepEvidence(ownStatus.get()) : Futures.done(), loop)
+                .thenCompose(_ -> env.store().delete(List.of(Keys.heartbeat(address))));
+    }
+
+    /** A bucket that is down must not keep the node from starting or stopping. */
+    private CompletableFuture<Void> keepEvidence(NodeStatus status) {
+        return loop.cancelAfter(timing.failureTimeout(), witness.keep(status)).handleAsync((_, _) -> null, loop);
+    }
+
+    public Witness witness() {
+        return witness;
+    }
+
+    /** The shards that the last run of this node was serving when it died. */
+    public List<String> formerShards() {
+        return formerShards;
+    }
+
+    /** How late the last tick came, which is how long tasks queue for the loop. */
+    public Duration lateness() {
+        return Duration.ofNanos(latenessNanos);
     }
 
     public void tick() {
@@ -85,10 +125,17 @@ public final class Membership {
             peers.values().stream().filter(peer -> !peer.dead).forEach(peer -> peer.aliveNanos = now);
             connectedNanos = now;
         }
+        latenessNanos = Math.max(0, now - lastTickNanos - timing.tick().toNanos());
+        slownessNanos = Math.max(
+                slownessNanos - slownessNanos / 8,
+                Math.min(latenessNanos, timing.suspicion().toNanos()));
         lastTickNanos = now;
+        if (ringChanged) {
+            chooseWatched();
+        }
         List<Peer> suspects = peers.values().stream().filter(this::isSuspect).toList();
-        int dead = (int) suspects.stream().filter(peer -> peer.dead).count();
-        boolean anySuspect = suspects.size() > dead;
+        int far = (int) suspects.stream().filter(peer -> !peer.watched).count();
+        boolean anySuspect = suspects.size() > far;
         for (Peer peer : List.copyOf(peers.values())) {
             if (peer.pinging || peer.ticksUnanswered > 0) {
                 peer.ticksUnanswered++;
@@ -96,13 +143,13 @@ public final class Membership {
             if (!peer.pinging && now - peer.nextPingNanos >= 0) {
                 ping(peer);
             }
-            if (isSuspect(peer) && !peer.reading && now - peer.nextReadNanos >= 0) {
-                readHeartbeat(peer, peer.dead ? dead : suspects.size() - dead);
+            if ((isSuspect(peer) || lacksLastWord(peer)) && !peer.reading && now - peer.nextReadNanos >= 0) {
+                readHeartbeat(peer, far);
             }
         }
         if (!left
                 && now - lastHeartbeatNanos
-                        >= (anySuspect ? timing.quickHeartbeat(peers.size()) : timing.slowHeartbeat()).toNanos()) {
+                        >= (anySuspect ? timing.quickHeartbeat() : timing.slowHeartbeat()).toNanos()) {
             beat();
         }
         if (now - nextDiscoveryNanos >= 0) {
@@ -111,6 +158,38 @@ public final class Membership {
         if (reachesMost()) {
             connectedNanos = now;
         }
+    }
+
+    /** The neighbours among all nodes, who are the heirs, and the nearest live ones in case those have all died. */
+    private void chooseWatched() {
+        ringChanged = false;
+        List<String> live = peers.values().stream()
+                .filter(peer -> !peer.dead)
+                .map(peer -> peer.address)
+                .toList();
+        var everyone = new Ring(Stream.concat(live.stream(), deadPeers().stream()));
+        var living = new Ring(live.stream());
+        Set<String> neighbours = Stream.of(
+                        everyone.after(address, Ring.REACH),
+                        everyone.before(address, Ring.REACH),
+                        living.after(address, Ring.REACH / 2),
+                        living.before(address, Ring.REACH / 2))
+                .flatMap(List::stream)
+                .collect(Collectors.toSet());
+        for (Peer peer : peers.values()) {
+            boolean watched = !peer.dead && neighbours.contains(peer.address);
+            if (watched && !peer.watched) {
+                peer.nextPingNanos = lastTickNanos;
+                peer.reachedNanos = isSuspect(peer) ? peer.reachedNanos : lastTickNanos;
+            }
+            peer.watching &= watched;
+            peer.watched = watched;
+        }
+    }
+
+    /** The heartbeat of a node that died before this one met it shows how far its logs had come. */
+    private static boolean lacksLastWord(Peer peer) {
+        return peer.dead && peer.status == null && !peer.everRead;
     }
 
     /** The last status of each live peer, in order of address. */
@@ -132,13 +211,24 @@ public final class Membership {
 
     /** Whether every known peer has been heard from or given up on. */
     public boolean isComplete() {
-        return peers.values().stream().allMatch(peer -> peer.dead || peer.status != null);
+        return peers.values().stream().allMatch(peer -> peer.dead ? !lacksLastWord(peer) : peer.status != null);
     }
 
     /** Whether the peer answers pings. */
     public boolean reaches(String peerAddress) {
         Peer peer = peers.get(peerAddress);
         return peer != null && peer.everReached && !peer.dead && !isSuspect(peer);
+    }
+
+    /** Whether the peer has answered just now. If not it is pinged, so ask again at the next tick. */
+    public boolean confirms(String peerAddress) {
+        Peer peer = peerAt(peerAddress);
+        boolean fresh = reaches(peerAddress)
+                && loop.nanoTime() - peer.reachedNanos <= timing.suspicion().toNanos();
+        if (!fresh) {
+            pingUnlessPinging(peer);
+        }
+        return fresh;
     }
 
     /** Whether a ping has gone unanswered for longer than a collection usually takes. It is a reason to prepare, not to act. */
@@ -167,24 +257,45 @@ public final class Membership {
         }
     }
 
-    /** Tells every peer this node's status now, rather than at the next ping. */
+    /** Tells every peer this node's status ahead of its next ping: a watcher at once, and the others a few changes at a time. */
     public void announce() {
-        List.copyOf(peers.values()).stream().filter(peer -> !peer.dead).forEach(this::pingUnlessPinging);
+        for (Peer peer : List.copyOf(peers.values())) {
+            if (peer.watched) {
+                pingUnlessPinging(peer);
+            } else if (!peer.dead) {
+                long soon = peer.pingedNanos + timing.suspicion().toNanos();
+                peer.nextPingNanos = soon - peer.nextPingNanos < 0 ? soon : peer.nextPingNanos;
+            }
+        }
     }
 
     private void pingUnlessPinging(Peer peer) {
-        if (!peer.pinging) {
+        if (peer.pinging) {
+            peer.nextPingNanos = loop.nanoTime();
+        } else {
             ping(peer);
         }
     }
 
     private Peer peerAt(String peerAddress) {
+        ringChanged |= !peers.containsKey(peerAddress);
         return peers.computeIfAbsent(peerAddress, _ -> new Peer(peerAddress, loop.nanoTime()));
     }
 
     private boolean isSuspect(Peer peer) {
         return loop.nanoTime() - peer.reachedNanos
-                > timing.suspicion().plus(timing.pingLag(peers.size())).toNanos();
+                > timing.suspicion().toNanos()
+                        + pingInterval(peer).toNanos()
+                        - timing.tick().toNanos();
+    }
+
+    private Duration pingInterval(Peer peer) {
+        return peer.watched ? timing.tick() : timing.farPingInterval(peers.size());
+    }
+
+    /** A node that is itself slow may be the reason that it hears nothing, so it accuses later. */
+    private long silenceNanos(Peer peer) {
+        return (peer.watching ? timing.failureTimeout() : timing.strangerTimeout()).toNanos() + 4 * slownessNanos;
     }
 
     /** Of two equal sides of a cut, the one with the lowest address counts as the larger. */
@@ -202,9 +313,11 @@ public final class Membership {
         }
         NodeStatus before = peer.dead ? null : peer.status;
         peer.note(status);
+        witness.saw(status);
         peer.aliveNanos = loop.nanoTime();
         if (peer.dead) {
             peer.dead = false;
+            ringChanged = true;
             peer.nextPingNanos = peer.aliveNanos;
         }
         if (before == null || !sameClaims(before, status)) {
@@ -214,6 +327,8 @@ public final class Membership {
 
     private static boolean sameClaims(NodeStatus a, NodeStatus b) {
         return a.run().equals(b.run())
+                && a.steady() == b.steady()
+                && Placement.isAble(a) == Placement.isAble(b)
                 && a.shards().size() == b.shards().size()
                 && IntStream.range(0, a.shards().size())
                         .allMatch(i ->
@@ -224,9 +339,12 @@ public final class Membership {
 
     private void ping(Peer peer) {
         peer.pinging = true;
+        peer.pingedNanos = loop.nanoTime();
         // Half a tick early, so that a ping that is due at a tick is not put off to the next.
         peer.nextPingNanos = loop.nanoTime()
-                + (peer.dead ? timing.failureTimeout() : timing.pingInterval(peers.size())).toNanos()
+                + Math.max(
+                        pingInterval(peer).toNanos(),
+                        peer.dead ? timing.failureTimeout().toNanos() : 0)
                 - timing.tick().toNanos() / 2;
         CompletableFuture<List<Reply>> sent = loop.cancelAfter(
                 timing.failureTimeout(), env.transport().send(peer.address, List.of(new Call.Ping(ownStatus.get()))));
@@ -238,6 +356,7 @@ public final class Membership {
                             && replies.getFirst() instanceof Reply.Pong pong
                             && pong.status().address().equals(peer.address)) {
                         peer.everReached = true;
+                        peer.watching = peer.watched;
                         peer.reachedNanos = loop.nanoTime();
                         heard(pong.status());
                     } else if (failure != null
@@ -257,17 +376,21 @@ public final class Membership {
     }
 
     /** Only a read that began after the timeout, and succeeded, shows that a heartbeat has stopped. */
-    private void readHeartbeat(Peer peer, int watched) {
+    private void readHeartbeat(Peer peer, int farSuspects) {
         long began = loop.nanoTime();
         peer.reading = true;
         peer.nextReadNanos = began
-                + Math.max(
-                        (peer.dead ? timing.slowHeartbeat() : timing.tick().dividedBy(2)).toNanos(),
-                        timing.heartbeatReadSpacing(peers.size(), watched).toNanos());
+                + (peer.watched
+                        ? timing.tick().toNanos() / 2
+                        : Math.max(
+                                timing.slowHeartbeat().toNanos(),
+                                timing.heartbeatReadSpacing(peers.size(), farSuspects)
+                                        .toNanos()));
         Heartbeat.fetch(env.store(), peer.address)
                 .whenCompleteAsync(
                         (found, failure) -> {
                             peer.reading = false;
+                            peer.everRead = true;
                             if (failure != null
                                     && TidewaterException.from(failure).code() != ErrorCode.CORRUPT) {
                                 return;
@@ -276,9 +399,7 @@ public final class Membership {
                                     && found.isPresent()
                                     && peer.isNews(found.get().status())) {
                                 heartbeatMoved(peer, found.get().status());
-                            } else if (began - peer.aliveNanos
-                                    > (peer.everReached ? timing.silence(peers.size()) : timing.strangerTimeout())
-                                            .toNanos()) {
+                            } else if (began - peer.aliveNanos > silenceNanos(peer)) {
                                 declareDead(peer, "it is silent and its heartbeat has stopped");
                             }
                         },
@@ -289,6 +410,7 @@ public final class Membership {
     private void heartbeatMoved(Peer peer, NodeStatus status) {
         if (++peer.movedHeartbeats < 2 && peer.dead) {
             peer.note(status);
+            witness.saw(status);
         } else {
             hear(peer, status);
         }
@@ -298,6 +420,7 @@ public final class Membership {
         if (!peer.dead) {
             LOG.info("node {} counts as dead: {}", peer.address, why);
             peer.dead = true;
+            ringChanged = true;
             onChange.run();
         }
     }
@@ -317,7 +440,7 @@ public final class Membership {
                                     keys.stream().map(Keys::addressOf).collect(Collectors.toCollection(TreeSet::new));
                             listed.remove(address);
                             listed.forEach(this::peerAt);
-                            peers.values().removeIf(peer -> peer.dead && !listed.contains(peer.address));
+                            ringChanged |= peers.values().removeIf(peer -> peer.dead && !listed.contains(peer.address));
                             List<String> forgotten = peers.values().stream()
                                     .filter(peer -> peer.dead
                                             && loop.nanoTime() - peer.aliveNanos

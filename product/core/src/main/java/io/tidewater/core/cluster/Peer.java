@@ -16,12 +16,22 @@ final class Peer {
     boolean dead;
     boolean everReached;
 
+    /** It is a neighbour on the ring, and is pinged at every tick. */
+    boolean watched;
+
+    /** It has answered since it became a neighbour, so it is taken to watch this node too. */
+    boolean watching;
+
+    /** Its heartbeat has been read, or could not be. */
+    boolean everRead;
+
     /** When it last answered a ping. */
     long reachedNanos;
 
     /** When it last showed any sign of life. */
     long aliveNanos;
 
+    long pingedNanos;
     long nextPingNanos;
     long nextReadNanos;
     boolean pinging;
@@ -40,6 +50,7 @@ final class Peer {
         this.address = address;
         this.reachedNanos = now;
         this.aliveNanos = now;
+        this.pingedNanos = now;
         this.nextPingNanos = now;
         this.nextReadNanos = now;
     }

@@ -4,19 +4,14 @@ import java.time.Duration;
 
 /** The intervals of failure detection, all in proportion to the one setting. They choose when to act (rule R7). */
 public record Timing(Duration failureTimeout) {
-    /** How often a node looks round, and in a small cluster pings each peer. */
+    /** How often a node looks round, and pings the peers that it watches. */
     public Duration tick() {
         return failureTimeout.dividedBy(12);
     }
 
-    /** In a large cluster pings are spread out, so that a node sends a few hundred a second at most. */
-    Duration pingInterval(int peers) {
-        return tick().multipliedBy(1 + peers / 16);
-    }
-
-    /** How much later than in a small cluster a node may notice that a peer has gone quiet. */
-    Duration pingLag(int peers) {
-        return pingInterval(peers).minus(tick());
+    /** Between pings of a peer that is not watched. A node sends four of those a tick, however many peers it has. */
+    Duration farPingInterval(int peers) {
+        return tick().multipliedBy(1 + peers / 4);
     }
 
     /** With pings unanswered this long, both sides turn to heartbeats. */
@@ -24,22 +19,17 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.dividedBy(3);
     }
 
-    /** How long a peer may show no sign of life. The last sign may be a lag old, and it may notice a cut a lag late. */
-    Duration silence(int peers) {
-        return failureTimeout.plus(pingLag(peers).multipliedBy(2));
+    /** While a watcher may be relying on it. */
+    Duration quickHeartbeat() {
+        return failureTimeout.dividedBy(6);
     }
 
-    /** While any peer may be relying on it. Every node may be beating this fast at once. */
-    Duration quickHeartbeat(int peers) {
-        return failureTimeout.dividedBy(6).plus(pingLag(peers).dividedBy(2));
+    /** Every node may be reading the heartbeats of peers that it does not watch, and together they must stay under about 2,000 reads a second. */
+    Duration heartbeatReadSpacing(int peers, int suspects) {
+        return failureTimeout.multipliedBy((long) peers * suspects).dividedBy(2400);
     }
 
-    /** Every node may be reading the same heartbeats, and together they must stay under about 2,000 reads a second. */
-    Duration heartbeatReadSpacing(int peers, int watched) {
-        return failureTimeout.multipliedBy((long) peers * watched).dividedBy(2400);
-    }
-
-    /** Otherwise: three nodes then cost under two cents an hour. */
+    /** While nobody is suspect. Three nodes then cost under two cents an hour. */
     Duration slowHeartbeat() {
         return failureTimeout.multipliedBy(5).dividedBy(2);
     }
@@ -48,7 +38,7 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.multipliedBy(8);
     }
 
-    /** A peer that has never been reached may not know of this node, and so may be beating slowly. */
+    /** A peer that does not watch this node does not notice a cut between them, and so may be beating slowly. */
     Duration strangerTimeout() {
         return slowHeartbeat().plus(failureTimeout.multipliedBy(2));
     }

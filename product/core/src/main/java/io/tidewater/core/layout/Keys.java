@@ -13,6 +13,7 @@ public final class Keys {
     public static final String UPLOADS = "objects/";
     public static final String TRASH = "trash/";
 
+    private static final String MARKS = "/marks/";
     private static final int DIGITS = 12;
     private static final int TIME_DIGITS = 15;
 
@@ -33,6 +34,28 @@ public final class Keys {
 
     public static String log(ShardId shard, long position) {
         return logOf(shard) + padded(position, DIGITS);
+    }
+
+    /** The marks of a first shard and all its descendants, given the name of any of them. */
+    public static String marksOfRoot(String shard) {
+        return SHARDS + ShardId.rootOf(shard) + MARKS;
+    }
+
+    public static String marksOf(String shard) {
+        return marksOfRoot(shard) + shard + "/";
+    }
+
+    /** An empty object, which shows that the shard's log once reached this position. */
+    public static String mark(String shard, long position) {
+        return marksOf(shard) + padded(position, DIGITS);
+    }
+
+    public static boolean isMark(String key) {
+        return key.startsWith(SHARDS) && key.contains(MARKS);
+    }
+
+    public static String shardOfMark(String key) {
+        return key.substring(key.indexOf(MARKS) + MARKS.length(), key.lastIndexOf('/'));
     }
 
     public static String snapshotsOf(ShardId shard) {

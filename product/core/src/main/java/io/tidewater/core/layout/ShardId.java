@@ -33,6 +33,11 @@ public record ShardId(String name, long start, long end) {
         return shard;
     }
 
+    /** The share of the hash space that the shard with this name has. */
+    public static double shareOf(String name, int roots) {
+        return Math.scalb(1.0 / roots, ROOT_DIGITS - name.length());
+    }
+
     public List<ShardId> children() {
         long middle = (start + end) / 2;
         return List.of(new ShardId(name + "a", start, middle), new ShardId(name + "b", middle, end));
@@ -49,6 +54,10 @@ public record ShardId(String name, long start, long end) {
     }
 
     public String rootName() {
+        return rootOf(name);
+    }
+
+    static String rootOf(String name) {
         return name.substring(0, ROOT_DIGITS);
     }
 

@@ -6,7 +6,6 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
-import io.tidewater.core.layout.Keys;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
@@ -57,11 +56,13 @@ public final class ShardLog {
     private final Manifest manifest;
     private final Environment env;
     private final Counters counters;
+    private final Continuity continuity;
     private final Supplier<Duration> gather;
     private final Deque<Entry> waiting = new ArrayDeque<>();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
     private List<Entry> sending = List.of();
     private Scheduler.@Nullable Timer wakeUp;
+    private String whyClosed = "";
     private boolean ending;
     private boolean flushQueued;
     private int urgent;
@@ -75,6 +76,7 @@ public final class ShardLog {
         this.manifest = manifest;
         this.env = env;
         this.counters = counters;
+        this.continuity = new Continuity(env, manifest.shard(), manifest.position());
         this.gather = gather;
         this.nextSendNanos = env.loop().nanoTime();
         this.behindUntilNanos = nextSendNanos;
@@ -135,10 +137,11 @@ public final class ShardLog {
     }
 
     /** Stops writing and tells everyone who waits. */
-    public void close() {
+    public void close(String why) {
         if (isClosed()) {
             return;
         }
+        whyClosed = why;
         var abandoned = new ArrayList<>(sending);
         abandoned.addAll(waiting);
         waiting.clear();
@@ -146,6 +149,10 @@ public final class ShardLog {
         closed.complete(null);
         TidewaterException moved = moved();
         abandoned.forEach(entry -> entry.outcome().completeExceptionally(moved));
+    }
+
+    public String whyClosed() {
+        return whyClosed;
     }
 
     public boolean isClosed() {
@@ -256,25 +263,23 @@ public final class ShardLog {
 
     /** A position is never skipped: after an unknown outcome the same bytes go again. */
     private void store(LogObject object, byte[] bytes) {
-        env.store()
-                .create(Keys.log(manifest.shard(), object.position()), bytes)
+        continuity
+                .create(object.position(), bytes)
                 .handleAsync(
                         (rival, failure) -> {
                             if (isClosed()) {
                                 return null;
                             }
-                            if (failure != null) {
+                            if (failure != null && TidewaterException.from(failure) instanceof Continuity.Broken lost) {
+                                close(String.valueOf(lost.getMessage()));
+                            } else if (failure != null) {
                                 LOG.warn(
                                         "shard {} cannot write its log: {}",
                                         manifest.shard(),
                                         TidewaterException.from(failure).getMessage());
                                 env.loop().schedule(RETRY_PAUSE, () -> store(object, bytes));
                             } else if (rival.isPresent()) {
-                                LOG.info(
-                                        "shard {} was claimed by another node at position {}",
-                                        manifest.shard(),
-                                        object.position());
-                                close();
+                                close("another node claimed it at position " + object.position());
                             } else {
                                 counted(object);
                             }
@@ -297,7 +302,7 @@ public final class ShardLog {
             entry.outcome().complete(entry.record() == null ? new Reply.Done() : outcomes.next());
         }
         if (stored.getFirst().record() instanceof LogRecord.Fence) {
-            close();
+            close("its log has ended");
         }
         arrangeFlush();
     }
@@ -305,7 +310,7 @@ public final class ShardLog {
     /** The manifest may be half changed, so nothing more is answered from it. */
     private @Nullable Void halt(Throwable broken) {
         LOG.error("shard {} stops on a broken invariant", manifest.shard(), broken);
-        close();
+        close("it broke an invariant");
         return null;
     }
 }

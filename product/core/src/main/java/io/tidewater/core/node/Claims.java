@@ -4,24 +4,21 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Counters;
+import io.tidewater.core.Stalls;
 import io.tidewater.core.claim.Replay;
 import io.tidewater.core.claim.Takeover;
-import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
-import io.tidewater.core.cluster.Placement;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.shard.NodeResources;
-import io.tidewater.core.shard.Request;
 import io.tidewater.core.shard.Shard;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -37,63 +34,65 @@ import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The shards that this node serves, is taking or is giving up, and the calls that wait on them. Runs on the loop. */
+/**
+ * The shards that this node has to do with, and every change in their lives. Runs on the loop.
+ *
+ * <pre>
+ * (absent) -> Taking    it is this node's turn, it was handed the shard, or it has split the parent
+ * Taking   -> Serving   the claim is real
+ * Taking   -> Refused   the shard cannot be read; from there to Serving, or if the cause may be this node's to (absent)
+ * Taking   -> (absent)  the shard has a live owner, or has split
+ * Serving  -> Leaving   it is being handed over
+ * Serving  -> (absent)  it has split, or was lost
+ * Leaving  -> (absent)  the successor has been told
+ * </pre>
+ */
 final class Claims {
     private static final Logger LOG = LoggerFactory.getLogger(Claims.class);
-
-    /** Calls wait this many failure timeouts for a shard that is changing hands before they are told to come back. */
-    private static final int HOLD_TIMEOUTS = 3;
 
     /** Beyond this many shards a node gathers for longer, so that its log writes do not grow with them. */
     private static final int SHARDS_AT_FULL_PACE = 6;
 
-    /** What the rest of the node needs to know. */
-    interface Listener {
-        /** The node's shards have changed. */
-        void changed();
+    /** Where a shard stands on this node. */
+    sealed interface State {}
 
-        void heard(NodeStatus peer);
+    record Taking() implements State {}
+
+    /** It stays here, so that its calls and the status name the cause, and other nodes do not churn. */
+    record Refused(TidewaterException cause) implements State {}
+
+    /** Its log is open, except while it writes a split. */
+    record Serving(Shard shard) implements State {}
+
+    record Leaving(Shard shard, String successor) implements State {}
+
+    /** What the rest of the node needs to know, and to say. */
+    interface Listener {
+        /** The shard has a new state, or none. */
+        void changed(ShardId shard);
 
         /** Another node took a shard without asking. */
         void lost();
 
-        /** A call that this node can no longer serve or hold. */
-        void reroute(Request request);
-
-        /** Answers {@code moved}, even if the shard is here again. */
-        void sendBack(Request request);
-
-        Takeover.Verdict judge(ShardId shard, LogRecord.@Nullable Claim claim, Duration waited);
+        long lastLoadOf(ShardId shard);
     }
 
     private interface Start {
         CompletableFuture<Takeover.Outcome> run(Takeover takeover);
     }
 
-    /** One shard: being taken while {@code shard} is absent, and being given up once its log is no longer open. */
-    private static final class Slot {
-        final List<Request> held = new ArrayList<>();
-
-        @Nullable
-        Shard shard;
-
-        @Nullable
-        TidewaterException problem;
-
-        /** The node that is asked to take the shard, although the log does not name it. */
-        @Nullable
-        String shedTo;
-    }
-
     private final LogRecord.Claim mine;
     private final NodeResources node;
     private final Scheduler loop;
+    private final Duration timeout;
     private final ShardMap map;
+    private final Membership membership;
     private final Replay replay;
     private final Standby standby;
     private final Transport peers;
     private final Listener listener;
-    private final TreeMap<ShardId, Slot> slots = new TreeMap<>(Comparator.comparing(ShardId::name));
+    private final TreeMap<ShardId, State> states = new TreeMap<>(Comparator.comparing(ShardId::name));
+    private final Map<ShardId, Stalls.Work> changing = new HashMap<>();
 
     /** Rule R4: a claim is served under at most once. */
     private final Map<ShardId, Long> servedEpochs = new HashMap<>();
@@ -108,29 +107,40 @@ final class Claims {
         this.mine = mine;
         this.node = node;
         this.loop = node.env().loop();
+        this.timeout = node.settings().failureTimeout();
         this.map = map;
+        this.membership = membership;
         this.replay = new Replay(node.env().store(), node.env().background(), map.roots());
         this.standby = new Standby(mine.address(), node, map, membership, replay, () -> node.isHurried() || !isQuiet());
         this.peers = peers;
         this.listener = listener;
     }
 
-    boolean has(ShardId shard) {
-        return slots.containsKey(shard);
+    Standby standby() {
+        return standby;
+    }
+
+    @Nullable
+    State stateOf(ShardId shard) {
+        return states.get(shard);
     }
 
     /** Whether no shard is changing hands here. */
     boolean isQuiet() {
         return served().size()
-                == slots.values().stream().filter(slot -> slot.problem == null).count();
+                == states.values().stream()
+                        .filter(state -> !(state instanceof Refused))
+                        .count();
     }
 
     List<Shard> served() {
-        return slots.values().stream()
-                .map(slot -> slot.shard)
-                .filter(Objects::nonNull)
-                .filter(shard -> shard.log().isOpen())
-                .toList();
+        var served = new ArrayList<Shard>();
+        for (State state : states.values()) {
+            if (state instanceof Serving(Shard shard) && shard.log().isOpen()) {
+                served.add(shard);
+            }
+        }
+        return served;
     }
 
     Optional<Shard> served(String name) {
@@ -141,76 +151,21 @@ final class Claims {
 
     List<ShardStatus> statuses() {
         var statuses = new ArrayList<ShardStatus>();
-        slots.forEach((id, slot) -> statuses.add(
-                slot.shard != null && !slot.shard.log().isClosed()
-                        ? slot.shard.status()
-                        : new ShardStatus(
-                                id.name(),
-                                0,
-                                false,
-                                0,
-                                0,
-                                0,
-                                0,
-                                0,
-                                0,
-                                0,
-                                slot.problem == null ? null : slot.problem.getMessage())));
+        states.forEach((id, state) -> statuses.add(
+                switch (state) {
+                    case Serving(Shard shard) -> shard.status();
+                    case Leaving leaving ->
+                        leaving.shard().log().isClosed()
+                                ? unserved(id, null)
+                                : leaving.shard().status();
+                    case Taking _ -> unserved(id, null);
+                    case Refused(TidewaterException cause) -> unserved(id, cause.getMessage());
+                }));
         return statuses;
     }
 
-    /** Serves or holds the call, unless the shard is not here at all. */
-    boolean accept(ShardId id, Request request) {
-        Slot slot = slots.get(id);
-        if (slot == null) {
-            return false;
-        }
-        if (slot.shard != null && slot.shard.log().isOpen()) {
-            serve(slot.shard, request);
-        } else if (slot.problem != null && !slot.problem.code().retryable()) {
-            request.reply().complete(Reply.Failure.of(slot.problem));
-        } else {
-            hold(id, slot, request);
-        }
-        return true;
-    }
-
-    private void serve(Shard shard, Request request) {
-        Futures.done().thenCompose(_ -> shard.serve(request)).whenComplete((reply, failure) -> {
-            if (failure == null) {
-                request.reply().complete(reply);
-            } else if (TidewaterException.from(failure).code() == ErrorCode.MOVED) {
-                loop.execute(() -> cutShort(request));
-            } else if (request.reply().complete(Reply.Failure.of(failure))
-                    && TidewaterException.from(failure).code() == ErrorCode.INTERNAL) {
-                LOG.error("a {} call failed", request.call().getClass().getSimpleName(), failure);
-            }
-        });
-    }
-
-    /**
-     * A call that the log's end cut short starts again, unless it is an append. That may be stored, and if a second copy
-     * were refused, its sender would conclude that it is not.
-     */
-    private void cutShort(Request request) {
-        if (request.call() instanceof Call.Append) {
-            listener.sendBack(request);
-        } else {
-            listener.reroute(request);
-        }
-    }
-
-    private void hold(ShardId id, Slot slot, Request request) {
-        if (slot.held.isEmpty()) {
-            loop.schedule(node.settings().failureTimeout().multipliedBy(HOLD_TIMEOUTS), () -> {
-                var replaying = Reply.Failure.of(
-                        ErrorCode.REPLAYING,
-                        "shard " + id + " is changing owner"
-                                + (slot.problem == null ? "" : ": " + slot.problem.getMessage()));
-                takeHeld(slot).forEach(late -> late.reply().complete(replaying));
-            });
-        }
-        slot.held.add(request);
+    private ShardStatus unserved(ShardId id, @Nullable String problem) {
+        return new ShardStatus(id.name(), 0, false, 0, 0, 0, listener.lastLoadOf(id), 0, 0, 0, problem);
     }
 
     /** Starts taking the shard, unless it is here already. */
@@ -218,140 +173,128 @@ final class Claims {
         take(id, takeover -> takeover.runFrom(standby.replay(id)));
     }
 
-    /** Closes the log without the claim for a successor, which would wait behind everything that is late already. */
-    void shed(Shard shard, String taker) {
-        LOG.warn(
-                "this node's logs cannot keep up, so it gives up shard {}",
-                shard.manifest().shard());
-        node.counters().increment(Counters.Count.SHEDS);
-        Objects.requireNonNull(slots.get(shard.manifest().shard())).shedTo = taker;
-        shard.log().close();
-    }
-
-    void tick(Placement placement, Directory directory) {
-        node.rush().observe(node.pool().hasBurstUnderWay() || !isQuiet(), loop.nanoTime());
-        standby.tick(placement, directory, served());
-    }
-
-    /** Reads shards and forgets them, so that the first real takeover does not run in code that is not compiled yet. */
-    void rehearse(List<ShardId> shards) {
-        if (!shards.isEmpty()) {
-            loop.resume(replay.load(shards.getFirst())
-                            .thenAcceptAsync(
-                                    read -> read.manifest().snapshot().encode(),
-                                    node.env().background()))
-                    .thenRun(() -> rehearse(shards.subList(1, shards.size())));
-        }
+    /**
+     * Writes the successor's claim. If that is stuck behind earlier writes, which may be the reason for the move, the
+     * log is closed without it, and the successor claims the shard for itself.
+     */
+    void handOver(Shard shard, NodeStatus successor, boolean forRelief) {
+        node.counters().add(Counters.Count.SHEDS, forRelief ? 1 : 0);
+        enter(shard.manifest().shard(), new Leaving(shard, successor.address()));
+        shard.log().end(new LogRecord.Claim(successor.address(), successor.run()));
+        loop.schedule(timeout, () -> shard.log().close("the store was too slow to take its successor's claim"));
     }
 
     private void take(ShardId id, Start start) {
-        if (!has(id) && !map.isSplit(id)) {
-            var slot = new Slot();
-            slots.put(id, slot);
-            attempt(id, slot, start);
-            listener.changed();
+        if (!states.containsKey(id) && !map.isSplit(id)) {
+            enter(id, new Taking());
+            attempt(id, start);
         }
     }
 
-    private void attempt(ShardId id, Slot slot, Start start) {
+    private void attempt(ShardId id, Start start) {
         long began = loop.nanoTime();
-        start.run(new Takeover(
-                        node.env(),
-                        replay,
-                        id,
-                        mine,
-                        servedEpochs.getOrDefault(id, 0L),
-                        (claim, waited) -> listener.judge(id, claim, waited)))
-                .whenComplete((outcome, failure) -> {
-                    if (failure != null) {
-                        failed(id, slot, TidewaterException.from(failure));
-                        return;
-                    }
-                    switch (outcome) {
-                        case Takeover.Won won -> {
-                            LOG.info(
-                                    "serving shard {} at epoch {}, after {} ms and {} log objects",
-                                    id,
-                                    won.manifest().epoch(),
-                                    (loop.nanoTime() - began) / 1_000_000,
-                                    won.manifest().position() - won.snapshotPosition());
-                            begin(id, slot, won);
-                        }
-                        case Takeover.FoundSplit _ -> succeed(id, slot, Takeover::run);
-                        case Takeover.Yielded _ -> vacate(id, slot);
-                    }
-                });
+        var takeover = new Takeover(
+                node.env(),
+                replay,
+                membership.witness(),
+                id,
+                mine,
+                servedEpochs.getOrDefault(id, 0L),
+                new Rivals(mine, id, membership, timeout));
+        start.run(takeover).whenComplete((outcome, failure) -> {
+            if (failure != null) {
+                refuse(id, TidewaterException.from(failure));
+                return;
+            }
+            switch (outcome) {
+                case Takeover.Won won -> serve(id, won, Duration.ofNanos(loop.nanoTime() - began));
+                case Takeover.FoundSplit _ -> succeed(id, Takeover::run);
+                case Takeover.Yielded _ -> enter(id, null);
+            }
+        });
     }
 
-    /** A damaged shard stays here, so that its calls and the status name the object, and other nodes do not churn. */
-    private void failed(ShardId id, Slot slot, TidewaterException cause) {
-        LOG.warn("cannot take shard {}: {}", id, cause.getMessage(), cause.code() == ErrorCode.INTERNAL ? cause : null);
-        slot.problem = cause;
-        takeHeld(slot).forEach(listener::reroute);
-        loop.schedule(
-                node.settings().failureTimeout(),
-                cause.code().retryable() ? () -> vacate(id, slot) : () -> attempt(id, slot, Takeover::run));
+    private void refuse(ShardId id, TidewaterException cause) {
+        if (!(states.get(id) instanceof Refused(TidewaterException last)
+                && Objects.equals(last.getMessage(), cause.getMessage()))) {
+            LOG.warn(
+                    "cannot take shard {}: {}",
+                    id,
+                    cause.getMessage(),
+                    cause.code() == ErrorCode.INTERNAL ? cause : null);
+        }
+        enter(id, new Refused(cause));
+        loop.schedule(timeout, cause.code().retryable() ? () -> enter(id, null) : () -> attempt(id, Takeover::run));
     }
 
-    private void begin(ShardId id, Slot slot, Takeover.Won won) {
-        servedEpochs.put(id, won.manifest().epoch());
+    private void serve(ShardId id, Takeover.Won won, Duration took) {
+        Manifest manifest = won.manifest();
+        LOG.info(
+                "serving shard {} at epoch {}, after {} ms and {} log objects",
+                id,
+                manifest.epoch(),
+                took.toMillis(),
+                manifest.position() - won.snapshotPosition());
+        servedEpochs.put(id, manifest.epoch());
         node.counters().increment(Counters.Count.TAKEOVERS);
-        var shard = new Shard(won.manifest(), won.snapshotPosition(), node, this::gather);
-        slot.shard = shard;
-        slot.problem = null;
-        shard.log().onClose(() -> closed(id, slot, shard.manifest()));
-        listener.changed();
-        takeHeld(slot).forEach(listener::reroute);
+        var shard = new Shard(manifest, won.snapshotPosition(), node, this::gather);
+        shard.load().inherit(listener.lastLoadOf(id));
+        shard.log().onClose(() -> closed(id, shard));
+        enter(id, new Serving(shard));
     }
 
-    /** The manifest shows how the log ended: with a split, with a claim for a successor, or at another node's hands. */
-    private void closed(ShardId id, Slot slot, Manifest manifest) {
-        LogRecord.Claim last = manifest.claim();
-        String successor = last == null || last.equals(mine) ? slot.shedTo : last.address();
+    private void closed(ShardId id, Shard shard) {
+        Manifest manifest = shard.manifest();
+        membership.witness().saw(id.name(), manifest.position());
         if (manifest.isSplit()) {
+            LOG.info("split shard {}", id);
             Snapshot parent = manifest.snapshot();
-            succeed(id, slot, takeover -> takeover.runAfterSplit(parent));
-        } else if (successor != null) {
+            succeed(id, takeover -> takeover.runAfterSplit(parent));
+        } else if (states.get(id) instanceof Leaving leaving) {
+            String successor = leaving.successor();
+            LOG.info("handed shard {} to {}: {}", id, successor, shard.log().whyClosed());
             node.counters().increment(Counters.Count.HANDOVERS);
-            LOG.info("handed shard {} to {}", id, successor);
-            CompletableFuture<List<Reply>> told = loop.cancelAfter(
-                    node.settings().failureTimeout(), peers.send(successor, List.of(new Call.AdoptShard(id.name()))));
-            told.whenCompleteAsync(
-                    (replies, failure) -> {
-                        if (failure == null && replies.getFirst() instanceof Reply.Pong pong) {
-                            listener.heard(pong.status());
-                        }
-                        vacate(id, slot);
-                    },
-                    loop);
+            loop.cancelAfter(timeout, peers.send(successor, List.of(new Call.AdoptShard(id.name()))))
+                    .whenCompleteAsync(
+                            (replies, failure) -> {
+                                if (failure == null && replies.getFirst() instanceof Reply.Pong pong) {
+                                    membership.heard(pong.status());
+                                }
+                                enter(id, null);
+                            },
+                            loop);
         } else {
+            LOG.warn("no longer serving shard {}: {}", id, shard.log().whyClosed());
+            node.counters().increment(Counters.Count.CLAIMS_LOST);
             listener.lost();
-            vacate(id, slot);
+            enter(id, null);
         }
     }
 
-    private void succeed(ShardId parent, Slot slot, Start start) {
+    private void succeed(ShardId parent, Start start) {
         map.markSplit(parent);
         parent.children().forEach(child -> take(child, start));
-        vacate(parent, slot);
+        enter(parent, null);
     }
 
-    private void vacate(ShardId id, Slot slot) {
-        slots.remove(id, slot);
-        listener.changed();
-        takeHeld(slot).forEach(listener::reroute);
+    private void enter(ShardId id, @Nullable State next) {
+        states.compute(id, (_, _) -> next);
+        if (next == null || next instanceof Serving) {
+            Optional.ofNullable(changing.remove(id)).ifPresent(Stalls.Work::end);
+        } else {
+            changing.computeIfAbsent(id, _ -> node.stalls().begin("the change of owner of shard " + id))
+                    .blame(
+                            next instanceof Refused refused
+                                    ? String.valueOf(refused.cause().getMessage())
+                                    : "it waits for the store, or for its last owner to let go");
+        }
+        listener.changed(id);
     }
 
     private Duration gather() {
         return node.settings()
                 .gather()
-                .multipliedBy(Math.clamp(slots.size(), SHARDS_AT_FULL_PACE, 5 * SHARDS_AT_FULL_PACE))
+                .multipliedBy(Math.clamp(states.size(), SHARDS_AT_FULL_PACE, 5 * SHARDS_AT_FULL_PACE))
                 .dividedBy(SHARDS_AT_FULL_PACE);
-    }
-
-    private static List<Request> takeHeld(Slot slot) {
-        List<Request> held = List.copyOf(slot.held);
-        slot.held.clear();
-        return held;
     }
 }

@@ -4,8 +4,8 @@ import io.tidewater.core.Environment;
 import io.tidewater.core.claim.EarlyReplay;
 import io.tidewater.core.claim.Replay;
 import io.tidewater.core.cluster.Directory;
+import io.tidewater.core.cluster.Heirs;
 import io.tidewater.core.cluster.Membership;
-import io.tidewater.core.cluster.Placement;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.manifest.Holdings;
@@ -101,7 +101,7 @@ final class Standby {
         this.nextSweepNanos = nextPlanNanos;
     }
 
-    void tick(Placement placement, Directory directory, List<Shard> served) {
+    void tick(Heirs heirs, Directory directory, List<Shard> served) {
         long now = env.loop().nanoTime();
         if (now - nextSweepNanos >= 0) {
             nextSweepNanos = now + TIMEOUTS_BETWEEN_SWEEPS * timeoutNanos;
@@ -110,7 +110,7 @@ final class Standby {
         if (enabled && now - nextPlanNanos >= 0) {
             nextPlanNanos = now + timeoutNanos;
             packsChanged = true;
-            placement.inheritance(address, map).forEach((shard, owner) -> {
+            heirs.inheritance(address, map).forEach((shard, owner) -> {
                 Watch watch = watches.computeIfAbsent(shard, _ -> new Watch(owner, now));
                 watch.owner = owner;
                 watch.wantedNanos = now;

@@ -10,7 +10,10 @@ public final class OfferedLoad {
     /** An append costs a node as much as this many more bytes would. */
     private static final int APPEND_COST_BYTES = 6000;
 
-    private static final double RECENT_SECONDS = 10;
+    private static final double NOW_SECONDS = 5;
+
+    /** Long enough that writers who catch up after a stall do not look like a new load. */
+    private static final double RECENT_SECONDS = 30;
 
     /** A peak is remembered for minutes, so that a load that comes and goes moves shards once and not each time. */
     private static final double PEAK_SECONDS = 300;
@@ -21,7 +24,8 @@ public final class OfferedLoad {
     private final Scheduler loop;
     private long agedNanos;
     private double recentBytes;
-    private double recentRows;
+    private double nowBytes;
+    private double nowRows;
     private double peak;
 
     // A weighted Boyer-Moore vote, which finds a dominant tablet without a counter for each.
@@ -42,6 +46,7 @@ public final class OfferedLoad {
     void offered(long position, int bytes) {
         double cost = bytes + APPEND_COST_BYTES;
         recentBytes += cost;
+        nowBytes += cost;
         lead += position == leader ? cost : -cost;
         if (lead < 0) {
             leader = position;
@@ -50,7 +55,7 @@ public final class OfferedLoad {
     }
 
     void stored(int rows) {
-        recentRows += rows;
+        nowRows += rows;
     }
 
     /** In bytes a second: the recent rate, or a fading earlier one that was higher. */
@@ -59,9 +64,15 @@ public final class OfferedLoad {
         return (long) peak;
     }
 
+    /** The rate of the last few seconds. */
+    public long loadNow() {
+        age();
+        return (long) (nowBytes / NOW_SECONDS);
+    }
+
     long rowsPerSecond() {
         age();
-        return (long) (recentRows / RECENT_SECONDS);
+        return (long) (nowRows / NOW_SECONDS);
     }
 
     /** Whether a split could spread the load: it is still there, and is not nearly all one tablet's. */
@@ -75,7 +86,9 @@ public final class OfferedLoad {
         agedNanos = loop.nanoTime();
         double kept = StrictMath.exp(-seconds / RECENT_SECONDS);
         recentBytes *= kept;
-        recentRows *= kept;
+        double keptNow = StrictMath.exp(-seconds / NOW_SECONDS);
+        nowBytes *= keptNow;
+        nowRows *= keptNow;
         lead *= kept;
         peak = Math.max(recentBytes / RECENT_SECONDS, peak * StrictMath.exp(-seconds / PEAK_SECONDS));
     }

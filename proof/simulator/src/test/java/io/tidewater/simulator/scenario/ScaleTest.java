@@ -13,8 +13,10 @@ import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
 /** What it costs a large cluster to watch itself. {@code -Dnodes=300} takes minutes. */
@@ -39,7 +41,7 @@ class ScaleTest {
         List<Machine> machines = story.cluster.machines();
         during("growing", status -> status.nodes().size() == NODES && status.settled());
         assertThat(status().nodes())
-                .allSatisfy(node -> assertThat(node.shards()).hasSizeBetween(2, 4));
+                .allSatisfy(node -> assertThat(node.shards()).hasSizeBetween(2, 7));
         during("at rest", _ -> true);
 
         for (int i = 1; i + 1 < NODES; i += 2) {
@@ -61,6 +63,13 @@ class ScaleTest {
 
         List<Machine> tenth = machines.subList(NODES - NODES / 10, NODES);
         tenth.forEach(Machine::pause);
+        long frozenAt = story.world.nowNanos();
+        Set<String> frozen = tenth.stream().map(Machine::address).collect(Collectors.toSet());
+        story.until(() -> story.cluster.auditors().history().manifests().stream()
+                .noneMatch(manifest -> frozen.contains(manifest.claim().address())));
+        Duration replaced = Duration.ofNanos(story.world.nowNanos() - frozenAt);
+        System.out.println("the frozen were replaced after " + replaced);
+        assertThat(replaced).isLessThan(Duration.ofSeconds(3));
         during("with a tenth frozen", status -> status.silent().size() == tenth.size() && allServed(status));
         tenth.forEach(Machine::kill);
 

@@ -1,0 +1,112 @@
+package io.tidewater.core.cluster;
+
+import io.tidewater.api.time.Scheduler;
+import java.time.Duration;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * What a node tells the placement about itself: its capacity, and whether it may be given shards. It is <em>full</em>
+ * while work queues there, whatever the cause. Runs on the loop.
+ */
+public final class Standing {
+    /** The offered load that keeps one core busy. */
+    static final long LOAD_PER_CORE = 60_000_000;
+
+    /** Beyond this the node's one loop is the limit. */
+    private static final int MOST_USEFUL_CORES = 16;
+
+    /** The weight of one tick in the mean delay, which so remembers about a second. */
+    private static final double SMOOTHING = 0.1;
+
+    private static final int TIMEOUTS_FULL_BEFORE_HALVING = 5;
+    private static final int MOST_HALVINGS = 5;
+
+    /** Only new shards can show whether a slow node has mended, and their writers pay for the try, so it waits longer. */
+    private static final int WAITS_AFTER_HALVING = 8;
+
+    private static final int MOST_DOUBLINGS = 5;
+    private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
+
+    private final Scheduler loop;
+    private final Timing timing;
+    private final long ratedCapacity;
+    private double delayNanos;
+    private boolean full;
+    private long unexplainedSinceNanos;
+    private int halvings;
+    private int setbacks;
+    private long trustedAtNanos;
+
+    public Standing(Scheduler loop, Timing timing, int cores) {
+        this.loop = loop;
+        this.timing = timing;
+        this.ratedCapacity = LOAD_PER_CORE * Math.min(cores, MOST_USEFUL_CORES);
+        this.unexplainedSinceNanos = loop.nanoTime();
+        this.trustedAtNanos = loop.nanoTime();
+    }
+
+    /** One restart is routine. More in a row are a crash loop. */
+    public void restarted(int times) {
+        if (times > 1) {
+            setbacks = times - 1;
+            setBack(1);
+        }
+    }
+
+    /** Another node took a shard without asking. */
+    public void lostClaim() {
+        setBack(1);
+    }
+
+    /**
+     * Takes one look, once a tick. A node that stays full with little load, while most others are not, has less capacity
+     * than it seemed to, as on a slow link. Halving that lets the placement's one rule relieve it. When most nodes are
+     * full nothing is halved, so a cluster that is too small slows down and keeps its shards where they are.
+     *
+     * @param delay how long work is queueing here
+     * @param othersCope most other nodes are steady, and the store answers this one
+     */
+    public void observe(Duration delay, long load, boolean othersCope) {
+        long now = loop.nanoTime();
+        long limit = timing.suspicion().toNanos();
+        delayNanos += SMOOTHING * (Math.min(delay.toNanos(), 2 * limit) - delayNanos);
+        full = delayNanos > (full ? limit / 2 : limit);
+        if (!full || !othersCope || load > ratedCapacity * Placement.FREE_LOAD) {
+            unexplainedSinceNanos = now;
+        } else if (now - unexplainedSinceNanos > timing.failureTimeout().toNanos() * TIMEOUTS_FULL_BEFORE_HALVING) {
+            LOG.warn("this node cannot keep up while others can, so it halves the capacity that it offers");
+            unexplainedSinceNanos = now;
+            halvings = Math.min(halvings + 1, MOST_HALVINGS);
+            setBack(WAITS_AFTER_HALVING);
+        }
+        if (isSteady()) {
+            halvings = 0;
+        }
+    }
+
+    public long capacity() {
+        return ratedCapacity >> halvings;
+    }
+
+    public boolean isFull() {
+        return full;
+    }
+
+    /** Whether it may be given shards. */
+    public boolean isSteady() {
+        return !full && loop.nanoTime() - trustedAtNanos >= 0;
+    }
+
+    /** Each spell of trouble doubles the wait for new shards, until one has been long in coming. */
+    private void setBack(int waits) {
+        long now = loop.nanoTime();
+        long trustedFor = now - trustedAtNanos;
+        if (trustedFor >= 0) {
+            setbacks = trustedFor > timing.oblivion().toNanos() ? 1 : setbacks + 1;
+        }
+        trustedAtNanos = now
+                + Math.max(
+                        -trustedFor, waits * (timing.failureTimeout().toNanos() << Math.min(setbacks, MOST_DOUBLINGS)));
+    }
+}

@@ -1,0 +1,75 @@
+package io.tidewater.core.node;
+
+import io.tidewater.core.cluster.Directory;
+import io.tidewater.core.cluster.Membership;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.ShardMap;
+import io.tidewater.core.shard.Shard;
+import java.time.Duration;
+import java.util.List;
+
+/** Takes the shards that have lost their owner and fall to this node, and lets go of those that it has lost. */
+final class Succession {
+    /** After every node has died they come back within about this many failure timeouts of each other. */
+    private static final int TIMEOUTS_TO_REASSEMBLE = 3;
+
+    private final Duration timeout;
+    private final ShardMap map;
+    private final Membership membership;
+    private final Directory directory;
+    private final Claims claims;
+    private List<String> formerShards = List.of();
+
+    Succession(Duration timeout, ShardMap map, Membership membership, Directory directory, Claims claims) {
+        this.timeout = timeout;
+        this.map = map;
+        this.membership = membership;
+        this.directory = directory;
+        this.claims = claims;
+    }
+
+    /**
+     * A node that died with shards takes those back, if nobody has, and leaves the others to their owners for a moment.
+     * Otherwise the first node up after a power cut would replay every shard, and then hand most of them on.
+     */
+    void start() {
+        formerShards = membership.formerShards();
+        formerShards.forEach(map::learn);
+        if (!formerShards.isEmpty()) {
+            directory.awaitOwners(timeout.multipliedBy(TIMEOUTS_TO_REASSEMBLE));
+        }
+    }
+
+    /** An owner that hears of a later claim need not wait for its next write to tell its clients. */
+    void closeSuperseded() {
+        for (Shard shard : claims.served()) {
+            ShardId id = shard.manifest().shard();
+            Directory.Holder holder = directory.holderOf(id);
+            if (map.isSplit(id)) {
+                shard.log().close("another node has split it");
+            } else if (holder != null
+                    && holder.shard().epoch() > shard.manifest().epoch()) {
+                shard.log().close(holder.node().address() + " has claimed it");
+            }
+        }
+    }
+
+    void abandonAll(String why) {
+        claims.served().forEach(shard -> shard.log().close(why));
+    }
+
+    /** If the node whose turn it is does not act, the others step in one after another. */
+    void takeOrphans(Survey survey) {
+        String address = survey.self().address();
+        int rank = survey.placement().able().indexOf(survey.self());
+        for (Directory.Orphan orphan : directory.orphans()) {
+            boolean myTurn = orphan.taker().equals(address)
+                    ? !orphan.overdue().isNegative()
+                    : rank >= 0 && orphan.overdue().compareTo(timeout.multipliedBy(2L + rank)) > 0;
+            if (myTurn || formerShards.contains(orphan.shard().name())) {
+                claims.take(orphan.shard());
+            }
+        }
+        formerShards = List.of();
+    }
+}

@@ -1,0 +1,43 @@
+package io.tidewater.core.node;
+
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.core.cluster.Directory;
+import io.tidewater.core.cluster.Heirs;
+import io.tidewater.core.cluster.Membership;
+import io.tidewater.core.cluster.Placement;
+import io.tidewater.core.layout.ShardMap;
+import java.util.Comparator;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * The cluster as this node saw it at one instant.
+ *
+ * @param live the live nodes in order of address, {@code self} among them
+ * @param silent the addresses of those that show no sign of life
+ */
+record Survey(NodeStatus self, List<NodeStatus> live, List<String> silent, Placement placement, Heirs heirs) {
+    static Survey of(NodeStatus self, Membership membership, ShardMap map, Directory directory) {
+        List<NodeStatus> live = Stream.concat(membership.livePeers().stream(), Stream.of(self))
+                .sorted(Comparator.comparing(NodeStatus::address))
+                .toList();
+        List<String> silent = membership.deadPeers();
+        return new Survey(
+                self, live, silent, new Placement(live, map.roots(), directory.isAtRest()), new Heirs(live, silent));
+    }
+
+    /** Whether most of the other nodes that can take shards are steady. */
+    boolean othersCope() {
+        List<NodeStatus> others = placement.able().stream()
+                .filter(node -> !node.address().equals(self.address()))
+                .toList();
+        return 2 * others.stream().filter(NodeStatus::steady).count() > others.size();
+    }
+
+    /** Whether no shard is about to move, or to split for lack of shards. */
+    boolean isSettled(int shardsPerNode) {
+        return live.stream().allMatch(node -> node.steady() && !node.draining())
+                && placement.moves().isEmpty()
+                && placement.splits(shardsPerNode).stream().allMatch(Placement.Split::forLoad);
+    }
+}

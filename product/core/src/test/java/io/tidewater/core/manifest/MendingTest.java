@@ -1,0 +1,105 @@
+package io.tidewater.core.manifest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.layout.ShardMap;
+import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.record.TabletRef;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** A table's two tablets lie in two shards, and one of the two logs has lost its end. */
+class MendingTest {
+    private static final TableName NAME = TableName.parse("web.clicks");
+    private static final TableDefinition TABLE =
+            new TableDefinition(NAME, "id", 2, List.of(Schema.parse("id long")), List.of());
+    private static final TabletRef HOME = new TabletRef(NAME, "id", 0);
+    private static final TabletRef AWAY = new TabletRef(NAME, "id", 1);
+    private static final String STREAM = IntStream.range(0, 99)
+            .mapToObj(i -> "s" + i)
+            .filter(name -> HashSpace.tabletOf(name, 2) == 1)
+            .findFirst()
+            .orElseThrow();
+
+    private final Manifest home = shardOf(HOME);
+    private final Manifest away = shardOf(AWAY);
+
+    @Test
+    void aTabletThatLostPublishedMergesDropsTheirRowsAndNumbersOnFromThem() {
+        create();
+        appendAway();
+        log(
+                home,
+                new LogRecord.Published(
+                        HOME, "v0", base("v1"), List.of(new LogRecord.Span(1, 1, 3)), null, List.of(), List.of()));
+
+        reconcile();
+
+        assertThat(away.find(AWAY).generations().unmerged()).isEmpty();
+        assertThat(away.find(AWAY).generations().open()).isEqualTo(4);
+    }
+
+    @Test
+    void aHomeThatLostAVersionTakesTheTabletsNextMerge() {
+        create();
+        appendAway();
+        log(away, new LogRecord.Seal(AWAY));
+        log(away, new LogRecord.Merged(AWAY, new Merge(1, 1, 1, List.of(new DataFile("file", 1, 1, new byte[0]))), 0));
+        log(away, new LogRecord.Retired(AWAY, 1));
+
+        reconcile();
+
+        assertThat(home.find(HOME).home().published()).containsExactly(0L, 1L);
+    }
+
+    @Test
+    void aLostTabletIsMadeAgain() {
+        log(home, new LogRecord.Create(TABLE, base("v0"), 0));
+        reconcile();
+        assertThat(away.find(AWAY)).isNotNull();
+    }
+
+    @Test
+    void aTabletWhoseHomeIsLostIsRemoved() {
+        log(away, new LogRecord.Install(TABLE, 1, 0));
+        reconcile();
+        assertThat(away.tablets()).isEmpty();
+    }
+
+    private void reconcile() {
+        new Mending(List.of(home, away)).reconcile();
+    }
+
+    private void create() {
+        log(home, new LogRecord.Create(TABLE, base("v0"), 0));
+        log(away, new LogRecord.Install(TABLE, 1, 0));
+    }
+
+    private void appendAway() {
+        log(away, new LogRecord.Open(AWAY, STREAM, "writer", 0));
+        log(away, new LogRecord.Append(AWAY, STREAM, 1, 0, 1, 0, null, 1, new byte[1]));
+    }
+
+    private static Manifest shardOf(TabletRef tablet) {
+        return new Manifest(Snapshot.empty(new ShardMap(2).shardAt(HashSpace.positionOf(NAME, tablet.index()))));
+    }
+
+    private static void log(Manifest manifest, LogRecord record) {
+        var object = new LogObject(manifest.shard().name(), manifest.position() + 1, 0, 0, List.of(record));
+        assertThat(manifest.apply(object).getFirst()).isNotInstanceOf(Reply.Failure.class);
+    }
+
+    private static BaseTable base(String key) {
+        return new BaseTable(key, null, null, false);
+    }
+}

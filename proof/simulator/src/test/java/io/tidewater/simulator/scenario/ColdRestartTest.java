@@ -1,0 +1,52 @@
+package io.tidewater.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Counters;
+import io.tidewater.core.Settings;
+import io.tidewater.simulator.cluster.Machine;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** Every node dies, and they come back a little apart. */
+class ColdRestartTest {
+    @Test
+    void eachNodeTakesBackItsOwnShardsAndNoneMovesAfterwards() {
+        try (var story = new Story(Settings.builder(), 32)) {
+            story.write(5);
+            story.pass(5);
+            List<Machine> before = owners(story);
+            story.cluster.machines().forEach(Machine::kill);
+            story.pass(10);
+
+            for (Machine machine : story.cluster.machines()) {
+                machine.start();
+                story.pass(1);
+            }
+            assertThat(story.count(Counters.Count.TAKEOVERS)).isEqualTo(12);
+            story.pass(60);
+
+            assertThat(story.count(Counters.Count.TAKEOVERS)).isEqualTo(12);
+            assertThat(owners(story)).isEqualTo(before);
+        }
+    }
+
+    @Test
+    void theShardsOfANodeThatStaysDownAreTakenSoon() {
+        try (var story = new Story(Settings.builder(), 32)) {
+            story.pass(5);
+            story.cluster.machines().forEach(Machine::kill);
+            Machine absent = story.cluster.machines().getFirst();
+            story.peersOf(absent).forEach(Machine::start);
+            story.pass(5);
+            assertThat(owners(story)).doesNotContain(absent);
+        }
+    }
+
+    private static List<Machine> owners(Story story) {
+        return IntStream.range(0, 32)
+                .mapToObj(tablet -> story.cluster.ownerOf(Story.ORDERS, tablet).orElseThrow())
+                .toList();
+    }
+}

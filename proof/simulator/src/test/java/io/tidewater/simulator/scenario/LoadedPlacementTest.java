@@ -1,0 +1,121 @@
+package io.tidewater.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.RowFormat;
+import io.tidewater.core.Counters;
+import io.tidewater.core.Settings;
+import io.tidewater.simulator.cluster.Machine;
+import java.util.Collections;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/**
+ * The placement in a closed loop: real nodes are offered an uneven load, and one that has more than it can carry finds
+ * its log writes queueing. The appends name tables that do not exist, so that gigabytes cost the simulator nothing.
+ * {@code -Dnodes=300} takes minutes.
+ */
+class LoadedPlacementTest {
+    private static final int NODES = Integer.getInteger("nodes", 8);
+    private static final byte[] BATCH = new byte[8 << 20];
+
+    /** What a simulated node is rated at, in batches a second. */
+    private static final double CAPACITY = 240e6 / BATCH.length;
+
+    private final Story story = new Story(Settings.builder(), 1);
+    private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
+    private final Map<TableName, Double> shares = new LinkedHashMap<>();
+    private final Map<Machine, Double> trueCapacities = new HashMap<>();
+    private Set<String> overloaded = Set.of();
+    private Map<Machine, Double> loads = Map.of();
+
+    LoadedPlacementTest() {
+        while (story.cluster.machines().size() < NODES) {
+            story.cluster.addMachine();
+        }
+        // The busiest table is about a third of a node's share, whatever the size of the cluster.
+        int tables = 100 * NODES;
+        double sum = IntStream.range(0, tables)
+                .mapToDouble(LoadedPlacementTest::weightOf)
+                .sum();
+        IntStream.range(0, tables).forEach(i -> shares.put(new TableName("load", "t" + i), weightOf(i) / sum));
+        story.pass(10 + NODES / 10);
+    }
+
+    private static double weightOf(int table) {
+        return Math.pow(1 + Math.floorDiv(table, NODES / 4), -0.9);
+    }
+
+    @Test
+    void aHeavyUnevenLoadIsSpreadAndThenNothingMoves() {
+        long changes = offer(0.75, 120);
+        System.out.printf(
+                "%d takeovers, and the busiest node is at %.2f of its capacity%n",
+                changes, Collections.max(loads.values()) / CAPACITY);
+        assertThat(loads.values()).allMatch(load -> load < CAPACITY);
+        assertThat(offer(0.75, 90)).isZero();
+    }
+
+    @Test
+    void aLoadThatComesAndGoesMovesShardsOnce() {
+        offer(0.75, 120);
+        assertThat(offer(0, 30) + offer(0.75, 30) + offer(0, 30) + offer(0.75, 30))
+                .isZero();
+    }
+
+    @Test
+    void aLightLoadMovesNothing() {
+        assertThat(offer(0.25, 60)).isZero();
+    }
+
+    @Test
+    void aNodeThatIsSlowerThanItsRatingIsRelieved() {
+        Machine slow = story.cluster.machines().getLast();
+        trueCapacities.put(slow, CAPACITY / 20);
+        offer(0.3, 30);
+        assertThat(loads.getOrDefault(slow, 0.0)).isLessThan(CAPACITY / 20);
+    }
+
+    @Test
+    void aClusterThatIsTooSmallKeepsItsShardsWhereTheyAre() {
+        assertThat(offer(3, 60)).isZero();
+    }
+
+    /** Offers this share of the whole cluster's capacity, and gives the number of takeovers meanwhile. */
+    private long offer(double share, int seconds) {
+        long before = story.count(Counters.Count.TAKEOVERS);
+        for (int period = 0; period < seconds / 3; period++) {
+            var queue =
+                    story.hold(request -> overloaded.contains(request.sender().name())
+                            && request.puts()
+                            && request.key().contains("/log/"));
+            for (int second = 0; second < 3; second++) {
+                loads = new LinkedHashMap<>();
+                shares.forEach((table, ofAll) -> offer(table, ofAll * share * CAPACITY * NODES));
+                overloaded = loads.keySet().stream()
+                        .filter(machine -> loads.get(machine) > trueCapacities.getOrDefault(machine, CAPACITY))
+                        .map(Machine::address)
+                        .collect(Collectors.toSet());
+                story.pass(1);
+            }
+            queue.lift();
+        }
+        return story.count(Counters.Count.TAKEOVERS) - before;
+    }
+
+    private void offer(TableName table, double batches) {
+        Machine owner = story.cluster.ownerOf(table, 0).orElseThrow();
+        loads.merge(owner, batches, Double::sum);
+        for (int sent = (int) (batches + random.nextDouble()); sent > 0; sent--) {
+            story.ask(owner, new Call.Append(table, "none", 0, "s", 1, 0, 1, 0, null, RowFormat.NATIVE, BATCH));
+        }
+    }
+}

@@ -1,0 +1,114 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.lake.Rows;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** The store loses a log's newest objects. Each story puts them back, and nothing may have been written over them. */
+class LostLogTest {
+    @AutoClose
+    final Story story = new Story(Story.hasty().packInterval(Duration.ofDays(1000)), 1);
+
+    private final Map<String, byte[]> lost = new HashMap<>();
+
+    @Test
+    void nodesThatStartOnAShortLogRefuseItEvenAfterTheirHeartbeatsAreOverwritten() {
+        long kept = writeTwice();
+        story.cluster.machines().forEach(Machine::kill);
+        loseAfter(kept);
+
+        for (int restart = 0; restart < 2; restart++) {
+            story.cluster.machines().forEach(Machine::kill);
+            story.cluster.machines().forEach(Machine::start);
+            assertRefusedWith("ends at position " + kept);
+        }
+        assertAllComesBack(10);
+    }
+
+    @Test
+    void aCleanStopLeavesItsEvidenceToo() {
+        long kept = writeTwice();
+        story.cluster.machines().forEach(machine -> story.await(machine.stop()));
+        loseAfter(kept);
+
+        story.cluster.addMachine();
+        assertRefusedWith("ends at position " + kept);
+        assertAllComesBack(10);
+    }
+
+    @Test
+    void anOwnerAcknowledgesNothingIntoABucketThatWasRestoredUnderIt() {
+        long kept = writeTwice();
+        loseAfter(kept);
+
+        var reply = story.ask(
+                story.owner(),
+                new Call.Append(
+                        ORDERS,
+                        story.tablet(0).definition().id(),
+                        0,
+                        "none",
+                        1,
+                        0,
+                        1,
+                        0,
+                        null,
+                        RowFormat.NATIVE,
+                        BatchCodec.encode(Rows.batch(Rows.FIRST_SCHEMA, 0, 0))));
+        assertThat(story.await(reply)).extracting("code").isEqualTo(ErrorCode.MOVED);
+        assertRefusedWith("is missing");
+        assertAllComesBack(10);
+    }
+
+    /** Gives the position between the writes. */
+    private long writeTwice() {
+        story.write(5);
+        long between = story.manifest().position();
+        story.write(5);
+        story.pass(5);
+        return between;
+    }
+
+    private void loseAfter(long kept) {
+        for (long position = kept + 1; position <= story.manifest().position(); position++) {
+            String key = Keys.log(story.manifest().shard(), position);
+            lost.put(key, story.cluster.store().objects().get(key));
+            story.cluster.store().direct().delete(List.of(key));
+        }
+    }
+
+    private void assertRefusedWith(String cause) {
+        story.pass(15);
+        assertThat(story.cluster.machines().stream()
+                        .filter(machine -> !machine.host().dead())
+                        .map(machine -> (Reply.Status) story.await(story.ask(machine, new Call.GetStatus()))))
+                .flatMap(Reply.Status::nodes)
+                .flatMap(NodeStatus::shards)
+                .isNotEmpty()
+                .allSatisfy(shard -> {
+                    assertThat(shard.serving()).isFalse();
+                    assertThat(shard.problem()).contains(cause);
+                });
+    }
+
+    private void assertAllComesBack(int rows) {
+        lost.forEach(story.cluster.store().direct()::put);
+        story.pass(5);
+        assertThat(story.rows()).isEqualTo(rows);
+    }
+}
