@@ -4,7 +4,6 @@ import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.github.luben.zstd.Zstd;
-import com.github.luben.zstd.ZstdCompressCtx;
 import com.github.luben.zstd.ZstdException;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -12,11 +11,10 @@ import io.tidewater.api.wire.Wire;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Objects;
-import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.IntFunction;
 
 /**
  * The wrapping of everything that the core stores: {@code "TW"}, a kind, the format version, the stored and the
@@ -47,8 +45,11 @@ public enum Envelope {
     private static final int CHECKSUM_BYTES = 4;
     public static final int OVERHEAD_BYTES = HEADER_BYTES + CHECKSUM_BYTES;
 
-    // Making a context costs more than compressing a small block with it.
-    private static final ConcurrentLinkedDeque<ZstdCompressCtx> COMPRESSORS = new ConcurrentLinkedDeque<>();
+    /**
+     * A log object lives for seconds and every row is in one, so it is compressed lightly: this level looks for matches
+     * only here and there, and codes no entropy. See journal/encoding-once.md.
+     */
+    private static final int LOG_LEVEL = -20;
 
     private final byte kind;
 
@@ -58,25 +59,31 @@ public enum Envelope {
 
     /** Stores a value as CBOR. */
     public byte[] write(Object value) {
-        try {
-            return wrap(CBOR.writeValueAsBytes(value));
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
+        return Scratch.using(scratch -> {
+            try {
+                CBOR.writeValue(scratch, value);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            return wrap(scratch);
+        });
     }
 
     /** The value in the object {@code key}, or {@link ErrorCode#CORRUPT} naming it. */
     public <T> T read(String key, byte[] stored, Class<T> type) {
-        var buffer = ByteBuffer.wrap(stored);
-        byte[] payload = open(key, buffer).array();
-        if (buffer.hasRemaining()) {
-            throw corrupt(key, "has bytes after its end");
-        }
-        try {
-            return Objects.requireNonNull(CBOR.readValue(payload, type));
-        } catch (IOException | RuntimeException e) {
-            throw unreadable(key, e);
-        }
+        return Scratch.using(scratch -> {
+            var buffer = ByteBuffer.wrap(stored);
+            ByteBuffer payload = open(key, buffer, scratch::room);
+            if (buffer.hasRemaining()) {
+                throw corrupt(key, "has bytes after its end");
+            }
+            try {
+                return Objects.requireNonNull(
+                        CBOR.readValue(payload.array(), payload.arrayOffset(), payload.limit(), type));
+            } catch (IOException | RuntimeException e) {
+                throw unreadable(key, e);
+            }
+        });
     }
 
     /** The format version of the envelope at the buffer's position, which stays. {@link #open} checks the rest. */
@@ -96,13 +103,16 @@ public enum Envelope {
             wrapInPlace(out, () -> out.put(payload));
             return out.array();
         }
-        int bound = (int) Zstd.compressBound(payload.length);
-        var out = new byte[HEADER_BYTES + bound + CHECKSUM_BYTES];
-        ZstdCompressCtx compressor =
-                Objects.requireNonNullElseGet(COMPRESSORS.poll(), () -> new ZstdCompressCtx().setLevel(1));
-        int stored = compressor.compressByteArray(out, HEADER_BYTES, bound, payload, 0, payload.length);
-        COMPRESSORS.push(compressor);
-        return Arrays.copyOf(out, seal(out, 0, stored, payload.length));
+        return Scratch.using(scratch -> {
+            scratch.writeBytes(payload);
+            return wrap(scratch);
+        });
+    }
+
+    private byte[] wrap(Scratch payload) {
+        byte[] out = payload.compress(this == LOG ? LOG_LEVEL : 1, HEADER_BYTES, CHECKSUM_BYTES);
+        seal(out, 0, out.length - OVERHEAD_BYTES, payload.size());
+        return out;
     }
 
     /** Adds an envelope to the buffer, round what {@code payload} puts there. It is not compressed. */
@@ -130,6 +140,10 @@ public enum Envelope {
 
     /** The payload of the envelope at the buffer's position, which moves past it. */
     public ByteBuffer open(String key, ByteBuffer buffer) {
+        return open(key, buffer, byte[]::new);
+    }
+
+    private ByteBuffer open(String key, ByteBuffer buffer, IntFunction<byte[]> room) {
         int start = buffer.position();
         int stored = check(key, buffer);
         if (this == PACK_BLOCK) {
@@ -140,14 +154,14 @@ public enum Envelope {
         if (length < 0 || Zstd.getFrameContentSize(buffer.array(), from, stored) != length) {
             throw corrupt(key, "states the wrong length");
         }
-        var payload = new byte[length];
+        byte[] payload = room.apply(length);
 
         try {
             Zstandard.decompress(buffer.array(), from, stored, payload, 0);
         } catch (ZstdException e) {
             throw corrupt(key, "does not decompress");
         }
-        return ByteBuffer.wrap(payload);
+        return ByteBuffer.wrap(payload, 0, length);
     }
 
     /** Checks the envelope at the buffer's position, moves past it, and gives its stored length. */
