@@ -19,7 +19,13 @@ import java.util.concurrent.CompletableFuture;
  * is done in trash objects rather than in the manifest, and even a node that has lost its claim may empty them.
  */
 public final class TrashCollector {
-    private static final int MOST_PER_ROUND = 100;
+    private static final int AT_ONCE = 100;
+
+    /**
+     * A listing starts where the last ended, to pass over a versioned bucket's delete markers. Now and then it starts at
+     * the beginning, for lists that were already due when they were stored.
+     */
+    private static final int ROUNDS_PER_FULL_LOOK = 30;
 
     /** Files wait this fraction longer than a receipt says, for clocks that disagree. */
     private static final int MARGIN_DIVISOR = 10;
@@ -28,6 +34,8 @@ public final class TrashCollector {
     private final ObjectStore store;
     private final ShardId shard;
     private long filed;
+    private long rounds;
+    private String emptiedThrough = "";
 
     public TrashCollector(Tenure tenure) {
         this.tenure = tenure;
@@ -38,7 +46,7 @@ public final class TrashCollector {
     public void start() {
         tenure.repeat(tenure.settings().sweepInterval(), this::file);
         if (shard.startsItsRoot()) {
-            tenure.repeat(tenure.settings().sweepInterval(), this::empty);
+            tenure.repeat(tenure.settings().sweepInterval(), this::emptyAllDue);
         }
     }
 
@@ -70,15 +78,32 @@ public final class TrashCollector {
                 .thenCompose(bytes -> store.upload(key, bytes));
     }
 
-    private CompletableFuture<Void> empty() {
-        return tenure.resume(store.list(Keys.trashOf(shard), "", MOST_PER_ROUND))
-                .thenCompose(keys -> {
-                    long now = tenure.env().loop().wallMillis();
-                    return tenure.resume(CompletableFuture.allOf(keys.stream()
-                            .filter(key -> Keys.numberIn(key) <= now)
-                            .map(this::empty)
-                            .toArray(CompletableFuture[]::new)));
-                });
+    private CompletableFuture<Void> emptyAllDue() {
+        if (rounds++ % ROUNDS_PER_FULL_LOOK == 0) {
+            emptiedThrough = "";
+        }
+        return emptyAfter(emptiedThrough).whenComplete((_, failure) -> {
+            if (failure != null) {
+                emptiedThrough = "";
+            }
+        });
+    }
+
+    /** One shard empties for all that have split from it, however many they are. A list that fails holds up no other. */
+    private CompletableFuture<Void> emptyAfter(String start) {
+        return tenure.resume(store.list(Keys.trashOf(shard), start, AT_ONCE)).thenCompose(keys -> {
+            long now = tenure.env().loop().wallMillis();
+            List<String> due =
+                    keys.stream().filter(key -> Keys.numberIn(key) <= now).toList();
+            emptiedThrough = due.isEmpty() ? start : due.getLast();
+            CompletableFuture<Void> page = tenure.resume(
+                    CompletableFuture.allOf(due.stream().map(this::empty).toArray(CompletableFuture[]::new)));
+            return due.size() < AT_ONCE
+                    ? page
+                    : page.exceptionally(_ -> null)
+                            .thenCompose(_ -> emptyAfter(due.getLast()))
+                            .thenCompose(_ -> page);
+        });
     }
 
     private CompletableFuture<Void> empty(String key) {

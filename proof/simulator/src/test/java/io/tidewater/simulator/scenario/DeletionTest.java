@@ -1,5 +1,7 @@
 package io.tidewater.simulator.scenario;
 
+import io.tidewater.core.layout.Envelope;
+import io.tidewater.core.layout.Trash;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -53,6 +55,19 @@ class DeletionTest {
 
         assertThat(story.count(Count.DELETED_ORPHANS)).isPositive();
         assertThat(story.rowsInBase()).isEqualTo(10);
+    }
+
+    @Test
+    void oneSweepEmptiesAllTheTrashThatIsDueHoweverManyShardsFiledIt() {
+        try (var slow = new Story(Story.hasty().sweepInterval(Duration.ofSeconds(20)), 1)) {
+            for (int list = 0; list < 1000; list++) {
+                slow.cluster.store().direct().put(Keys.trash(slow.manifest().shard(), 0, 0, list), Envelope.TRASH.write(new Trash(List.of())));
+            }
+
+            slow.pass(25);
+
+            assertThat(slow.cluster.store().objects().keySet()).noneMatch(key -> key.startsWith(Keys.TRASH));
+        }
     }
 
     @Test
