@@ -2,7 +2,9 @@ package io.tidewater.lake;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.store.Buckets;
 import io.tidewater.store.ObjectStore;
+import io.tidewater.store.Striping;
 import io.tidewater.store.Urgency;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -57,6 +59,11 @@ final class FakeStore implements ObjectStore {
     @Override
     public String locationOf(String key) {
         return ROOT + key;
+    }
+
+    @Override
+    public Buckets buckets() {
+        return new Buckets(1, Striping.NONE);
     }
 
     @Override

@@ -36,13 +36,9 @@ public interface Bucket {
     /** The URL under which outside readers find the key. */
     String locationOf(String key);
 
-    default int stripes() {
-        return 1;
-    }
-
-    /** Keys of one stripe share a rate limit. */
-    default int stripeOf(String key) {
-        return 0;
+    /** Keys of one bucket share a rate limit. */
+    default Buckets buckets() {
+        return new Buckets(1, Striping.NONE);
     }
 
     /**

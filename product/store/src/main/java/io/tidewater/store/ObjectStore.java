@@ -50,6 +50,8 @@ public interface ObjectStore {
     /** The URL under which outside readers find the key. */
     String locationOf(String key);
 
+    Buckets buckets();
+
     /** For each bucket, in order: how long its writes, or its reads, have failed or waited without one success. */
     List<Duration> silences();
 

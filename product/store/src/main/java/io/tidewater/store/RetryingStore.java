@@ -122,6 +122,11 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
+        return CompletableFuture.allOf(
+                buckets().group(keys).stream().map(this::deleteInOneBucket).toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<Void> deleteInOneBucket(List<String> keys) {
         CompletableFuture<Void> done = completedFuture(null);
         for (int from = 0; from < keys.size(); from += KEYS_PER_DELETE) {
             var batch = List.copyOf(keys.subList(from, Math.min(keys.size(), from + KEYS_PER_DELETE)));
@@ -134,6 +139,11 @@ public final class RetryingStore implements ObjectStore {
     @Override
     public String locationOf(String key) {
         return bucket.locationOf(key);
+    }
+
+    @Override
+    public Buckets buckets() {
+        return traffic.buckets;
     }
 
     @Override

@@ -36,6 +36,16 @@ public final class StoreProbe {
         }
     }
 
+    /** Tests a bucket that is to be added to the cluster in {@code first}, and marks it so that no other can take it. */
+    public static void admit(Bucket added, Bucket first) {
+        String place = "a bucket added to " + first.locationOf("");
+        Optional<byte[]> held = ask(added, () -> added.get(KEY));
+        if (held.isPresent() && !Arrays.equals(held.get(), place.getBytes(UTF_8))) {
+            throw unfit(added, "is in use already, as " + new String(held.get(), UTF_8));
+        }
+        check(added, place);
+    }
+
     /** Checks only the order, and writes nothing. A bucket without a mark passes only if it is the only one. */
     public static void checkOrder(List<Bucket> stripes) {
         for (int i = 0; i < stripes.size(); i++) {

@@ -1,57 +1,66 @@
 package io.tidewater.store;
 
-import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.toList;
-
-import java.util.LinkedHashMap;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
 /** Spreads keys over several buckets, to multiply the store's rate limits. */
 public final class StripedBucket implements Bucket {
-    private final List<Bucket> stripes;
-    private final Striping striping;
+    private final Map<Integer, Bucket> stripes = new ConcurrentHashMap<>();
+    private final Buckets buckets;
+    private final Function<String, Bucket> opener;
 
-    /** Every node must give the same buckets in the same order. */
-    public StripedBucket(List<? extends Bucket> stripes, Striping striping) {
-        this.stripes = List.copyOf(stripes);
-        this.striping = striping;
+    /**
+     * Every node must give the same first buckets in the same order.
+     *
+     * @param opener opens an added bucket by its URL, without waiting
+     */
+    public StripedBucket(List<? extends Bucket> first, Striping striping, Function<String, Bucket> opener) {
+        first.forEach(bucket -> stripes.put(stripes.size(), bucket));
+        this.buckets = new Buckets(first.size(), striping);
+        this.opener = opener;
     }
 
     @Override
     public CompletableFuture<Void> put(String key, byte[] bytes) {
-        return bucketOf(key).put(key, bytes);
+        return in(key, bucket -> bucket.put(key, bytes));
     }
 
     @Override
     public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
-        return bucketOf(key).overwrite(key, bytes);
+        return in(key, bucket -> bucket.overwrite(key, bytes));
     }
 
     @Override
     public CompletableFuture<Boolean> putIfAbsent(String key, byte[] bytes) {
-        return bucketOf(key).putIfAbsent(key, bytes);
+        return in(key, bucket -> bucket.putIfAbsent(key, bytes));
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String key) {
-        return bucketOf(key).get(key);
+        return in(key, bucket -> bucket.get(key));
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> getRange(String key, long offset, int length) {
-        return bucketOf(key).getRange(key, offset, length);
+        return in(key, bucket -> bucket.getRange(key, offset, length));
     }
 
     /** A group's listing is one request. Only an audit lists across groups, and that asks every stripe. */
     @Override
     public CompletableFuture<Page> list(String prefix, String startAfter) {
-        if (!striping.spansGroups(prefix)) {
-            return bucketOf(prefix).list(prefix, startAfter);
+        if (!buckets.striping().spansGroups(prefix)) {
+            return in(prefix, bucket -> bucket.list(prefix, startAfter));
         }
-        return advance(stripes.stream()
+        return advance(IntStream.range(0, buckets.known())
+                .mapToObj(this::numbered)
                 .map(stripe -> new Page(List.of(), () -> stripe.list(prefix, startAfter)))
                 .toList());
     }
@@ -88,28 +97,38 @@ public final class StripedBucket implements Bucket {
 
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
-        return all(keys.stream().collect(groupingBy(this::bucketOf, LinkedHashMap::new, toList())).entrySet().stream()
-                .map(stripe -> stripe.getKey().delete(stripe.getValue()))
+        return all(buckets.group(keys).stream()
+                .map(group -> in(group.getFirst(), bucket -> bucket.delete(group)))
                 .toList());
     }
 
     @Override
     public String locationOf(String key) {
-        return bucketOf(key).locationOf(key);
+        return buckets.numberOf(key)
+                .map(this::numbered)
+                .orElseThrow(() -> unheardOf(key))
+                .locationOf(key);
     }
 
     @Override
-    public int stripes() {
-        return stripes.size();
+    public Buckets buckets() {
+        return buckets;
     }
 
-    @Override
-    public int stripeOf(String key) {
-        return striping.stripeOf(key, stripes.size());
+    private <T> CompletableFuture<T> in(String key, Function<Bucket, CompletableFuture<T>> request) {
+        return buckets.numberOf(key)
+                .map(this::numbered)
+                .map(request)
+                .orElseGet(() -> CompletableFuture.failedFuture(unheardOf(key)));
     }
 
-    private Bucket bucketOf(String key) {
-        return stripes.get(stripeOf(key));
+    private Bucket numbered(int number) {
+        return stripes.computeIfAbsent(number, _ -> opener.apply(buckets.added().get(number - buckets.first())));
+    }
+
+    private static TidewaterException unheardOf(String key) {
+        return new TidewaterException(
+                ErrorCode.UNAVAILABLE, key + " is in a bucket that this node has not heard of yet");
     }
 
     private static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> requests) {

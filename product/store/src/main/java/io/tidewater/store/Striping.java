@@ -2,16 +2,24 @@ package io.tidewater.store;
 
 /** Which keys a {@link StripedBucket} keeps together. Whoever names the keys decides, and every node must agree. */
 public interface Striping {
-    /** With a group's number after it, the store's own key for learning whether that group's bucket works. */
+    /** With a bucket's number after it, the store's own key for learning whether that bucket works. */
     String PROBES = "probes/";
 
-    /** The key lives in the stripe that this number leaves as its remainder. */
-    int groupOf(String key);
+    Striping NONE = new Striping() {
+        @Override
+        public int stripeOf(String key, int first) {
+            return 0;
+        }
 
-    /** Whether keys of several groups can start with the prefix. */
+        @Override
+        public boolean spansGroups(String prefix) {
+            return false;
+        }
+    };
+
+    /** The number of the key's bucket, in a cluster that began with {@code first} of them. */
+    int stripeOf(String key, int first);
+
+    /** Whether keys of several buckets can start with the prefix. */
     boolean spansGroups(String prefix);
-
-    default int stripeOf(String key, int stripes) {
-        return groupOf(key) % stripes;
-    }
 }

@@ -6,8 +6,10 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What all requests to one store share. Only the counts, the silences and the throttling may be read off the scheduler. */
@@ -17,15 +19,15 @@ final class Traffic {
     private static final Duration THROTTLING_LINGERS = Duration.ofSeconds(3);
 
     final Scheduler scheduler;
+    final Buckets buckets;
     final AtomicLong hedges = new AtomicLong();
     final AtomicLong failures = new AtomicLong();
 
     private final AtomicLong throttles = new AtomicLong();
     private final AtomicLongArray sent = new AtomicLongArray(Verb.values().length);
-    private final Bucket bucket;
     private final Map<Limit, Lane> lanes = new HashMap<>();
     private final Map<Kind, Hedging> hedging = new HashMap<>();
-    private final List<Responsiveness> stripes;
+    private final Map<Integer, Responsiveness> stripes = new ConcurrentHashMap<>();
     private final FairShare outward;
     private final FairShare inward;
     private long begun;
@@ -38,17 +40,14 @@ final class Traffic {
     Traffic(Bucket bucket, Scheduler scheduler) {
         this.scheduler = scheduler;
         this.throttledUntilNanos = scheduler.nanoTime();
-        this.bucket = bucket;
+        this.buckets = bucket.buckets();
         this.outward = new FairShare(scheduler);
         this.inward = new FairShare(scheduler);
-        this.stripes = Stream.generate(() -> new Responsiveness(scheduler))
-                .limit(bucket.stripes())
-                .toList();
     }
 
     /** Each bucket has its own rate limits, so one that throttles holds up no other. */
     Lane lane(Purpose purpose, String key) {
-        return lanes.computeIfAbsent(new Limit(bucket.stripeOf(key), purpose.writes()), _ -> new Lane(scheduler));
+        return lanes.computeIfAbsent(new Limit(stripeOf(key), purpose.writes()), _ -> new Lane(scheduler));
     }
 
     /** Everything below 1 MiB takes about a round trip and is one class. Above that, each doubling is its own. */
@@ -67,15 +66,28 @@ final class Traffic {
     }
 
     Responsiveness responsivenessAt(String key) {
-        return stripes.get(bucket.stripeOf(key));
+        return responsivenessOf(stripeOf(key));
+    }
+
+    /** Requests for a bucket that is not known yet fail at once, and must not count against another. */
+    private int stripeOf(String key) {
+        return buckets.numberOf(key).orElse(-1);
+    }
+
+    private Responsiveness responsivenessOf(int stripe) {
+        return stripes.computeIfAbsent(stripe, _ -> new Responsiveness(scheduler));
+    }
+
+    private Stream<Responsiveness> ofEachBucket() {
+        return IntStream.range(0, buckets.known()).mapToObj(this::responsivenessOf);
     }
 
     List<Duration> silences() {
-        return stripes.stream().map(Responsiveness::longestSilence).toList();
+        return ofEachBucket().map(Responsiveness::longestSilence).toList();
     }
 
     Duration unreachableFor() {
-        return stripes.stream()
+        return ofEachBucket()
                 .map(Responsiveness::totalSilence)
                 .min(Duration::compareTo)
                 .orElseThrow();

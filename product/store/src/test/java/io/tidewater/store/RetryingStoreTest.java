@@ -135,7 +135,8 @@ class RetryingStoreTest {
     @Test
     void aThrottlingStripeHoldsUpNoOther() {
         var healthy = new FakeNetwork(time);
-        var striped = new RetryingStore(new StripedBucket(List.of(network, healthy), new FolderStriping()), time);
+        var striped = new RetryingStore(
+                new StripedBucket(List.of(network, healthy), new FolderStriping(), _ -> new MemoryBucket()), time);
         network.usually(_ -> Fate.throttled(40));
         IntStream.range(0, 1000).forEach(i -> striped.upload("objects/000/" + i, OURS));
         time.advance(Duration.ofSeconds(2));

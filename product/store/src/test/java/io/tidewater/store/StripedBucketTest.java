@@ -9,7 +9,8 @@ import org.junit.jupiter.api.Test;
 class StripedBucketTest {
     private final MemoryBucket first = new MemoryBucket();
     private final MemoryBucket second = new MemoryBucket();
-    private final StripedBucket striped = new StripedBucket(List.of(first, second), new FolderStriping());
+    private final StripedBucket striped =
+            new StripedBucket(List.of(first, second), new FolderStriping(), _ -> new MemoryBucket());
 
     @Test
     void anAuditListsAndDeletesAcrossBuckets() {

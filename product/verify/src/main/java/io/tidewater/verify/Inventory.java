@@ -4,29 +4,52 @@ import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.Origin;
 import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.TableFolders;
+import io.tidewater.core.manifest.UploadLedger;
 import io.tidewater.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** The cluster's keys, and what the checks have found each upload to be. Thread-safe. */
 final class Inventory {
     private final NavigableSet<String> keys = new TreeSet<>();
+    private final Map<String, List<String>> byEpoch = new HashMap<>();
+    private final Map<String, Long> lastEpochs = new HashMap<>();
     private final Set<String> used = ConcurrentHashMap.newKeySet();
     private final Set<String> doomed = ConcurrentHashMap.newKeySet();
     private final Set<String> lingering = ConcurrentHashMap.newKeySet();
     private final Set<String> uncommitted = ConcurrentHashMap.newKeySet();
 
-    /** Nearly all keys are uploads, and a listing's pages come one by one, so each first shard gets its own. */
+    /** Nearly all keys are uploads, and a listing's pages come one by one, so they are listed in parts. */
     Inventory(ObjectStore store, List<ShardId> roots) {
-        var prefixes = Stream.concat(
-                Stream.of(Keys.CLUSTER, Keys.NODES, Keys.SHARDS, Keys.TRASH),
-                roots.stream().map(root -> Keys.UPLOADS + root));
+        var prefixes = Stream.of(
+                        Stream.of(Keys.CLUSTER, Keys.NODES, Keys.SHARDS, Keys.TRASH),
+                        roots.stream().map(root -> Keys.UPLOADS + root),
+                        IntStream.range(0, 16).mapToObj(digit -> TableFolders.ALL + Integer.toHexString(digit)))
+                .flatMap(some -> some);
         await(Futures.all(prefixes.map(store::list).toList())).forEach(keys::addAll);
+        for (String key : under(Keys.UPLOADS)) {
+            Origin.of(key).ifPresent(origin -> {
+                byEpoch.computeIfAbsent(origin.uploadsOfEpoch(), _ -> new ArrayList<>())
+                        .add(key);
+                lastEpochs.merge(origin.shard(), origin.epoch(), Math::max);
+            });
+        }
+    }
+
+    /** The last epoch of this shard that has stored anything, or 0. */
+    long lastEpochOf(ShardId shard) {
+        return lastEpochs.getOrDefault(shard.name(), 0L);
     }
 
     int size() {
@@ -42,9 +65,9 @@ final class Inventory {
         used.add(key);
     }
 
-    /** A node will delete this key without a further look. */
+    /** A node will delete this key, or these folders, without a further look. */
     void doom(String key) {
-        doomed.add(key);
+        doomed.addAll(TableFolders.named(key).isPresent() ? under(key) : Set.of(key));
     }
 
     /** A node will delete this key once nothing uses it. */
@@ -54,6 +77,13 @@ final class Inventory {
 
     void disown(String key) {
         uncommitted.add(key);
+    }
+
+    /** Notes the epoch's uploads that its ledger does not have, wherever they lie. */
+    void disown(UploadLedger.Epoch epoch) {
+        byEpoch.getOrDefault(epoch.uploads(), List.of()).stream()
+                .filter(key -> epoch.isUncommitted(Origin.of(key).orElseThrow().number()))
+                .forEach(uncommitted::add);
     }
 
     /** Keys in use that a collector or a sweep would delete. */

@@ -8,6 +8,7 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.manifest.Generations;
 import io.tidewater.core.manifest.Home;
 import io.tidewater.core.manifest.Manifest;
@@ -147,6 +148,7 @@ final class TableCheck {
     /** The next owner of the home will finish the drop, for which it must be able to list the base table. */
     private void noteDropped(Tablet first) {
         await(lake.keysOf(first.home().base())).forEach(inventory::linger);
+        inventory.under(TableFolders.of(first.definition()).stem()).forEach(inventory::linger);
         for (Tablet tablet : tabletsOf(first)) {
             filesAfter(0, tablet).forEach(file -> inventory.linger(file.key()));
         }

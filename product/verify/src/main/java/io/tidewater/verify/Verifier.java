@@ -33,6 +33,8 @@ public final class Verifier {
         progress.accept("replaying logs");
         List<Manifest> manifests = new LogCheck(store, roots, inventory, faults).run(firstShards);
 
+        manifests.forEach(manifest -> manifest.ledger().epochs().forEach(inventory::disown));
+
         progress.accept("reading packs");
         faults.checkEach(manifests, SHARDS_AT_ONCE, manifest -> new PackCheck(store, inventory, faults).run(manifest));
 

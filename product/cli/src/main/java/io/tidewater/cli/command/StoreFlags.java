@@ -6,6 +6,7 @@ import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.s3.S3Store;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -36,6 +37,11 @@ public final class StoreFlags {
 
     /** Opens the store that the flag, or else {@code TIDEWATER_STORE}, names, for as long as the reader runs. */
     public <T> T read(Terminal terminal, Function<ObjectStore, T> reader) {
+        return use(terminal, (_, objects) -> reader.apply(objects));
+    }
+
+    /** The same for a command that needs the connections too. */
+    public <T> T use(Terminal terminal, BiFunction<S3Store, ObjectStore, T> user) {
         String url = store != null
                 ? store
                 : terminal.variable("TIDEWATER_STORE")
@@ -47,7 +53,7 @@ public final class StoreFlags {
         try (S3Store s3 = S3Store.open(url, host);
                 var scheduler = new ThreadScheduler("store", thrown -> terminal.note("error: " + thrown))) {
             s3.checkOrder();
-            return reader.apply(new RetryingStore(s3.bucket(ShardStriping.INSTANCE), scheduler));
+            return user.apply(s3, new RetryingStore(s3.bucket(ShardStriping.INSTANCE), scheduler));
         }
     }
 }

@@ -6,23 +6,41 @@ import io.tidewater.store.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The object that the first node writes, and that never changes.
+ * The object that the first node writes. Only its level ever changes.
  *
  * @param roots how many shards the cluster started with
+ * @param level the format that nodes write, and that a node must know to start or to be heard. A release with a later
+ *     format writes this one until every node's status shows that it knows the later, and only then raises it
+ * @param childrenApart see {@link ShardStriping}
  */
-public record ClusterFile(int roots) {
-    /** The cluster in this store, made with {@code roots} shards if there is none. */
+public record ClusterFile(int roots, int level, boolean childrenApart) {
+    /** The cluster in this store, made with {@code roots} shards if there is none. The store learns its buckets. */
     public static CompletableFuture<ClusterFile> openOrCreate(ObjectStore store, int roots) {
-        var fresh = new ClusterFile(roots);
+        var fresh = new ClusterFile(roots, Envelope.FORMAT_VERSION, true);
         return store.create(Keys.CLUSTER, Envelope.CLUSTER.write(fresh))
-                .thenApply(rival -> rival.map(ClusterFile::read).orElse(fresh));
+                .thenCompose(rival -> rival.map(ClusterFile::read).orElse(fresh).arrange(store));
     }
 
     public static CompletableFuture<ClusterFile> open(ObjectStore store) {
         return store.find(Keys.CLUSTER)
-                .thenApply(found -> found.map(ClusterFile::read)
+                .thenCompose(found -> found.map(ClusterFile::read)
                         .orElseThrow(() -> new TidewaterException(
-                                ErrorCode.BAD_REQUEST, "there is no Tidewater cluster at " + store.locationOf(""))));
+                                ErrorCode.BAD_REQUEST, "there is no Tidewater cluster at " + store.locationOf("")))
+                        .arrange(store));
+    }
+
+    /** The object's envelope gets the new version too, so that earlier releases refuse to start. */
+    public CompletableFuture<ClusterFile> raise(ObjectStore store) {
+        var raised = new ClusterFile(roots, Envelope.FORMAT_VERSION, childrenApart);
+        return store.upload(Keys.CLUSTER, Envelope.CLUSTER.write(raised)).thenApply(_ -> raised);
+    }
+
+    private CompletableFuture<ClusterFile> arrange(ObjectStore store) {
+        store.buckets().stripeBy(new ShardStriping(childrenApart));
+        return AddedBucket.learnAll(store).thenApply(_ -> {
+            store.buckets().use(store.buckets().known());
+            return this;
+        });
     }
 
     private static ClusterFile read(byte[] bytes) {

@@ -5,28 +5,38 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A key's bucket follows from its root shard number, so a shard and all that splits from it share a bucket. Keys of no
- * shard live in the first.
+ * A table's folder and a probe name their bucket. A shard's is one of the cluster's first buckets, by the shard's name.
+ * All else is in the first.
+ *
+ * @param childrenApart whether a split's upper child takes the next bucket, or stays with its parent as in format 1
  */
-public final class ShardStriping implements Striping {
-    public static final Striping INSTANCE = new ShardStriping();
+public record ShardStriping(boolean childrenApart) implements Striping {
+    /** That of a new cluster. Opening the {@link ClusterFile} gives the store the cluster's own. */
+    public static final Striping INSTANCE = new ShardStriping(true);
 
-    private static final String BY_SHARD =
-            "(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH, PROBES) + ")";
-    private static final Pattern SHARD_KEY = Pattern.compile(BY_SHARD + "(\\d{1,9})");
-    /** Prefixes that stop before a shard number is complete. */
-    private static final Pattern ACROSS_SHARDS = Pattern.compile("[^/]*|" + BY_SHARD + "\\d*");
-
-    private ShardStriping() {}
+    private static final Pattern NUMBERED =
+            Pattern.compile("(?:" + TableFolders.ALL + "\\w+-|" + PROBES + ")(\\d{1,9})(?:/|$)");
+    private static final Pattern OF_A_SHARD =
+            Pattern.compile("(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH) + ")(\\d{1,9})([ab]*)/");
 
     @Override
-    public int groupOf(String key) {
-        Matcher shard = SHARD_KEY.matcher(key);
-        return shard.lookingAt() ? Integer.parseInt(shard.group(1)) : 0;
+    public int stripeOf(String key, int first) {
+        Matcher numbered = NUMBERED.matcher(key);
+        if (numbered.lookingAt()) {
+            return Integer.parseInt(numbered.group(1));
+        }
+        Matcher shard = OF_A_SHARD.matcher(key);
+        if (first == 1 || !shard.lookingAt()) {
+            return 0;
+        }
+        int steps = childrenApart ? shard.group(2).replace("a", "").length() : 0;
+        return (Integer.parseInt(shard.group(1)) + steps) % first;
     }
 
     @Override
     public boolean spansGroups(String prefix) {
-        return ACROSS_SHARDS.matcher(prefix).matches();
+        return !prefix.startsWith(Keys.NODES)
+                && !NUMBERED.matcher(prefix).lookingAt()
+                && !OF_A_SHARD.matcher(prefix).lookingAt();
     }
 }

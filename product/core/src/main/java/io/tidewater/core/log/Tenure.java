@@ -60,7 +60,7 @@ public final class Tenure {
             Supplier<Duration> gather) {
         this.manifest = manifest;
         this.log = new ShardLog(manifest, env, counters, gather);
-        this.uploads = new Uploads(manifest.shard(), manifest.epoch());
+        this.uploads = new Uploads(manifest, env.store().buckets());
         this.env = env;
         this.settings = settings;
         this.counters = counters;

@@ -1,15 +1,18 @@
 package io.tidewater.core.log;
 
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.TableFolders;
+import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.UploadLedger;
+import io.tidewater.store.Buckets;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
 
 /** Gives each of an epoch's uploads its number, and knows which of them may yet be committed. Runs on the loop. */
 public final class Uploads {
@@ -17,11 +20,16 @@ public final class Uploads {
     public record Lot(long number, String keyPrefix) {}
 
     private final String uploadsOfEpoch;
+    private final UploadLedger ledger;
+    private final Buckets buckets;
     private final Set<Long> active = new HashSet<>();
+    private final Map<Long, Lot> open = new TreeMap<>();
     private long next;
 
-    public Uploads(ShardId shard, long epoch) {
-        this.uploadsOfEpoch = Keys.uploadsOf(shard, epoch);
+    public Uploads(Manifest manifest, Buckets buckets) {
+        this.uploadsOfEpoch = Keys.uploadsOf(manifest.shard(), manifest.epoch());
+        this.ledger = manifest.ledger();
+        this.buckets = buckets;
     }
 
     /**
@@ -29,19 +37,31 @@ public final class Uploads {
      * that names the lot has been applied or the log has closed.
      */
     public <T> CompletableFuture<T> withLot(Function<Lot, CompletableFuture<T>> work) {
-        long number = next++;
-        active.add(number);
-        return CompletableFuture.completedFuture(new Lot(number, Keys.upload(uploadsOfEpoch, number)))
-                .thenCompose(work)
-                .whenComplete((_, _) -> active.remove(number));
+        return withLot(uploadsOfEpoch, work);
     }
 
-    /** The numbers in this epoch's ledger that were given out, and can no longer be committed. */
-    public List<Long> abandoned(UploadLedger.Epoch ledger) {
-        return Stream.concat(
-                        ledger.gaps().stream(),
-                        LongStream.range(ledger.next(), next).boxed())
-                .filter(number -> !active.contains(number))
+    /** The same for a table's files. The table has a tablet here, or the work first logs that it is being created. */
+    public <T> CompletableFuture<T> withLot(TableDefinition table, Function<Lot, CompletableFuture<T>> work) {
+        return withLot(TableFolders.uploadsIn(TableFolders.of(table).current(buckets), uploadsOfEpoch), work);
+    }
+
+    private <T> CompletableFuture<T> withLot(String uploads, Function<Lot, CompletableFuture<T>> work) {
+        var lot = new Lot(next, Keys.upload(uploads, next++));
+        open.put(lot.number(), lot);
+        active.add(lot.number());
+        return CompletableFuture.completedFuture(lot).thenCompose(work).whenComplete((_, _) -> {
+            active.remove(lot.number());
+            if (ledger.isSettled(lot.number())) {
+                open.remove(lot.number());
+            }
+        });
+    }
+
+    /** The lots that were given out, are not in the ledger, and can no longer be committed. */
+    public List<Lot> abandoned() {
+        open.keySet().removeIf(ledger::isSettled);
+        return open.values().stream()
+                .filter(lot -> !active.contains(lot.number()))
                 .toList();
     }
 }

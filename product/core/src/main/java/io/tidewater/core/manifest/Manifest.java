@@ -144,6 +144,7 @@ public final class Manifest {
             case LogRecord.Fence fence -> fence(fence);
             case LogRecord.Packed packed -> pack(packed);
             case LogRecord.Filed filed -> garbage.apply(filed);
+            case LogRecord.Creating creating -> ledger.apply(creating);
             case LogRecord.Swept swept -> ledger.apply(swept);
             case LogRecord.Released released -> release(released.ancestor());
             case LogRecord.Ration next -> ration = next.bytes();
@@ -276,7 +277,7 @@ public final class Manifest {
 
     private void fence(LogRecord.Fence fence) {
         fences.add(position);
-        ledger.endEpoch(writtenAtMillis);
+        ledger.endEpoch(writtenAtMillis, !tablets.isEmpty());
         switch (fence) {
             case LogRecord.Claim next -> {
                 claim = next;

@@ -59,7 +59,7 @@ public record Snapshot(
         return split && claim != null;
     }
 
-    /** A child's first state. Positions and epochs carry on, and the lower child takes over what is left to delete. */
+    /** A child's first state. Positions and epochs carry on, and the lower child takes over what is left to delete. Both take the ledger, since each must look for orphans in its own tables' folders. */
     public Snapshot childState(ShardId child) {
         boolean heir = child.start() == shard.start();
         List<SavedTablet> own = tablets.stream()
@@ -77,7 +77,7 @@ public record Snapshot(
                 List.of(),
                 tombstones,
                 heir ? estates : List.of(),
-                heir ? uploads : List.of(),
+                uploads,
                 heir ? garbagePacks : List.of(),
                 heir ? garbageFiles : List.of(),
                 packs,

@@ -20,13 +20,17 @@ public final class UploadLedger {
      * @param uploads the prefix of their keys
      * @param endedAtMillis when a claim or a split ended the epoch; nothing in it can be committed after that
      * @param swept whether it has been swept since it ended
+     * @param hadTablets whether the shard had any at the end, in whose folders the epoch may have left orphans
+     * @param creating uploads for new tables that have not been committed
      */
     public record Epoch(
             String uploads,
             long next,
             List<Long> gaps,
             @Nullable Long endedAtMillis,
-            boolean swept) {
+            boolean swept,
+            boolean hadTablets,
+            List<LogRecord.Creating> creating) {
         public boolean isUncommitted(long number) {
             return number >= next || Collections.binarySearch(gaps, number) >= 0;
         }
@@ -34,6 +38,7 @@ public final class UploadLedger {
 
     private final Map<String, Epoch> ended = new LinkedHashMap<>();
     private final TreeSet<Long> gaps = new TreeSet<>();
+    private final List<LogRecord.Creating> creating = new ArrayList<>();
     private @Nullable String current;
     private long next;
 
@@ -45,6 +50,7 @@ public final class UploadLedger {
                 current = epoch.uploads();
                 next = epoch.next();
                 gaps.addAll(epoch.gaps());
+                creating.addAll(epoch.creating());
             }
         }
     }
@@ -53,18 +59,26 @@ public final class UploadLedger {
     public List<Epoch> epochs() {
         var all = new ArrayList<>(ended.values());
         if (current != null) {
-            all.add(new Epoch(current, next, List.copyOf(gaps), null, false));
+            all.add(new Epoch(current, next, List.copyOf(gaps), null, false, false, List.copyOf(creating)));
         }
         return all;
     }
 
-    void endEpoch(long atMillis) {
+    /** Whether this upload of the current epoch has been committed or swept. */
+    public boolean isSettled(long number) {
+        return number < next && !gaps.contains(number);
+    }
+
+    void endEpoch(long atMillis, boolean hasTablets) {
         if (current != null) {
-            ended.put(current, new Epoch(current, next, List.copyOf(gaps), atMillis, false));
+            ended.put(
+                    current,
+                    new Epoch(current, next, List.copyOf(gaps), atMillis, false, hasTablets, List.copyOf(creating)));
         }
         current = null;
         next = 0;
         gaps.clear();
+        creating.clear();
     }
 
     void beginEpoch(String uploads) {
@@ -76,6 +90,11 @@ public final class UploadLedger {
             gaps.add(next);
         }
         gaps.remove(number);
+        creating.removeIf(announced -> announced.upload() == number);
+    }
+
+    void apply(LogRecord.Creating announced) {
+        creating.add(announced);
     }
 
     void apply(LogRecord.Swept swept) {
@@ -87,7 +106,14 @@ public final class UploadLedger {
         } else if (epoch != null) {
             ended.put(
                     epoch.uploads(),
-                    new Epoch(epoch.uploads(), epoch.next(), epoch.gaps(), epoch.endedAtMillis(), true));
+                    new Epoch(
+                            epoch.uploads(),
+                            epoch.next(),
+                            epoch.gaps(),
+                            epoch.endedAtMillis(),
+                            true,
+                            epoch.hadTablets(),
+                            epoch.creating()));
         }
     }
 }

@@ -66,14 +66,19 @@ final class Maintainer {
 
         private CompletableFuture<Void> rewrite(Runnable encoded) {
             return tenure.uploads()
-                    .withLot(lot -> tenure.resume(tenure.env()
-                                    .lake()
-                                    .rewrite(home.definition(), home.home().base(), lot.keyPrefix()))
-                            .thenCompose(rewrite -> {
-                                encoded.run();
-                                return tenure.upload(rewrite.uploads(), Urgency.LATER)
-                                        .thenCompose(_ -> publisher.rewrite(home, rewrite, lot.number()));
-                            }))
+                    .withLot(
+                            home.definition(),
+                            lot -> tenure.resume(tenure.env()
+                                            .lake()
+                                            .rewrite(
+                                                    home.definition(),
+                                                    home.home().base(),
+                                                    lot.keyPrefix()))
+                                    .thenCompose(rewrite -> {
+                                        encoded.run();
+                                        return tenure.upload(rewrite.uploads(), Urgency.LATER)
+                                                .thenCompose(_ -> publisher.rewrite(home, rewrite, lot.number()));
+                                    }))
                     .thenRun(() -> tenure.counters().increment(Counters.Count.REWRITES));
         }
     }

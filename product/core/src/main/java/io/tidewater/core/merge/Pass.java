@@ -71,18 +71,20 @@ final class Pass {
 
     CompletableFuture<Void> run(WorkerPool.Worker worker, Runnable encoded) {
         return tenure.uploads()
-                .withLot(lot -> CompletableFuture.allOf(IntStream.range(0, PIECES_AT_ONCE)
-                                .mapToObj(
-                                        _ -> nextPiece(lot.keyPrefix(), worker).whenComplete((_, _) -> pieces.clear()))
-                                .toArray(CompletableFuture[]::new))
-                        .thenCompose(_ -> {
-                            worker.holds(unstoredBytes
-                                    + files.stream()
-                                            .mapToLong(file -> DETAIL_COPIES * (long) file.details().length)
-                                            .sum());
-                            encoded.run();
-                            return commit(lot.number());
-                        }));
+                .withLot(
+                        tablet.definition(),
+                        lot -> CompletableFuture.allOf(IntStream.range(0, PIECES_AT_ONCE)
+                                        .mapToObj(_ -> nextPiece(lot.keyPrefix(), worker)
+                                                .whenComplete((_, _) -> pieces.clear()))
+                                        .toArray(CompletableFuture[]::new))
+                                .thenCompose(_ -> {
+                                    worker.holds(unstoredBytes
+                                            + files.stream()
+                                                    .mapToLong(file -> DETAIL_COPIES * (long) file.details().length)
+                                                    .sum());
+                                    encoded.run();
+                                    return commit(lot.number());
+                                }));
     }
 
     private CompletableFuture<Void> nextPiece(String keyPrefix, WorkerPool.Worker worker) {

@@ -215,21 +215,25 @@ public final class Publisher {
             Function<String, CompletableFuture<Lake.Version>> build) {
         String parent = home.home().base().metadataKey();
         return tenure.uploads()
-                .withLot(lot -> tenure.resume(build.apply(lot.keyPrefix())).thenCompose(version -> {
-                    var uploads = new ArrayList<>(change.otherUploads());
-                    uploads.add(lot.number());
-                    var record = new LogRecord.Published(
-                            home.ref(),
-                            parent,
-                            version.base(),
-                            change.added().stream().map(LogRecord.Span::of).toList(),
-                            change.schema(),
-                            version.obsolete(),
-                            uploads);
-                    return tenure.upload(version.uploads(), urgencyOf(home, change.awaited()))
-                            .thenCompose(_ -> gate.get())
-                            .thenCompose(_ -> tenure.log().commit(record, waiters.paceFor(home)));
-                }))
+                .withLot(
+                        home.definition(),
+                        lot -> tenure.resume(build.apply(lot.keyPrefix())).thenCompose(version -> {
+                            var uploads = new ArrayList<>(change.otherUploads());
+                            uploads.add(lot.number());
+                            var record = new LogRecord.Published(
+                                    home.ref(),
+                                    parent,
+                                    version.base(),
+                                    change.added().stream()
+                                            .map(LogRecord.Span::of)
+                                            .toList(),
+                                    change.schema(),
+                                    version.obsolete(),
+                                    uploads);
+                            return tenure.upload(version.uploads(), urgencyOf(home, change.awaited()))
+                                    .thenCompose(_ -> gate.get())
+                                    .thenCompose(_ -> tenure.log().commit(record, waiters.paceFor(home)));
+                        }))
                 .thenRun(() -> {
                     tenure.counters().increment(Counters.Count.PUBLISHES);
                     waiters.changed(home);

@@ -22,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 @JsonSubTypes({
     @JsonSubTypes.Type(value = LogRecord.Claim.class, name = "claim"),
     @JsonSubTypes.Type(value = LogRecord.Split.class, name = "split"),
+    @JsonSubTypes.Type(value = LogRecord.Creating.class, name = "creating"),
     @JsonSubTypes.Type(value = LogRecord.Create.class, name = "create"),
     @JsonSubTypes.Type(value = LogRecord.Install.class, name = "install"),
     @JsonSubTypes.Type(value = LogRecord.Remove.class, name = "remove"),
@@ -54,6 +55,9 @@ public sealed interface LogRecord {
 
     /** The log ends here, and the shard's two children carry on. */
     record Split() implements Fence {}
+
+    /** This upload goes to the folders of a table that does not exist yet, where no sweep would otherwise look. */
+    record Creating(String folders, long upload) implements LogRecord {}
 
     /** Creates a table's home tablet. */
     record Create(TableDefinition definition, BaseTable base, long upload) implements LogRecord {}

@@ -7,6 +7,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
@@ -18,6 +19,7 @@ import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** Carries a table's creation, schema change or drop from its home to every tablet, whoever began it. */
 final class Intents {
@@ -97,10 +99,19 @@ final class Intents {
                         index -> new Call.RemoveTablet(table.name(), table.id(), index))
                 .thenCompose(_ -> filesOf(home))
                 .thenCompose(files -> tenure.log()
-                        .commit(new LogRecord.Remove(table.name(), table.id(), 0, files), ShardLog.Pace.NOW));
+                        .commit(
+                                new LogRecord.Remove(table.name(), table.id(), 0, withFolders(table, files)),
+                                ShardLog.Pace.NOW));
     }
 
-    /** A damaged table can still be dropped. Its files then stay, since a partial look deletes nothing (rule R12). */
+    /** The folders go whole, orphans and all, since no sweep looks in them again. Only format 1 put files elsewhere. */
+    private static List<String> withFolders(TableDefinition table, List<String> files) {
+        String folders = TableFolders.of(table).stem();
+        return Stream.concat(Stream.of(folders), files.stream().filter(key -> !key.startsWith(folders)))
+                .toList();
+    }
+
+    /** A damaged table can still be dropped. Its files outside its folders then stay (rule R12). */
     private CompletableFuture<List<String>> filesOf(Tablet home) {
         return tenure.resume(tenure.env().lake().keysOf(home.home().base())).exceptionally(failure -> {
             TidewaterException cause = TidewaterException.from(failure);

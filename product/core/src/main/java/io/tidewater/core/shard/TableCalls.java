@@ -8,6 +8,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Environment;
+import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.log.ShardLog.Pace;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Manifest;
@@ -70,13 +71,26 @@ final class TableCalls {
         requireRoom(definition.name(), List.of());
         Environment env = tenure.env();
         return tenure.uploads()
-                .withLot(lot -> tenure.resume(env.lake()
-                                .create(definition, lot.keyPrefix(), env.loop().wallMillis()))
-                        .thenCompose(version -> tenure.upload(version.uploads(), Urgency.SOON)
-                                .thenCompose(_ -> tenure.log()
+                .withLot(
+                        definition,
+                        lot -> tenure.resume(env.lake()
+                                        .create(
+                                                definition,
+                                                lot.keyPrefix(),
+                                                env.loop().wallMillis()))
+                                .thenCompose(version -> tenure.log()
                                         .commit(
-                                                new LogRecord.Create(definition, version.base(), lot.number()),
-                                                Pace.NOW))))
+                                                new LogRecord.Creating(
+                                                        TableFolders.of(definition)
+                                                                .stem(),
+                                                        lot.number()),
+                                                Pace.NOW)
+                                        .thenApply(_ -> version))
+                                .thenCompose(version -> tenure.upload(version.uploads(), Urgency.SOON)
+                                        .thenCompose(_ -> tenure.log()
+                                                .commit(
+                                                        new LogRecord.Create(definition, version.base(), lot.number()),
+                                                        Pace.NOW))))
                 .thenRun(() -> Optional.ofNullable(manifest.named(definition.name(), 0))
                         .ifPresent(intents::finish));
     }

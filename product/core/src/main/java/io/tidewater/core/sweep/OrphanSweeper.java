@@ -2,22 +2,28 @@ package io.tidewater.core.sweep;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
+import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.Origin;
+import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
+import io.tidewater.core.log.Uploads;
 import io.tidewater.core.manifest.UploadLedger;
 import io.tidewater.core.record.LogRecord;
-import io.tidewater.store.ObjectStore;
+import io.tidewater.core.sweep.Prefixes.Garbage;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 
 /**
  * Deletes uploads that were never committed and never can be (rule R12): those of an ended epoch that its log does not
  * name, and those that this owner gave up on. Time only lets stragglers land first; it proves nothing.
+ *
+ * <p>An ended epoch may have uploaded for any of its tablets without a trace in the log, since a checkpoint's files go up
+ * beside its seal. So the folders of all are listed, each from the epoch's first uncommitted number.
  */
 public final class OrphanSweeper {
     /** The first look comes after this fraction of the retention period. */
@@ -28,7 +34,7 @@ public final class OrphanSweeper {
 
     private final Tenure tenure;
     private final Duration grace;
-    private List<Long> abandonedBefore = List.of();
+    private Set<Uploads.Lot> abandonedBefore = Set.of();
     private long ownDueNanos;
 
     public OrphanSweeper(Tenure tenure) {
@@ -54,13 +60,18 @@ public final class OrphanSweeper {
             return Futures.done();
         }
         ownDueNanos = now + grace.toNanos();
-        List<Long> abandoned = tenure.uploads().abandoned(epoch);
-        var ripe = new TreeSet<>(abandoned);
-        ripe.retainAll(Set.copyOf(abandonedBefore));
-        abandonedBefore = abandoned;
+        List<Uploads.Lot> abandoned = tenure.uploads().abandoned();
+        List<Uploads.Lot> ripe =
+                abandoned.stream().filter(abandonedBefore::contains).toList();
+        abandonedBefore = Set.copyOf(abandoned);
         return ripe.isEmpty()
                 ? Futures.done()
-                : sweep(ripe.first(), ripe::contains, new LogRecord.Swept(epoch.uploads(), List.copyOf(ripe), false));
+                : sweep(
+                        ripe.stream().map(lot -> Garbage.allUnder(lot.keyPrefix())),
+                        new LogRecord.Swept(
+                                epoch.uploads(),
+                                ripe.stream().map(Uploads.Lot::number).toList(),
+                                false));
     }
 
     private CompletableFuture<Void> sweepEnded(UploadLedger.Epoch epoch, long endedAtMillis) {
@@ -68,21 +79,40 @@ public final class OrphanSweeper {
         if (Math.abs(tenure.env().loop().wallMillis() - endedAtMillis) < wait.toMillis()) {
             return Futures.done();
         }
-        long first = epoch.gaps().isEmpty() ? epoch.next() : epoch.gaps().getFirst();
-        return sweep(first, epoch::isUncommitted, new LogRecord.Swept(epoch.uploads(), List.of(), epoch.swept()));
+        return tenure.resume(AddedBucket.learnAll(tenure.env().store()))
+                .thenCompose(_ -> sweep(
+                        prefixesOf(epoch).stream().map(uploads -> orphansOf(epoch, uploads)),
+                        new LogRecord.Swept(epoch.uploads(), List.of(), epoch.swept())));
     }
 
-    private CompletableFuture<Void> sweep(long first, LongPredicate isOrphan, LogRecord.Swept record) {
-        ObjectStore store = tenure.env().store();
-        return tenure.resume(store.list(record.uploads(), Keys.upload(record.uploads(), first), Integer.MAX_VALUE)
-                        .thenCompose(keys -> {
-                            List<String> orphans = keys.stream()
-                                    .filter(key -> isOrphan.test(Keys.uploadNumber(record.uploads(), key)))
-                                    .toList();
-                            return store.delete(orphans)
-                                    .thenRun(() ->
-                                            tenure.counters().add(Counters.Count.DELETED_ORPHANS, orphans.size()));
-                        }))
+    /** A table that has been dropped since is not here, and its folders go whole. */
+    private List<String> prefixesOf(UploadLedger.Epoch epoch) {
+        Stream<TableFolders> tables = Stream.concat(
+                epoch.creating().stream().map(creating -> new TableFolders(creating.folders())),
+                tenure.manifest().tablets().stream()
+                        .filter(_ -> epoch.hadTablets())
+                        .map(tablet -> TableFolders.of(tablet.definition())));
+        return Stream.concat(
+                        Stream.of(epoch.uploads()),
+                        tables.distinct()
+                                .flatMap(table -> table.all(tenure.env().store().buckets()).stream())
+                                .map(folder -> TableFolders.uploadsIn(folder, epoch.uploads())))
+                .toList();
+    }
+
+    private static Garbage orphansOf(UploadLedger.Epoch epoch, String uploads) {
+        long first = epoch.gaps().isEmpty() ? epoch.next() : epoch.gaps().getFirst();
+        return new Garbage(uploads, Keys.upload(uploads, first), key -> isOrphan(epoch, key));
+    }
+
+    private static boolean isOrphan(UploadLedger.Epoch epoch, String key) {
+        return Origin.of(key)
+                .filter(origin -> epoch.isUncommitted(origin.number()))
+                .isPresent();
+    }
+
+    private CompletableFuture<Void> sweep(Stream<Garbage> orphans, LogRecord.Swept record) {
+        return Prefixes.delete(tenure, Counters.Count.DELETED_ORPHANS, orphans)
                 .thenCompose(_ -> tenure.log().commit(record, ShardLog.Pace.GATHER));
     }
 }

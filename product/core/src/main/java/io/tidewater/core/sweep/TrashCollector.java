@@ -2,9 +2,11 @@ package io.tidewater.core.sweep;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
+import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.layout.Trash;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
@@ -114,8 +116,30 @@ public final class TrashCollector {
                                         .keys())
                                 .orElse(List.of()),
                         tenure.env().background())
-                .thenCompose(keys -> store.delete(keys)
-                        .thenRun(() -> tenure.counters().add(Counters.Count.DELETED_OBJECTS, keys.size())))
+                .thenCompose(this::delete)
                 .thenCompose(_ -> store.delete(List.of(key)));
+    }
+
+    private CompletableFuture<Void> delete(List<String> garbage) {
+        List<String> keys = garbage.stream()
+                .filter(key -> TableFolders.named(key).isEmpty())
+                .toList();
+        List<TableFolders> dropped = garbage.stream()
+                .flatMap(key -> TableFolders.named(key).stream())
+                .toList();
+        return store.delete(keys).thenCompose(_ -> {
+            tenure.counters().add(Counters.Count.DELETED_OBJECTS, keys.size());
+            return dropped.isEmpty() ? Futures.done() : deleteFolders(dropped);
+        });
+    }
+
+    private CompletableFuture<Void> deleteFolders(List<TableFolders> dropped) {
+        return tenure.resume(AddedBucket.learnAll(store))
+                .thenCompose(_ -> Prefixes.delete(
+                        tenure,
+                        Counters.Count.DELETED_OBJECTS,
+                        dropped.stream()
+                                .flatMap(table -> table.all(store.buckets()).stream())
+                                .map(Prefixes.Garbage::allUnder)));
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.lake.object;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.layout.Keys;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
@@ -44,11 +45,9 @@ public final class LakeStore {
 
     /** The inverse of {@link #locationOf}. It asks the store, which may stripe its keys over several buckets. */
     public String keyOf(String location) {
-        for (int slash = location.lastIndexOf('/'); slash > 0; slash = location.lastIndexOf('/', slash - 1)) {
-            String key = location.substring(slash + 1);
-            if (store.locationOf(key).equals(location)) {
-                return key;
-            }
+        String key = location.substring(Math.max(0, location.lastIndexOf(Keys.UPLOADS)));
+        if (store.locationOf(key).equals(location)) {
+            return key;
         }
         throw new TidewaterException(
                 ErrorCode.CORRUPT,

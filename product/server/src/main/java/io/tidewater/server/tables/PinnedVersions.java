@@ -19,7 +19,8 @@ public final class PinnedVersions {
     /** A table's name, and the id after its {@code @} if it has one. */
     public record Name(TableName table, @Nullable String pin) {
         public static Name parse(String text) {
-            int at = text.indexOf(PinnedName.SEPARATOR);
+            // Trino takes no @ in a table's name, so the id may also follow a ~.
+            int at = text.replace('~', PinnedName.SEPARATOR).indexOf(PinnedName.SEPARATOR);
             return at < 0
                     ? new Name(TableName.parse(text), null)
                     : new Name(TableName.parse(text.substring(0, at)), text.substring(at + 1));
@@ -44,7 +45,9 @@ public final class PinnedVersions {
     public Version fetch(Exchange exchange, TableName table, String pin) {
         TableDefinition now =
                 exchange.await(client.tables(exchange).describe(table)).definition();
-        String key = PinnedName.metadataKey(pin).orElseThrow(() -> unknown(table));
+        String key = PinnedName.metadataKey(pin)
+                .filter(named -> store.buckets().numberOf(named).isPresent())
+                .orElseThrow(() -> unknown(table));
         byte[] json = CheckedKeys.verify(key, exchange.await(store.find(key)).orElseThrow(() -> unknown(table)));
         Metadata metadata = Metadata.parse(key, json);
         if (!metadata.tableUuid().equals(now.id()) || metadata.currentSchemaId() > now.schemaId()) {

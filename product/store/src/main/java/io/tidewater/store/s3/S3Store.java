@@ -13,6 +13,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
@@ -27,6 +28,7 @@ public final class S3Store implements AutoCloseable {
     private final List<S3Endpoint> services = new ArrayList<>();
     private final ObjectTransport transport;
     private final List<Bucket> stripes = new ArrayList<>();
+    private final Function<String, Bucket> opener;
 
     /**
      * Opens {@code s3://BUCKET/PREFIX}, or several separated by commas, with credentials from the standard AWS
@@ -96,6 +98,7 @@ public final class S3Store implements AutoCloseable {
         String authorities = System.getenv("AWS_CA_BUNDLE");
         transport =
                 new ObjectTransport(authorities == null || authorities.isBlank() ? null : Path.of(authorities), null);
+        opener = url -> new S3Bucket(services.getFirst(), StoreUrl.parse(url), fresh, transport);
         for (int i = 0; i < urls.size(); i++) {
             stripes.add(new S3Bucket(services.get(i % services.size()), urls.get(i), fresh, transport));
         }
@@ -103,7 +106,14 @@ public final class S3Store implements AutoCloseable {
 
     /** All the buckets as one. */
     public Bucket bucket(Striping striping) {
-        return stripes.size() == 1 ? stripes.getFirst() : new StripedBucket(stripes, striping);
+        return new StripedBucket(stripes, striping, opener);
+    }
+
+    /** Blocks until a bucket at the first one's endpoint is known to be fit for adding, and gives its URL in full. */
+    public String admit(String url) {
+        Bucket added = opener.apply(url);
+        StoreProbe.admit(added, stripes.getFirst());
+        return added.locationOf("");
     }
 
     public List<Bucket> stripes() {

@@ -11,6 +11,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.core.cluster.Heartbeat;
+import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.Trash;
 import io.tidewater.core.manifest.Snapshot;
@@ -50,7 +51,14 @@ class FormatDocumentTest {
 
     @Test
     void theDocumentDefinesExactlyWhatIsStored() throws IOException {
-        Stream.of(ClusterFile.class, Heartbeat.class, LogObject.class, MergeList.class, Snapshot.class, Trash.class)
+        Stream.of(
+                        ClusterFile.class,
+                        AddedBucket.class,
+                        Heartbeat.class,
+                        LogObject.class,
+                        MergeList.class,
+                        Snapshot.class,
+                        Trash.class)
                 .forEach(root -> nameOf(Wire.CBOR.constructType(root)));
 
         List<String> documented = Pattern.compile("(?s)```cddl\n(.*?)```")

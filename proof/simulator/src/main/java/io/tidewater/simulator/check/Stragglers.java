@@ -2,6 +2,8 @@ package io.tidewater.simulator.check;
 
 import io.tidewater.core.Settings;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.Origin;
+import io.tidewater.core.layout.TableFolders;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
@@ -18,6 +20,7 @@ final class Stragglers implements SimulatedStore.Observer {
     private final TrueHistory history;
     private final long graceNanos;
     private final Set<String> listed = new HashSet<>();
+    private final Set<String> emptied = new HashSet<>();
     private final Set<String> deleted = new HashSet<>();
     private final Set<String> tooLate = new HashSet<>();
 
@@ -35,6 +38,9 @@ final class Stragglers implements SimulatedStore.Observer {
     public void sent(StoreRequest request) {
         if (request.verb() == StoreRequest.Verb.LIST) {
             listed.add(request.key());
+            if (request.key().startsWith(TableFolders.ALL) && request.key().endsWith("/")) {
+                emptied.add(request.key().substring(0, request.key().lastIndexOf('-') + 1));
+            }
         }
     }
 
@@ -46,12 +52,20 @@ final class Stragglers implements SimulatedStore.Observer {
     @Override
     public void stored(StoreRequest request) {
         String key = request.key();
-        if (!key.startsWith(Keys.UPLOADS)) {
+        Origin origin = Origin.of(key).orElse(null);
+        if (origin == null) {
             return;
         }
-        String epoch = key.substring(0, key.lastIndexOf('/') + 1);
+        String epoch = origin.uploadsOfEpoch();
+        String folder = key.substring(0, key.lastIndexOf('/') + 1);
+        boolean ofTable = key.startsWith(TableFolders.ALL);
+        String uploads = ofTable ? TableFolders.uploadsIn(folder, epoch) : epoch;
         boolean slow = world.nowNanos() - request.sentAtNanos() >= graceNanos;
-        if (deleted.contains(key) || (listed.contains(epoch) && (slow || hasEnded(epoch)))) {
+        // A sweep lists the epoch's own prefix first, when it has chosen which folders to list.
+        if (deleted.contains(key)
+                || (ofTable && emptied.stream().anyMatch(key::startsWith))
+                || (listed.contains(epoch) && hasEnded(epoch))
+                || (listed.contains(Keys.upload(uploads, origin.number())) && slow)) {
             world.coverage().count("an upload landed after a sweep had looked for it");
             tooLate.add(key);
         }

@@ -49,6 +49,7 @@ final class Nemesis implements SimulatedStore.Observer {
         CLOCK_JUMP,
         SLOW_THREADS,
         ADD_MACHINE,
+        ADD_BUCKET,
         SPLIT_SHARD
     }
 
@@ -155,6 +156,7 @@ final class Nemesis implements SimulatedStore.Observer {
                 cluster.setSlowestTask(3_000);
                 later(length, () -> cluster.setSlowestTask(5));
             }
+            case ADD_BUCKET -> cluster.store().addBucket();
             case SPLIT_SHARD -> split();
             case ADD_MACHINE -> {
                 if (cluster.machines().size() < MOST_MACHINES) {

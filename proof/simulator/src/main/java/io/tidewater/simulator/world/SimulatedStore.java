@@ -1,8 +1,11 @@
 package io.tidewater.simulator.world;
 
+import io.tidewater.core.layout.AddedBucket;
+import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.simulator.world.StoreRequest.Verb;
 import io.tidewater.store.Bucket;
+import io.tidewater.store.Buckets;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ThrottledException;
 import java.io.IOException;
@@ -33,6 +36,7 @@ public final class SimulatedStore {
     private Weather weather = Weather.CALM;
     private long requests;
     private int stragglers;
+    private int added;
 
     /** Sees each change at the instant that it takes effect. */
     public interface Observer {
@@ -102,6 +106,12 @@ public final class SimulatedStore {
         var rule = new Rule<>(matches, fate);
         rules.add(rule);
         return rule;
+    }
+
+    /** As an operator does. */
+    public void addBucket() {
+        int number = STRIPES + added++;
+        bucket.put(AddedBucket.keyOf(number), Envelope.CLUSTER.write(new AddedBucket("s3://added-" + number + "/")));
     }
 
     /** False if the host is cut off already. */
@@ -219,6 +229,7 @@ public final class SimulatedStore {
     }
 
     private final class View implements Bucket {
+        private final Buckets buckets = new Buckets(STRIPES, ShardStriping.INSTANCE);
         private final Host host;
 
         View(Host host) {
@@ -294,13 +305,8 @@ public final class SimulatedStore {
         }
 
         @Override
-        public int stripes() {
-            return STRIPES;
-        }
-
-        @Override
-        public int stripeOf(String key) {
-            return ShardStriping.INSTANCE.stripeOf(key, STRIPES);
+        public Buckets buckets() {
+            return buckets;
         }
     }
 }

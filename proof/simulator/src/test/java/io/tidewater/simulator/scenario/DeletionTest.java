@@ -1,7 +1,5 @@
 package io.tidewater.simulator.scenario;
 
-import io.tidewater.core.layout.Envelope;
-import io.tidewater.core.layout.Trash;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -9,7 +7,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.Counters.Count;
+import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.Trash;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
@@ -61,7 +61,12 @@ class DeletionTest {
     void oneSweepEmptiesAllTheTrashThatIsDueHoweverManyShardsFiledIt() {
         try (var slow = new Story(Story.hasty().sweepInterval(Duration.ofSeconds(20)), 1)) {
             for (int list = 0; list < 1000; list++) {
-                slow.cluster.store().direct().put(Keys.trash(slow.manifest().shard(), 0, 0, list), Envelope.TRASH.write(new Trash(List.of())));
+                slow.cluster
+                        .store()
+                        .direct()
+                        .put(
+                                Keys.trash(slow.manifest().shard(), 0, 0, list),
+                                Envelope.TRASH.write(new Trash(List.of())));
             }
 
             slow.pass(25);

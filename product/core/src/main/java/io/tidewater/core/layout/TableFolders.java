@@ -1,0 +1,76 @@
+package io.tidewater.core.layout;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.store.Buckets;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/**
+ * Where one table's files lie: a folder in each bucket that has been its own. That follows from its hash and the number
+ * of buckets alone, so nothing is stored and no two nodes need agree. A key says which bucket it is in.
+ *
+ * @param stem what the folders' keys start with, and no other table's
+ */
+public record TableFolders(String stem) {
+    /** What the keys in all tables' folders start with. */
+    public static final String ALL = Keys.UPLOADS + "tables/";
+
+    private static final int HASH_DIGITS = 16;
+    private static final int STEM_LENGTH = ALL.length() + HASH_DIGITS + 1;
+
+    /** A client chooses the id. Only with the name is it known never to be used again, by the tombstone at its home. */
+    public static TableFolders of(TableDefinition table) {
+        UUID digest = UUID.nameUUIDFromBytes((table.name() + "/" + table.id()).getBytes(UTF_8));
+        long hash = digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
+        return new TableFolders(ALL + HexFormat.of().toHexDigits(hash) + "-");
+    }
+
+    /** The folders that this garbage stands for, if it is a stem and not a key. */
+    public static Optional<TableFolders> named(String garbage) {
+        return garbage.length() == STEM_LENGTH && garbage.startsWith(ALL)
+                ? Optional.of(new TableFolders(garbage))
+                : Optional.empty();
+    }
+
+    /** What an epoch's uploads into a folder start with. ClickHouse wants a metadata file's name to start with a number. */
+    public static String uploadsIn(String folder, String uploadsOfEpoch) {
+        int slash = uploadsOfEpoch.indexOf('/', Keys.UPLOADS.length());
+        return folder + uploadsOfEpoch.substring(slash + 1, uploadsOfEpoch.length() - 1) + "-"
+                + uploadsOfEpoch.substring(Keys.UPLOADS.length(), slash) + "-";
+    }
+
+    /** The folder for new files, with its slash. */
+    public String current(Buckets buckets) {
+        return among(buckets.inUse());
+    }
+
+    /** Every folder that a node may have written to. */
+    public List<String> all(Buckets buckets) {
+        return IntStream.rangeClosed(buckets.first(), buckets.known())
+                .mapToObj(this::among)
+                .distinct()
+                .toList();
+    }
+
+    /** Each further bucket takes its share from all the earlier ones, and no table moves between those. */
+    private String among(int count) {
+        long hash = HexFormat.fromHexDigitsToLong(stem, ALL.length(), STEM_LENGTH - 1);
+        int bucket = count - 1;
+        while (bucket > 0 && Long.remainderUnsigned(mix(hash + bucket), bucket + 1) != 0) {
+            bucket--;
+        }
+        return stem + bucket + "/";
+    }
+
+    /** The finalizer of SplitMix64. */
+    private static long mix(long value) {
+        long mixed = (value ^ (value >>> 30)) * 0xBF58476D1CE4E5B9L;
+        mixed = (mixed ^ (mixed >>> 27)) * 0x94D049BB133111EBL;
+        return mixed ^ (mixed >>> 31);
+    }
+}

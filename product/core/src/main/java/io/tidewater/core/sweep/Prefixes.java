@@ -1,0 +1,65 @@
+package io.tidewater.core.sweep;
+
+import io.tidewater.core.Counters;
+import io.tidewater.core.log.Tenure;
+import io.tidewater.store.ObjectStore;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+
+/** Deletes what is found under many prefixes, a few at a time. Runs on the loop. */
+final class Prefixes {
+    /** On S3 that is about 100 listings a second, which nothing else notices. */
+    private static final int AT_ONCE = 4;
+
+    /** The keys under {@code prefix} that sort after {@code startAfter} and pass the test. */
+    record Garbage(String prefix, String startAfter, Predicate<String> test) {
+        static Garbage allUnder(String prefix) {
+            return new Garbage(prefix, "", _ -> true);
+        }
+    }
+
+    private final Tenure tenure;
+    private final Counters.Count count;
+    private final Iterator<Garbage> left;
+
+    private Prefixes(Tenure tenure, Counters.Count count, Iterator<Garbage> left) {
+        this.tenure = tenure;
+        this.count = count;
+        this.left = left;
+    }
+
+    /** Succeeds only if every listing and deletion did. */
+    static CompletableFuture<Void> delete(Tenure tenure, Counters.Count count, Stream<Garbage> garbage) {
+        var prefixes = new Prefixes(tenure, count, garbage.iterator());
+        return CompletableFuture.allOf(Stream.generate(() -> prefixes.deleteRest(new CompletableFuture<>()))
+                .limit(AT_ONCE)
+                .toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<Void> deleteRest(CompletableFuture<Void> done) {
+        if (!left.hasNext()) {
+            done.complete(null);
+            return done;
+        }
+        tenure.resume(delete(left.next())).whenComplete((_, failure) -> {
+            if (failure == null) {
+                deleteRest(done);
+            } else {
+                done.completeExceptionally(failure);
+            }
+        });
+        return done;
+    }
+
+    private CompletableFuture<Void> delete(Garbage garbage) {
+        ObjectStore store = tenure.env().store();
+        return store.list(garbage.prefix(), garbage.startAfter(), Integer.MAX_VALUE)
+                .thenCompose(keys -> {
+                    List<String> found = keys.stream().filter(garbage.test()).toList();
+                    return store.delete(found).thenRun(() -> tenure.counters().add(count, found.size()));
+                });
+    }
+}

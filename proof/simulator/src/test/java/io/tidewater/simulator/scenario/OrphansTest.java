@@ -1,0 +1,101 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static io.tidewater.simulator.scenario.Story.uploading;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.TableFolders;
+import io.tidewater.core.record.LogRecord;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.lake.ToyLake;
+import io.tidewater.simulator.world.Fate;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Files in tables' own folders that no log names. Each story ends only once the bucket is clean. */
+class OrphansTest {
+    @AutoClose
+    final Story story = new Story(Story.hasty().retention(Duration.ofMinutes(2)), 1);
+
+    @Test
+    void aFileStoredBesideASealThatWasNeverLoggedIsDeleted() {
+        List<String> orphans = orphanFilesOf(List.of(ORDERS));
+
+        story.until(() -> orphans.stream().noneMatch(story.cluster.store().objects()::containsKey));
+        assertThat(story.rows()).isEqualTo(1);
+    }
+
+    @Test
+    void eachChildOfASplitSweepsItsOwnTablesInEveryBucketThatTheyHaveHad() {
+        List<TableName> tables = IntStream.range(0, 12)
+                .mapToObj(i -> new TableName("shop", "t" + i))
+                .toList();
+        tables.forEach(table -> story.await(story.client.createTable(table, 1)));
+        List<String> orphans = orphanFilesOf(tables);
+
+        story.cluster.store().addBucket();
+        story.cluster.store().addBucket();
+        ShardId shard = story.manifest().shard();
+        story.await(story.client.router().call(new Call.SplitShard(shard.start(), shard.name())));
+
+        story.until(() -> orphans.stream().noneMatch(story.cluster.store().objects()::containsKey));
+        tables.forEach(table -> story.await(story.client.checkpoint(table)));
+    }
+
+    @Test
+    void aDroppedTablesOrphansGoWithItsFolder() {
+        String folders = TableFolders.of(story.tablet(0).definition()).stem();
+        orphanFilesOf(List.of(ORDERS));
+
+        story.await(story.client.drop(ORDERS));
+
+        story.until(() -> stored("").stream().noneMatch(key -> key.startsWith(folders)));
+    }
+
+    @Test
+    void theFirstMetadataOfATableThatWasNeverCreatedIsDeleted() {
+        var creations = story.when(story.logging(LogRecord.Create.class), Fate.VANISHES);
+        Client creator = story.newClient();
+        creator.createTable(new TableName("shop", "never"), 1);
+        story.untilHit(creations);
+        creator.host().kill();
+        story.restartOwner();
+        creations.lift();
+        assertThat(stored(ToyLake.METADATA_SUFFIX)).hasSize(2);
+
+        story.until(() -> stored(ToyLake.METADATA_SUFFIX).size() == 1);
+    }
+
+    /** The owner dies after it has stored a checkpoint's files for each table, and before it has logged their seals. */
+    private List<String> orphanFilesOf(List<TableName> tables) {
+        tables.forEach(table -> story.await(story.client.open(table, "s").thenCompose(writer -> writer.append(1))));
+        story.pass(2);
+        Machine owner = story.owner();
+        var seals = story.when(story.logging(LogRecord.Seal.class), Fate.VANISHES);
+        var files = story.when(uploading(ToyLake.DATA_SUFFIX), Fate.SUCCEEDS);
+        Client job = story.newClient();
+        tables.forEach(job::checkpoint);
+        story.untilHit(files);
+        story.pass(1);
+        job.host().kill();
+        owner.kill();
+        seals.lift();
+        story.awaitOwnerOtherThan(owner);
+        List<String> orphans = stored(ToyLake.DATA_SUFFIX);
+        assertThat(orphans).hasSizeGreaterThanOrEqualTo(tables.size());
+        return orphans;
+    }
+
+    private List<String> stored(String suffix) {
+        return story.cluster.store().objects().keySet().stream()
+                .filter(key -> key.startsWith(TableFolders.ALL) && key.endsWith(suffix))
+                .toList();
+    }
+}
