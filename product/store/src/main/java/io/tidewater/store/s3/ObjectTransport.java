@@ -23,9 +23,17 @@ import io.netty.resolver.dns.SingletonDnsServerAddressStreamProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import java.io.IOException;
+import java.io.InputStream;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
+import java.security.KeyStore;
+import java.security.cert.CertificateFactory;
+import java.security.cert.X509Certificate;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -34,7 +42,8 @@ import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
-import javax.net.ssl.SSLException;
+import javax.net.ssl.TrustManagerFactory;
+import javax.net.ssl.X509TrustManager;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -87,7 +96,7 @@ final class ObjectTransport implements AutoCloseable {
     }
 
     /**
-     * @param authorities a PEM file of the certificates to trust, or null for the JVM's own
+     * @param authorities a PEM file of the certificates to trust besides the JVM's own
      * @param nameServer null for the system's
      */
     ObjectTransport(@Nullable Path authorities, @Nullable InetSocketAddress nameServer) {
@@ -150,15 +159,28 @@ final class ObjectTransport implements AutoCloseable {
         if (tls == null) {
             try {
                 var context = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
-                tls = (authorities == null ? context : context.trustManager(authorities.toFile())).build();
-            } catch (SSLException | IllegalArgumentException e) {
+                tls = (authorities == null ? context : context.trustManager(trusted(authorities))).build();
+            } catch (IOException | GeneralSecurityException e) {
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST,
-                        "cannot read the certificates to trust for the store: " + e.getMessage(),
+                        "cannot read the certificates to trust for the store; is AWS_CA_BUNDLE right? " + e,
                         e);
             }
         }
         return tls;
+    }
+
+    /** Many machines name a bundle for their other programs, which must not hide a trust store that the JVM was given. */
+    private static List<X509Certificate> trusted(Path bundle) throws IOException, GeneralSecurityException {
+        var own = TrustManagerFactory.getInstance(TrustManagerFactory.getDefaultAlgorithm());
+        own.init((KeyStore) null);
+        var all = new ArrayList<>(List.of(((X509TrustManager) own.getTrustManagers()[0]).getAcceptedIssuers()));
+        try (InputStream pem = Files.newInputStream(bundle)) {
+            CertificateFactory.getInstance("X.509")
+                    .generateCertificates(pem)
+                    .forEach(each -> all.add((X509Certificate) each));
+        }
+        return all;
     }
 
     private static EventLoopGroup loops(String name, int count) {

@@ -23,8 +23,10 @@ import io.netty.util.concurrent.Future;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
+import java.security.cert.CertificateException;
 import java.util.Base64;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.utils.ProxyConfigProvider;
 
@@ -98,11 +100,18 @@ final class Origin {
                 if (last.isSuccess()) {
                     ready.complete(connected.channel());
                 } else {
-                    ready.completeExceptionally(last.cause());
+                    ready.completeExceptionally(explained(last.cause()));
                 }
             });
         });
         return ready;
+    }
+
+    /** BoringSSL reports a certificate that is refused as a "general problem", with the reason as its cause. */
+    private static Throwable explained(Throwable failure) {
+        return failure instanceof SSLException && failure.getCause() instanceof CertificateException refusal
+                ? new SSLException("the store's certificate is not accepted: " + refusal.getMessage(), failure)
+                : failure;
     }
 
     /** Gives a failure to whoever waits for the connection, which would otherwise be logged as unhandled. */
@@ -115,7 +124,7 @@ final class Origin {
 
         @Override
         public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
-            ready.completeExceptionally(cause);
+            ready.completeExceptionally(explained(cause));
             if (ready.isCompletedExceptionally()) {
                 context.close();
             } else {

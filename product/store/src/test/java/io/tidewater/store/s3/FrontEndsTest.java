@@ -20,13 +20,13 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.Properties;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import javax.net.ssl.KeyManagerFactory;
 import javax.net.ssl.SSLContext;
-import javax.net.ssl.SSLException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -203,8 +203,27 @@ class FrontEndsTest {
 
     @Test
     void aCertificateForAnotherNameIsRefused() {
-        assertThatThrownBy(bucketAt("other.test").get("k")::join).hasCauseInstanceOf(SSLException.class);
+        assertThatThrownBy(bucketAt("other.test").get("k")::join)
+                .hasMessageContainingAll("certificate is not accepted", "other.test");
         assertThat(arrived).isEmpty();
+    }
+
+    @Test
+    void aBundleOfCertificatesDoesNotHideTheJvmsTrustStore(@TempDir Path folder) throws Exception {
+        var before = (Properties) System.getProperties().clone();
+        System.setProperty(
+                "javax.net.ssl.trustStore",
+                certificate.resolveSibling("keys.p12").toString());
+        System.setProperty("javax.net.ssl.trustStorePassword", "secret");
+        try {
+            transport.close();
+            transport = new ObjectTransport(Files.createFile(folder.resolve("none.pem")), names.address());
+            bucket = bucketAt(NAME);
+        } finally {
+            System.setProperties(before);
+        }
+
+        assertThat(putTogether(1)).hasSize(1);
     }
 
     @Test
