@@ -17,10 +17,15 @@ public final class RowFormats {
      * LIMIT_EXCEEDED}, and takes memory in proportion to the stated limits. Thread-safe.
      */
     public static RowBatch decode(RowFormat format, byte[] rows, Schema schema) {
-        return decode(format, rows, schema, Limits.MAX_DECOMPRESSED_BYTES);
+        RowBatch batch = decode(format, rows, schema, Limits.MAX_DECOMPRESSED_BYTES);
+        BatchCodec.checkValues(batch);
+        return batch;
     }
 
-    /** The same, giving up as soon as Arrow or JSON Lines would take more than {@code limitBytes} in memory. */
+    /**
+     * The same for a node, which validates the batch once it is encoded. It gives up as soon as Arrow or JSON Lines would
+     * take more than {@code limitBytes} in memory.
+     */
     public static RowBatch decode(RowFormat format, byte[] rows, Schema schema, int limitBytes) {
         return switch (format) {
             case ARROW -> ArrowReader.decode(rows, schema, limitBytes);

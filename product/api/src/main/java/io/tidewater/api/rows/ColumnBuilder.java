@@ -170,9 +170,19 @@ public final class ColumnBuilder {
     }
 
     /** Appends fixed-width values that are already little-endian. */
-    void appendEncoded(byte[] source, int offset, int count) {
+    public void appendEncoded(byte[] source, int offset, int count) {
         reserve(count);
         System.arraycopy(source, offset, data, size * layout.slotBytes(), count * layout.slotBytes());
+        size += count;
+    }
+
+    /** Appends strings or binaries that lie end to end. Value i is from {@code ends[i]} up to {@code ends[i + 1]}. */
+    public void appendAdjoining(byte[] source, int base, int[] ends) {
+        expect(Layout.BYTES);
+        int count = ends.length - 1;
+        reserve(count);
+        copyData(source, base + ends[0], ends[count] - ends[0], offsets[size]);
+        copyOffsets(ends, 0, count);
         size += count;
     }
 

@@ -7,10 +7,12 @@ import io.tidewater.api.rows.Layout;
 import io.tidewater.api.rows.Times;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.arrow.ArrowBody.Array;
+import io.tidewater.formats.arrow.ArrowField.Storage;
 import io.tidewater.formats.batch.Budget;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.IntBuffer;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Objects;
@@ -21,6 +23,8 @@ import java.util.Objects;
  */
 final class ArrayCopier {
     private static final int LONGEST_INLINE_VIEW = 12;
+    private static final int LEAST_IN_BULK = 2;
+    private static final int NANOS_PER_MICRO = 1_000;
 
     private final Budget budget;
     private final boolean dropsNanos;
@@ -50,6 +54,9 @@ final class ArrayCopier {
     /** Appends the slots {@code from} up to {@code to}. A failure carries the slot as its row. */
     void copy(Array array, long from, long to, ColumnBuilder out) {
         Objects.checkFromToIndex(from, to, array.length());
+        if (to - from >= LEAST_IN_BULK && copyInBulk(array, (int) from, (int) (to - from), out)) {
+            return;
+        }
         int slot = (int) from;
         try {
             for (; slot < to; slot++) {
@@ -63,6 +70,41 @@ final class ArrayCopier {
         } catch (BadRowException e) {
             throw e.within(out.field().name()).atRow(slot);
         }
+    }
+
+    /** Copies values without nulls that a column holds just as Arrow does, and says whether these were such. */
+    private boolean copyInBulk(Array array, int from, int count, ColumnBuilder out) {
+        ArrowField field = array.field();
+        int width = field.width();
+        if (array.hasNulls() || field.dictionary() != null) {
+            return false;
+        }
+        if (field.storage() == Storage.BYTES && width == Integer.BYTES) {
+            IntBuffer offsets = array.buffers().get(1).asIntBuffer();
+            Objects.checkFromIndexSize(from, count + 1L, offsets.limit());
+            budget.spendSlots(count);
+            int[] ends = new int[count + 1];
+            offsets.get(from, ends);
+            ByteBuffer data = array.buffers().get(2);
+            for (int i = 0; i < count; i++) {
+                Objects.checkFromToIndex(ends[i], ends[i + 1], data.limit());
+            }
+            budget.spendBytes((long) ends[count] - ends[0]);
+            out.appendAdjoining(data.array(), data.arrayOffset(), ends);
+            return true;
+        }
+        boolean sameBits = switch (field.storage()) {
+            case SIGNED, FLOATING -> width >= Integer.BYTES;
+            case TIME -> field.unit() == NANOS_PER_MICRO || width == Integer.BYTES;
+            default -> false;
+        };
+        if (sameBits) {
+            ByteBuffer values = array.buffers().get(1);
+            Objects.checkFromIndexSize((long) from * width, (long) count * width, values.limit());
+            budget.spendSlots(count);
+            out.appendEncoded(values.array(), values.arrayOffset() + from * width, count);
+        }
+        return sameBits;
     }
 
     private void copyValue(Array array, int slot, ColumnBuilder out) {
@@ -166,7 +208,7 @@ final class ArrayCopier {
 
     private void appendTime(long count, long nanosEach, ColumnBuilder out) {
         boolean date = out.field().type().kind() == Type.Kind.DATE;
-        long targetNanos = date ? Times.MICROS_PER_DAY * 1_000 : 1_000;
+        long targetNanos = date ? Times.MICROS_PER_DAY * NANOS_PER_MICRO : NANOS_PER_MICRO;
         long value = count;
         if (nanosEach < targetNanos) {
             if (count % (targetNanos / nanosEach) != 0 && (date || !dropsNanos)) {

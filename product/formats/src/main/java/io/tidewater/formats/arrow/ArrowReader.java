@@ -10,7 +10,6 @@ import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.Budget;
 import io.tidewater.formats.batch.Conversion;
 import io.tidewater.formats.batch.Rejections;
-import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -71,11 +70,11 @@ public final class ArrowReader implements BatchReader {
         findDictionaries(fields);
     }
 
-    /** All the record batches as one valid batch of a table's schema. One budget covers them all. */
+    /** All the record batches as one batch of a table's schema, still to be validated. One budget covers them all. */
     public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
         try {
             ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes, false);
-            return Conversion.byName(checked(reader::readAll), target, new Budget(limitBytes));
+            return Conversion.unchecked(checked(reader::readAll), target, new Budget(limitBytes));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -125,7 +124,7 @@ public final class ArrowReader implements BatchReader {
     private static ArrowMessages messagesOf(byte[] bytes) {
         return FileMessages.startsFile(bytes)
                 ? new FileMessages(MemorySegment.ofArray(bytes))
-                : new StreamMessages(new ByteArrayInputStream(bytes));
+                : new StreamMessages(bytes);
     }
 
     private static ArrowMessages messagesOf(InputStream in) throws IOException {

@@ -1,6 +1,7 @@
 package io.tidewater.formats.arrow;
 
 import io.tidewater.formats.batch.Budget;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -16,9 +17,19 @@ final class StreamMessages extends ArrowMessages {
     private static final int FIRST_READ_BYTES = 1 << 20;
 
     private final PushbackInputStream in;
+    private final int firstReadBytes;
 
     StreamMessages(InputStream in) {
+        this(in, FIRST_READ_BYTES);
+    }
+
+    StreamMessages(byte[] whole) {
+        this(new ByteArrayInputStream(whole), Math.max(1, whole.length));
+    }
+
+    private StreamMessages(InputStream in, int firstReadBytes) {
         this.in = new PushbackInputStream(in);
+        this.firstReadBytes = firstReadBytes;
     }
 
     @Override
@@ -51,7 +62,7 @@ final class StreamMessages extends ArrowMessages {
     /** Grows as bytes arrive, so that a false length allocates little. */
     @Override
     ByteBuffer read(int length) throws IOException {
-        byte[] bytes = new byte[Math.min(length, FIRST_READ_BYTES)];
+        byte[] bytes = new byte[Math.min(length, firstReadBytes)];
         int filled = in.readNBytes(bytes, 0, bytes.length);
         while (filled == bytes.length && filled < length) {
             bytes = Arrays.copyOf(bytes, (int) Math.min(4L * filled, length));

@@ -34,11 +34,16 @@ public final class Conversion {
 
     /** The same, paying for the columns that it makes from the budget. */
     public static RowBatch byName(RowBatch batch, Schema target, Budget budget) {
-        List<Column> columns = new Conversion(budget)
-                .byName(batch.schema().fields(), batch.columns(), target.fields(), batch.rowCount(), null);
-        RowBatch converted = new RowBatch(target, batch.rowCount(), columns);
+        RowBatch converted = unchecked(batch, target, budget);
         BatchCodec.checkValues(converted);
         return converted;
+    }
+
+    /** The same for a caller that validates the batch itself, since values that keep their type are not looked at. */
+    public static RowBatch unchecked(RowBatch batch, Schema target, Budget budget) {
+        List<Column> columns = new Conversion(budget)
+                .byName(batch.schema().fields(), batch.columns(), target.fields(), batch.rowCount(), null);
+        return new RowBatch(target, batch.rowCount(), columns);
     }
 
     private List<Column> byName(
