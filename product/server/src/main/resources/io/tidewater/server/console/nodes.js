@@ -10,6 +10,7 @@ export function troubles(status) {
     ...status.silent.map((address) => `${address} is silent`),
     ...status.nodes.filter((node) => !node.store_reachable).map((node) => `${node.address} cannot reach the store`),
     ...shards.filter((shard) => shard.problem).map((shard) => `shard ${shard.id}: ${shard.problem}`),
+    ...status.nodes.flatMap((node) => node.stalled.oldest).map((stall) => `${stall.what} has stalled: ${stall.cause}`),
   ];
 }
 
