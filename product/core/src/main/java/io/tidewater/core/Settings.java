@@ -11,20 +11,19 @@ import java.util.stream.Stream;
  * @param shards how many shards a new cluster starts with; an existing cluster keeps its own
  * @param shardsPerNode shards split until there are this many for each node; 0 never splits unasked
  * @param gather the least time between a shard's log writes, unless a checkpoint or a read is waiting
- * @param packInterval how often logged rows are packed and the log trimmed, which bounds a replay
- * @param packFanIn how many packs of one level are packed again into one
+ * @param packInterval how often logged rows are packed and the log trimmed, which bounds a replay by any node but the heir
  * @param mergeAge the longest that a row waits for a background pass
  * @param mergeBytes a tablet's open generation is sealed and queued at this size
  * @param passBytes a pass takes no further generation beyond this size
  * @param overlapCommits whether a worker starts its next pass while the last one uploads and commits
- * @param memoryBytes rows held in memory before they are packed; passes may hold half as much again
+ * @param memoryBytes rows held in memory before they are packed; passes and the standby may each hold half as much again
  * @param tabletBacklogBytes a tablet's unmerged rows, past which its appends are told to wait
  * @param backlogBytes a node's unmerged rows, past which all its appends are told to wait
  * @param retention how long a receipt stays readable
  * @param packRetention how long a spent pack stays, for scans that planned to read it
  * @param sweepInterval how often each shard deletes what has outlived its waiting period
  * @param failureTimeout how long a node may show no sign of life before its shards are taken
- * @param standby whether a node reads the snapshots and packs of the shards that it would inherit
+ * @param standby whether a node follows the logs and copies the packs of the shards that it would inherit
  */
 public record Settings(
         int workers,
@@ -32,7 +31,6 @@ public record Settings(
         int shardsPerNode,
         Duration gather,
         Duration packInterval,
-        int packFanIn,
         Duration mergeAge,
         long mergeBytes,
         long passBytes,
@@ -50,7 +48,6 @@ public record Settings(
         require(shards >= 1 && shards <= 1000, "shards must be from 1 to 1000");
         require(shardsPerNode >= 0, "shards per node must not be negative");
         require(!gather.isNegative(), "the gathering time must not be negative");
-        require(packFanIn >= 2, "the pack fan-in must be at least 2");
         require(mergeBytes <= tabletBacklogBytes, "a tablet's backlog limit must not be below the merge size");
         require(
                 LongStream.of(mergeBytes, passBytes, memoryBytes, backlogBytes).allMatch(size -> size > 0),
@@ -81,13 +78,12 @@ public record Settings(
         private int shards = 12;
         private int shardsPerNode = 4;
         private Duration gather = Duration.ofMillis(100);
-        private Duration packInterval = Duration.ofSeconds(8);
-        private int packFanIn = 8;
+        private Duration packInterval = Duration.ofSeconds(30);
         private Duration mergeAge = Duration.ofMinutes(10);
         private long mergeBytes = 16L << 20;
         private long passBytes = 64L << 20;
         private boolean overlapCommits = true;
-        private long memoryBytes = 1L << 30;
+        private long memoryBytes = 2L << 30;
         private long tabletBacklogBytes = 2L << 30;
         private long backlogBytes = 64L << 30;
         private Duration retention = Duration.ofHours(1);
@@ -125,7 +121,6 @@ public record Settings(
         }
 
         public Builder packFanIn(int value) {
-            packFanIn = value;
             return this;
         }
 
@@ -196,7 +191,6 @@ public record Settings(
                     shardsPerNode,
                     gather,
                     packInterval,
-                    packFanIn,
                     mergeAge,
                     mergeBytes,
                     passBytes,

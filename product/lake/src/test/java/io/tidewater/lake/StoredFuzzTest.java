@@ -89,7 +89,7 @@ class StoredFuzzTest {
         var codec = new PartitionedBlocks(new PartitionSpecs());
         var pack = PackBuilder.build(List.of(new PackBuilder.Source(TABLET, TABLE, 1, open.logged())), codec);
         String key = Keys.upload(Keys.uploadsOf(SHARD, 1), 1) + "rows.pack";
-        var packed = new LogRecord.Packed(key, 1, pack.bytes().length, 0, 2, List.of(), pack.entries());
+        var packed = new LogRecord.Packed(key, 1, pack.bytes().length, 2, List.of(), pack.entries());
         manifest.apply(new LogObject(SHARD.name(), 3, 1, 0, List.of(packed)));
         Generation generation = manifest.find(TABLET).generations().unmerged().getFirst();
 

@@ -2,6 +2,7 @@ package io.tidewater.api.table;
 
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.tidewater.api.rows.Varint;
 import java.nio.ByteBuffer;
 import java.util.List;
 
@@ -13,6 +14,19 @@ import java.util.List;
  */
 public record Generation(
         long number, long rows, long bytes, long openedAtMillis, List<PackRange> packed, List<LoggedRows> logged) {
+    /** With one entry in place of the batches that are only in the log: their count of rows, at the last one's position. */
+    public Generation withoutRows() {
+        if (logged.isEmpty()) {
+            return this;
+        }
+        int count = logged.stream().mapToInt(LoggedRows::rowCount).sum();
+        var bare = new byte[Varint.sizeOf(count)];
+        Varint.write(count, bare, 0);
+        var leftOut =
+                new LoggedRows(logged.get(logged.size() - 1).position(), LoggedRows.LEFT_OUT, ByteBuffer.wrap(bare));
+        return new Generation(number, rows, bytes, openedAtMillis, packed, List.of(leftOut));
+    }
+
     /** A byte range of a pack that holds rows of this generation only. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({"key", "offset", "length"})
@@ -22,6 +36,17 @@ public record Generation(
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({"position", "schema_id", "batch"})
     public record LoggedRows(long position, int schemaId, ByteBuffer batch) {
+        /** In place of a schema id: see {@link Generation#withoutRows}. */
+        private static final int LEFT_OUT = -1;
+
+        public boolean leftOut() {
+            return schemaId == LEFT_OUT;
+        }
+
+        public int rowCount() {
+            return Varint.read(batch.duplicate());
+        }
+
         public int sizeBytes() {
             return batch.remaining();
         }

@@ -20,7 +20,7 @@ import java.util.concurrent.atomic.AtomicInteger;
 final class LoadRehearsal {
     /** Packing, trimming and deleting all come round several times in the few seconds. */
     static final Map<String, String> NODE_SETTINGS =
-            Map.of("pack-interval", "2s", "pack-fan-in", "2", "sweep-interval", "2s", "pack-retention", "5s");
+            Map.of("pack-interval", "2s", "sweep-interval", "2s", "pack-retention", "5s");
 
     private static final int BURSTS_BEFORE_THE_KILL = 4;
 

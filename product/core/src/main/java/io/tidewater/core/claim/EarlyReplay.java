@@ -1,59 +1,73 @@
 package io.tidewater.core.claim;
 
-import io.tidewater.core.Environment;
-import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Holdings;
 import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Snapshot;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A replay of another node's shard that has been begun and left waiting: the last snapshot, and the log after it if the
- * owner has been late with a ping. A takeover that goes on from here is only a slow replay, which rule R4 allows for.
- * Runs on the loop.
+ * A replay of another node's shard that follows its log, so that a takeover has only the last moment of it to read. A
+ * takeover that goes on from here is only a slow replay, which rule R4 allows for. Runs on the loop.
  */
 public final class EarlyReplay {
-    private final Environment env;
     private final Replay replay;
     private final ShardId shard;
     private @Nullable CompletableFuture<Replay.Result> state;
     private List<Holdings.Pack> packs = List.of();
-    private long snapshotPosition;
+    private long heldBytes;
+    private long begunAtSnapshot = -1;
 
-    public EarlyReplay(Environment env, Replay replay, ShardId shard) {
-        this.env = env;
+    public EarlyReplay(Replay replay, ShardId shard) {
         this.replay = replay;
         this.shard = shard;
     }
 
-    /** The packs of the last snapshot that was read, oldest first. */
+    /** The shard's packs as last seen, oldest first. */
     public List<Holdings.Pack> packs() {
         return packs;
     }
 
-    /** Starts again from this snapshot, if it is newer and nothing is being read. If it fails, the next one is awaited. */
-    public void readSnapshot(long position) {
-        if (position <= snapshotPosition || (state != null && !state.isDone())) {
-            return;
-        }
-        snapshotPosition = position;
-        String key = Keys.snapshot(shard, position);
-        state = env.store()
-                .get(key)
-                .thenApplyAsync(
-                        bytes -> {
-                            Snapshot snapshot = Snapshot.decode(key, bytes);
-                            env.loop().execute(() -> packs = snapshot.packs());
-                            return new Replay.Result(new Manifest(snapshot), position, null);
-                        },
-                        env.background());
+    /** The memory taken by rows that are not packed yet. */
+    public long heldBytes() {
+        return heldBytes;
     }
 
-    /** Goes on to the log's present end. */
+    /**
+     * Reads on to where the owner says that its log and its snapshot are, unless something is being read. After a
+     * failure, or after {@link #forget}, it begins again at the next snapshot.
+     */
+    public void follow(long position, long snapshotPosition) {
+        if (state != null && !state.isDone()) {
+            return;
+        }
+        if (state == null || state.isCompletedExceptionally()) {
+            if (snapshotPosition > begunAtSnapshot) {
+                begunAtSnapshot = snapshotPosition;
+                state = replay.load(shard);
+            }
+            return;
+        }
+        Manifest manifest = state.resultNow().manifest();
+        packs = manifest.holdings().packs();
+        heldBytes = manifest.holdings().loggedBytes();
+        if (snapshotPosition > manifest.position()) {
+            forget(begunAtSnapshot);
+        } else {
+            state = replay.advance(state.resultNow(), position, snapshotPosition);
+        }
+    }
+
+    /** Lets go of what has been read, until there is a snapshot after this one. */
+    public void forget(long snapshotPosition) {
+        state = null;
+        heldBytes = 0;
+        begunAtSnapshot = snapshotPosition;
+    }
+
+    /** Goes on to the log's present end, which its owner may no longer be able to tell. */
     public void readLog() {
         state = state == null ? replay.load(shard) : replay.resume(shard, state);
     }

@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Mending;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.store.ObjectStore;
@@ -59,11 +60,30 @@ public final class Replay {
         return load(shard, 1);
     }
 
+    /** For a log that has lost its end, and may lack the records that packed its snapshot's rows. No node may be running. */
+    CompletableFuture<Result> loadWhatIsLeft(ShardId shard) {
+        return newestSnapshot(shard).thenCompose(newest -> loadFrom(shard, newest));
+    }
+
     /** Carries an earlier replay on to the log's end, or starts afresh if it failed or a newer snapshot has been stored. */
     public CompletableFuture<Result> resume(ShardId shard, CompletableFuture<Result> earlier) {
         return earlier.thenCompose(this::catchUp)
                 .exceptionally(_ -> false)
                 .thenCompose(current -> current ? earlier : load(shard));
+    }
+
+    /**
+     * Carries a replay on through a position that is known to be written, with no listing. A state whose last object is
+     * not a fence cannot have come through a trimmed hole, so it is as good as one that began at any snapshot below it.
+     */
+    CompletableFuture<Result> advance(Result result, long last, long snapshotPosition) {
+        Manifest manifest = result.manifest();
+        boolean passed = snapshotPosition > result.snapshotPosition()
+                && snapshotPosition <= manifest.position()
+                && !manifest.endsWithFence();
+        Result moved = passed ? new Result(manifest, snapshotPosition, null) : result;
+        return apply(manifest.shard(), CompletableFuture.completedFuture(manifest), manifest.position() + 1, last)
+                .thenApply(_ -> moved);
     }
 
     /** Gives false, having fetched nothing, if a newer snapshot makes the rest of this log needless. */
@@ -100,20 +120,22 @@ public final class Replay {
 
     private CompletableFuture<Result> load(ShardId shard, int attempt) {
         return newestSnapshot(shard)
-                .thenCompose(newest -> loadFrom(shard, newest).exceptionallyCompose(failure -> {
-                    if (!(TidewaterException.from(failure) instanceof Torn torn)) {
-                        return CompletableFuture.failedFuture(failure);
-                    }
-                    return newestSnapshot(shard).thenCompose(now -> {
-                        if (now <= newest) {
-                            throw new TidewaterException(
-                                    ErrorCode.CORRUPT,
-                                    torn.getMessage() + ", and no snapshot in " + Keys.snapshotsOf(shard)
-                                            + " covers it. " + Takeover.AFTER_A_LOSS);
-                        }
-                        return retry(shard, attempt);
-                    });
-                }))
+                .thenCompose(newest -> loadFrom(shard, newest)
+                        .thenApply(result -> result == null ? null : requireAllRows(result))
+                        .exceptionallyCompose(failure -> {
+                            if (!(TidewaterException.from(failure) instanceof Torn torn)) {
+                                return CompletableFuture.failedFuture(failure);
+                            }
+                            return newestSnapshot(shard).thenCompose(now -> {
+                                if (now <= newest) {
+                                    throw new TidewaterException(
+                                            ErrorCode.CORRUPT,
+                                            torn.getMessage() + ", and no snapshot in " + Keys.snapshotsOf(shard)
+                                                    + " covers it. " + Takeover.AFTER_A_LOSS);
+                                }
+                                return retry(shard, attempt);
+                            });
+                        }))
                 .thenCompose(
                         result -> result == null ? retry(shard, attempt) : CompletableFuture.completedFuture(result));
     }
@@ -160,6 +182,15 @@ public final class Replay {
                                     first);
                         },
                         background);
+    }
+
+    /** A snapshot is stored only once the log after it has packed or merged the rows that it leaves out. */
+    private static Result requireAllRows(Result result) {
+        Manifest manifest = result.manifest();
+        if (Mending.lacksRows(manifest)) {
+            throw new Torn(Keys.log(manifest.shard(), manifest.position() + 1), "is missing");
+        }
+        return result;
     }
 
     /** The log is listed and fetched while the snapshot is still on its way. */

@@ -66,8 +66,11 @@ public final class Salvage {
             kept = position == kept + 1 ? position : kept;
             reached = Math.max(reached, position);
         }
-        if (positionsUnder(Keys.logOf(shard)).stream().allMatch(atMost(kept))
-                && load(shard).isSplit()) {
+        Manifest whole = positionsUnder(Keys.logOf(shard)).stream().allMatch(atMost(kept)) ? load(shard) : null;
+        if (whole != null && Mending.lacksRows(whole)) {
+            reached = Math.max(reached, kept + 1);
+        }
+        if (whole != null && whole.isSplit()) {
             for (ShardId child : shard.children()) {
                 findLosses(child, kept, losses);
             }
@@ -86,7 +89,13 @@ public final class Salvage {
         for (Loss loss : losses) {
             lost.put(loss.shard(), loss);
             await(witness.keep(loss.shard(), loss.reached()));
-            discardBeyond(ShardId.parse(loss.shard(), roots.size()), loss.kept());
+            ShardId shard = ShardId.parse(loss.shard(), roots.size());
+            discardBeyond(shard, loss.kept());
+            Manifest left = load(shard);
+            if (Mending.lacksRows(left)) {
+                Mending.forgetMissingRows(left);
+                save(left);
+            }
         }
         var manifests = new ArrayList<Manifest>();
         new StoredCluster(store).forEachManifest(manifests::add);
@@ -95,9 +104,13 @@ public final class Salvage {
                 manifest -> lost.containsKey(manifest.shard().name())));
         for (Manifest manifest : manifests) {
             Mending.leap(manifest, witness.reached(manifest.shard()));
-            Snapshot snapshot = manifest.snapshot();
-            await(store.upload(snapshot.key(), snapshot.encode()));
+            save(manifest);
         }
+    }
+
+    private void save(Manifest manifest) {
+        Snapshot snapshot = manifest.snapshot();
+        await(store.upload(snapshot.key(), snapshot.encode()));
     }
 
     /** What follows a hole can never be replayed, and nor can the children of a split that is lost. */
@@ -109,7 +122,7 @@ public final class Salvage {
     }
 
     private Manifest load(ShardId shard) {
-        return await(replay.load(shard)).manifest();
+        return await(replay.loadWhatIsLeft(shard)).manifest();
     }
 
     private List<Long> positionsUnder(String prefix) {

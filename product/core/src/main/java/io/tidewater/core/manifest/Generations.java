@@ -99,6 +99,24 @@ public final class Generations {
         return unmerged.isEmpty() ? Long.MAX_VALUE : unmerged.getFirst().openedAtMillis;
     }
 
+    /** Whether a snapshot has left out rows that no record since has packed or merged. */
+    boolean lacksRows() {
+        return unmerged.stream()
+                .anyMatch(generation -> !generation.logged.isEmpty()
+                        && generation.logged.getFirst().leftOut());
+    }
+
+    /** See {@link Mending#forgetMissingRows}. */
+    void forgetMissingRows() {
+        for (Unmerged generation : unmerged) {
+            if (!generation.logged.isEmpty() && generation.logged.getFirst().leftOut()) {
+                LoggedRows missing = generation.logged.removeFirst();
+                generation.rows -= missing.rowCount();
+                account(0, -missing.sizeBytes());
+            }
+        }
+    }
+
     /** Copies of the unmerged generations, which other threads may read. */
     public List<Generation> unmerged() {
         var copies = new ArrayList<Generation>(unmerged.size());

@@ -11,8 +11,7 @@ import java.util.Objects;
 
 /** What a shard's unmerged rows occupy: memory and packs. A pack that holds no more of them becomes garbage. */
 public final class Holdings {
-    /** A pack, whose level is 0 when made from the log, and one more each time that its rows are packed again. */
-    public record Pack(String key, int sizeBytes, int level) {}
+    public record Pack(String key, int sizeBytes) {}
 
     private static final class Use {
         final Pack pack;

@@ -298,7 +298,7 @@ public final class Manifest {
     }
 
     private void pack(LogRecord.Packed packed) {
-        var pack = new Holdings.Pack(packed.key(), packed.sizeBytes(), packed.level());
+        var pack = new Holdings.Pack(packed.key(), packed.sizeBytes());
         ledger.commit(packed.upload());
         holdings.add(pack);
         for (LogRecord.PackEntry entry : packed.entries()) {

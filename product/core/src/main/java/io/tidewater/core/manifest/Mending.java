@@ -19,6 +19,17 @@ public final class Mending {
         this.manifests = manifests;
     }
 
+    /** Whether the log lacks records that packed or merged rows which its snapshot left out. */
+    public static boolean lacksRows(Manifest manifest) {
+        return manifest.tablets().stream()
+                .anyMatch(tablet -> tablet.generations().lacksRows());
+    }
+
+    /** Gives those rows up. Their streams' offsets still count them. */
+    public static void forgetMissingRows(Manifest manifest) {
+        manifest.tablets().forEach(tablet -> tablet.generations().forgetMissingRows());
+    }
+
     /** Carries the shard on from beyond any position that it is known to have reached. */
     public static void leap(Manifest manifest, long reached) {
         manifest.leap(Math.max(reached, manifest.position()) + LEAP, manifest.epoch() + LEAP);

@@ -52,6 +52,24 @@ record SavedTablet(
                 rows.open());
     }
 
+    SavedTablet withoutRows() {
+        return new SavedTablet(
+                table,
+                tableId,
+                index,
+                tablets,
+                schemas,
+                partitionBy,
+                home,
+                streams,
+                formerWriters,
+                lastToken,
+                retiredThrough,
+                merges,
+                generations.stream().map(Generation::withoutRows).toList(),
+                openGeneration);
+    }
+
     Tablet restore(List<Schema> allSchemas, Holdings holdings) {
         var definition = new TableDefinition(
                 table, tableId, tablets, schemas.stream().map(allSchemas::get).toList(), partitionBy);

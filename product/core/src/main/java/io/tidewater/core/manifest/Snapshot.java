@@ -12,7 +12,7 @@ import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Exactly a manifest's state after {@code position}, with the few rows that were not packed yet.
+ * Exactly a manifest's state after {@code position}.
  *
  * @param ration see {@link LogRecord.Ration}
  * @param fences the positions of claims and of a split, which trimming must leave
@@ -83,6 +83,27 @@ public record Snapshot(
                 packs,
                 schemas,
                 own);
+    }
+
+    /** Leaves out the rows that are only in the log. It may be stored once later records have packed or merged them. */
+    public Snapshot withoutRows() {
+        return new Snapshot(
+                shard,
+                position,
+                epoch,
+                claim,
+                split,
+                writtenAtMillis,
+                ration,
+                fences,
+                tombstones,
+                estates,
+                uploads,
+                garbagePacks,
+                garbageFiles,
+                packs,
+                schemas,
+                tablets.stream().map(SavedTablet::withoutRows).toList());
     }
 
     public String key() {

@@ -8,11 +8,15 @@ import io.tidewater.core.cluster.Placement;
 import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.shard.Shard;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /** Carries out this node's part of the {@link Placement}: it hands shards over and splits them, one at a time. */
 final class Balancer {
     /** A node that is never without queued checkpoints still gives up a shard after this many failure timeouts. */
     private static final int BURST_TIMEOUTS = 8;
+
+    /** A node that is leaving waits this many failure timeouts for its rows to be packed. */
+    private static final int PACKING_TIMEOUTS = 4;
 
     private final Scheduler loop;
     private final Timing timing;
@@ -22,6 +26,7 @@ final class Balancer {
     private final Claims claims;
     private long unhurriedNanos;
     private long nextChangeNanos;
+    private @Nullable Long leavingSinceNanos;
 
     Balancer(
             Scheduler loop,
@@ -60,7 +65,7 @@ final class Balancer {
             if (move.from().equals(survey.self().address())
                     && membership.reaches(move.to().address())) {
                 claims.served(move.shard())
-                        .filter(shard -> full || shard.logIsShort())
+                        .filter(shard -> full || shard.shortenLog())
                         .filter(_ ->
                                 move.to().shards().stream().allMatch(held -> held.serving() || held.problem() != null))
                         .filter(_ -> membership.confirms(move.to().address()))
@@ -82,7 +87,7 @@ final class Balancer {
                                 .stream())
                 .filter(shard -> shard.manifest().shard().canSplit())
                 .toList();
-        wanted.stream().filter(Shard::logIsShort).findFirst().ifPresent(Shard::split);
+        wanted.stream().filter(Shard::shortenLog).findFirst().ifPresent(Shard::split);
         return !wanted.isEmpty();
     }
 
@@ -96,8 +101,14 @@ final class Balancer {
                 || (claims.isQuiet() && claims.served().isEmpty())) {
             return true;
         }
+        if (leavingSinceNanos == null) {
+            leavingSinceNanos = loop.nanoTime();
+        }
+        boolean overdue =
+                loop.nanoTime() - leavingSinceNanos > timing.failureTimeout().toNanos() * PACKING_TIMEOUTS;
         for (Placement.Move move : survey.placement().evacuate(survey.self(), takers)) {
             claims.served(move.shard())
+                    .filter(shard -> overdue || shard.shortenLog())
                     .filter(_ -> membership.confirms(move.to().address()))
                     .ifPresent(shard -> claims.handOver(shard, move.to(), false));
         }

@@ -1,5 +1,6 @@
 package io.tidewater.core.node;
 
+import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.core.Environment;
 import io.tidewater.core.claim.EarlyReplay;
 import io.tidewater.core.claim.Replay;
@@ -13,7 +14,6 @@ import io.tidewater.core.pack.CacheSweeper;
 import io.tidewater.core.pack.PackMirror;
 import io.tidewater.core.shard.NodeResources;
 import io.tidewater.core.shard.Shard;
-import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -24,8 +24,8 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Keeps this node ready for the shards that it would be dealt if their owner died: it holds each one's last snapshot and
- * has its packs in the cache, and reads its log as soon as the owner is late with a ping. Runs on the loop.
+ * Keeps this node ready for the shards that it would be dealt if their owner died: it follows each one's log, has its packs
+ * in the cache, and looks for the log's end as soon as the owner is late with a ping. Runs on the loop.
  */
 final class Standby {
     /** After a death every survivor has new shards to stand by for, and reading them at once would slow the takeover. */
@@ -65,6 +65,7 @@ final class Standby {
     private final String address;
     private final Environment env;
     private final long timeoutNanos;
+    private final long mostBytes;
     private final ShardMap map;
     private final Membership membership;
     private final Replay replay;
@@ -86,6 +87,7 @@ final class Standby {
         this.address = address;
         this.env = node.env();
         this.timeoutNanos = node.settings().failureTimeout().toNanos();
+        this.mostBytes = node.settings().memoryBytes() / 2;
         this.map = map;
         this.membership = membership;
         this.replay = replay;
@@ -120,7 +122,7 @@ final class Standby {
         watches.forEach((shard, watch) -> {
             Directory.Holder holder = directory.holderOf(shard);
             if (holder != null && holder.node().address().equals(watch.owner)) {
-                follow(shard, watch, holder.shard().snapshotPosition(), now);
+                follow(shard, watch, holder.shard(), now);
             }
         });
         if (packsChanged) {
@@ -133,7 +135,6 @@ final class Standby {
     private void mirrorPacks() {
         mirror.keep(watches.values().stream()
                 .flatMap(watch -> watch.packs.reversed().stream())
-                .sorted(Comparator.comparingInt(Holdings.Pack::level))
                 .toList());
     }
 
@@ -145,23 +146,32 @@ final class Standby {
                 .collect(Collectors.toSet()));
     }
 
-    private void follow(ShardId shard, Watch watch, long snapshotPosition, long now) {
+    private void follow(ShardId shard, Watch watch, NodeStatus.ShardStatus status, long now) {
         if (now - watch.sinceNanos < TIMEOUTS_BEFORE_READING * timeoutNanos) {
             return;
         }
         if (watch.start == null) {
-            watch.start = new EarlyReplay(env, replay, shard);
+            watch.start = new EarlyReplay(replay, shard);
         }
         packsChanged |= !watch.packs.equals(watch.start.packs());
         watch.packs = watch.start.packs();
         if (!membership.isLate(watch.owner)) {
             watch.lateNanos = null;
-            watch.start.readSnapshot(snapshotPosition);
+            if (watch.start.heldBytes() > 0 && heldBytes() > mostBytes) {
+                watch.start.forget(status.snapshotPosition());
+            }
+            watch.start.follow(status.position(), status.snapshotPosition());
         } else if (watch.lateNanos == null && now - watch.nextReadNanos >= 0) {
             watch.lateNanos = now;
             watch.nextReadNanos = now + TIMEOUTS_BETWEEN_ALARMS * timeoutNanos;
             watch.start.readLog();
         }
+    }
+
+    private long heldBytes() {
+        return watches.values().stream()
+                .mapToLong(watch -> watch.start == null ? 0 : watch.start.heldBytes())
+                .sum();
     }
 
     /** Replays the shard for a takeover, from as far as this node has read. */

@@ -2,7 +2,6 @@ package io.tidewater.core.pack;
 
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
@@ -12,24 +11,32 @@ import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.record.LogRecord;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
-import java.util.function.Predicate;
+import java.util.stream.IntStream;
 
-/**
- * Moves a shard's logged rows into packs, so that memory is freed and the log can be trimmed, and packs old packs again
- * so that a tablet's rows lie in few ranges.
- */
+/** Moves a shard's logged rows into packs, so that memory is freed and the log can be trimmed. Runs on the loop. */
 public final class Packer {
-    private static final int CHECKS_PER_INTERVAL = 16;
+    private static final int CHECKS_PER_INTERVAL = 32;
 
     /** A log that has no rows is not worth a snapshot until it is this long. */
     private static final int IDLE_LOG_OBJECTS = 32;
 
     private static final long SHORT_LOG_BYTES = 1 << 20;
+
+    /** A pack takes rows up to this fraction of the node's memory for them: 16 MiB, or about 50 ms of encoding. */
+    private static final int PACKS_IN_MEMORY = 128;
+
+    /** While one pack is encoded, the others are on their way to the store and the log. */
+    private static final int PACKS_AT_ONCE = 3;
+
+    /** With a very long merge age, a generation is sealed early rather than spread over more ranges than this. */
+    private static final int MOST_RANGES = 256;
 
     private final Tenure tenure;
     private final Manifest manifest;
@@ -37,6 +44,7 @@ public final class Packer {
     private final Trimmer trimmer;
     private final BooleanSupplier memoryIsShort;
     private final BooleanSupplier hurried;
+    private CompletableFuture<Void> round = Futures.done();
     private long snapshotPosition;
     private long dueNanos;
     private long shortUntilNanos;
@@ -55,47 +63,97 @@ public final class Packer {
     public void start() {
         Duration interval = tenure.settings().packInterval();
         shortUntilNanos = env.loop().nanoTime();
-        dueNanos = env.loop().nanoTime() + tenure.spread(interval).toNanos();
-        tenure.repeat(interval.dividedBy(CHECKS_PER_INTERVAL), this::round);
+        // Shards that start together must not pack together. Rows that came with the shard have waited already.
+        Duration first = manifest.holdings().loggedBytes() > 0 ? interval.dividedBy(2) : interval;
+        dueNanos = env.loop().nanoTime() + tenure.spread(first).toNanos();
+        tenure.repeat(interval.dividedBy(CHECKS_PER_INTERVAL), this::packIfDue);
     }
 
     public long snapshotPosition() {
         return snapshotPosition;
     }
 
-    /** Whether a new owner would have about as little to replay now as it ever will. */
-    public boolean logIsShort() {
-        return manifest.holdings().loggedBytes() < SHORT_LOG_BYTES || env.loop().nanoTime() - shortUntilNanos < 0;
+    /** Whether a new owner would have about as little to replay now as it ever will. If not, it sees to that. */
+    public boolean shortenLog() {
+        boolean isShort = manifest.holdings().loggedBytes() < SHORT_LOG_BYTES
+                || env.loop().nanoTime() - shortUntilNanos < 0;
+        if (!isShort && !saving) {
+            pack();
+        }
+        return isShort;
     }
 
-    private CompletableFuture<Void> round() {
-        long now = env.loop().nanoTime();
+    /** Packs the logged rows, unless that is under way. */
+    private CompletableFuture<Void> pack() {
+        if (round.isDone()) {
+            dueNanos = env.loop().nanoTime() + tenure.settings().packInterval().toNanos();
+            // Every row in this state is about to be packed, so the snapshot need hold none of them.
+            CompletableFuture<Snapshot> state =
+                    CompletableFuture.supplyAsync(manifest.snapshot()::withoutRows, threads());
+            var tablets = new ArrayDeque<>(manifest.tablets());
+            round = CompletableFuture.allOf(IntStream.range(0, PACKS_AT_ONCE)
+                            .mapToObj(_ -> packNext(tablets))
+                            .toArray(CompletableFuture[]::new))
+                    .thenCompose(_ -> tenure.resume(state))
+                    .thenAccept(this::save);
+        }
+        return round;
+    }
+
+    private CompletableFuture<Void> packIfDue() {
         long interval = tenure.settings().packInterval().toNanos();
         boolean hasRows = manifest.holdings().loggedBytes() > 0;
         // A burst of checkpoints or a takeover gets the processors first, but for half an interval at most.
-        boolean due = now - dueNanos >= (hurried.getAsBoolean() ? interval / 2 : 0);
-        if (!due && !(hasRows && memoryIsShort.getAsBoolean())) {
-            return Futures.done();
+        boolean due = env.loop().nanoTime() - dueNanos >= (hurried.getAsBoolean() ? interval / 2 : 0);
+        if (hasRows
+                ? due || memoryIsShort.getAsBoolean()
+                : due && manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS) {
+            return pack();
         }
-        dueNanos = now + interval;
-        if (hasRows) {
-            return packLog().thenRun(this::saveSnapshot);
-        }
-        if (manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS) {
-            saveSnapshot();
-        }
+        dueNanos += due ? interval : 0;
         return Futures.done();
     }
 
-    private CompletableFuture<Void> packLog() {
-        List<PackBuilder.Source> sources =
-                sources(generation -> !generation.logged().isEmpty());
-        return commit(
-                CompletableFuture.supplyAsync(
-                        () -> PackBuilder.build(sources, env.lake().blocks()), threads()),
-                0,
-                manifest.position(),
-                List.of());
+    private CompletableFuture<Void> packNext(Queue<Tablet> tablets) {
+        var sources = new ArrayList<PackBuilder.Source>();
+        long room = Math.max(1, tenure.settings().memoryBytes() / PACKS_IN_MEMORY);
+        while (room > 0 && !tablets.isEmpty()) {
+            Tablet tablet = tablets.remove();
+            room -= tablet.generations().loggedBytes();
+            addSources(tablet, sources);
+        }
+        if (sources.isEmpty()) {
+            return Futures.done();
+        }
+        long through = manifest.position();
+        return PackWriter.write(
+                        tenure,
+                        sources,
+                        threads(),
+                        pack -> tenure.log()
+                                .commit(
+                                        new LogRecord.Packed(
+                                                pack.key(),
+                                                pack.upload(),
+                                                pack.sizeBytes(),
+                                                through,
+                                                List.of(),
+                                                pack.entries()),
+                                        ShardLog.Pace.GATHER))
+                .thenCompose(_ -> packNext(tablets));
+    }
+
+    private void addSources(Tablet tablet, List<PackBuilder.Source> sources) {
+        for (Generation generation : tablet.generations().unmerged()) {
+            if (!generation.logged().isEmpty()) {
+                sources.add(new PackBuilder.Source(
+                        tablet.ref(), tablet.definition(), generation.number(), generation.logged()));
+            }
+            if (generation.packed().size() >= MOST_RANGES
+                    && generation.number() == tablet.generations().open()) {
+                tenure.log().submit(new LogRecord.Seal(tablet.ref()), ShardLog.Pace.GATHER);
+            }
+        }
     }
 
     /** Chores yield to appends, which on a node out of CPU would then be read only to be refused for lack of memory. */
@@ -103,48 +161,18 @@ public final class Packer {
         return memoryIsShort.getAsBoolean() ? env.background() : env.chores();
     }
 
-    private List<PackBuilder.Source> sources(Predicate<Generation> wanted) {
-        var sources = new ArrayList<PackBuilder.Source>();
-        for (Tablet tablet : manifest.tablets()) {
-            for (Generation generation : tablet.generations().unmerged()) {
-                if (wanted.test(generation)) {
-                    sources.add(new PackBuilder.Source(
-                            tablet.ref(), tablet.definition(), generation.number(), generation.logged()));
-                }
-            }
-        }
-        return sources;
-    }
-
-    /** Rule R5: the pack exists once its record is in the log, which is after it is stored. */
-    private CompletableFuture<Void> commit(
-            CompletableFuture<PackBuilder.Built> building, int level, long through, List<String> replaces) {
-        return tenure.resume(building)
-                .thenCompose(pack -> tenure.uploads().withLot(lot -> {
-                    String key = lot.keyPrefix() + "rows.pack";
-                    var record = new LogRecord.Packed(
-                            key, lot.number(), pack.bytes().length, level, through, replaces, pack.entries());
-                    CompletableFuture<Void> cached =
-                            CompletableFuture.runAsync(() -> env.cache().put(key, pack.bytes()), threads());
-                    return tenure.resume(CompletableFuture.allOf(
-                                    env.store().upload(key, pack.bytes()), cached.exceptionally(_ -> null)))
-                            .thenCompose(_ -> tenure.log().commit(record, ShardLog.Pace.GATHER));
-                }))
-                .thenRun(() -> tenure.counters().increment(Counters.Count.PACKS));
-    }
-
-    private void saveSnapshot() {
-        if (saving) {
+    /** Packing does not wait for a snapshot, which frees no memory. */
+    private void save(Snapshot snapshot) {
+        if (saving || snapshot.position() <= snapshotPosition) {
             return;
         }
         saving = true;
-        Snapshot snapshot = manifest.snapshot();
         trimmer.saveAndTrim(snapshot).whenComplete((_, failure) -> {
             saving = false;
             if (failure == null) {
                 snapshotPosition = snapshot.position();
-                shortUntilNanos =
-                        env.loop().nanoTime() + tenure.settings().packInterval().toNanos() / CHECKS_PER_INTERVAL;
+                shortUntilNanos = env.loop().nanoTime()
+                        + 2 * tenure.settings().packInterval().toNanos() / CHECKS_PER_INTERVAL;
             } else {
                 tenure.report("a snapshot", failure);
             }

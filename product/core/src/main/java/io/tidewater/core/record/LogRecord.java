@@ -124,17 +124,10 @@ public sealed interface LogRecord {
     record Retired(TabletRef tablet, long through) implements OfTablet {}
 
     /**
-     * Moves rows into a stored pack: those logged at or before {@code through}, or those in the packs that it
-     * {@code replaces}.
+     * Moves rows into a stored pack: those logged at or before {@code through}. In format 1 a pack could instead hold the
+     * rows of the packs that it {@code replaces}.
      */
-    record Packed(
-            String key,
-            long upload,
-            int sizeBytes,
-            int level,
-            long through,
-            List<String> replaces,
-            List<PackEntry> entries)
+    record Packed(String key, long upload, int sizeBytes, long through, List<String> replaces, List<PackEntry> entries)
             implements LogRecord {}
 
     /** The oldest so many keys of each kind of garbage are now listed in trash objects. */

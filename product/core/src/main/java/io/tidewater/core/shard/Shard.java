@@ -103,9 +103,12 @@ public final class Shard {
         return log().end(new LogRecord.Split()).thenRun(() -> tenure.counters().increment(Counters.Count.SPLITS));
     }
 
-    /** Whether this is a good moment to move or split, which holds up appends for as long as the log takes to read. */
-    public boolean logIsShort() {
-        return packer.logIsShort();
+    /**
+     * Whether this is a good moment to move or split, which holds up appends for as long as the log takes to read. If it
+     * is not, the rows are packed now, so that one comes soon.
+     */
+    public boolean shortenLog() {
+        return packer.shortenLog();
     }
 
     public OfferedLoad load() {

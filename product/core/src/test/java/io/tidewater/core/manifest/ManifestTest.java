@@ -267,7 +267,7 @@ class ManifestTest {
 
     private LogRecord.Packed packSoFar() {
         return new LogRecord.Packed(
-                PACK, 1, 100, 0, manifest.position(), List.of(), List.of(new LogRecord.PackEntry(CLICKS, 1, 0, 100)));
+                PACK, 1, 100, manifest.position(), List.of(), List.of(new LogRecord.PackEntry(CLICKS, 1, 0, 100)));
     }
 
     private static LogRecord.Append append(long token, long offset, int rows) {

@@ -42,7 +42,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     private static final long RESERVE_BYTES = 1L << 30;
 
     /** A pass reads a small range of every recent pack, so those stay open. */
-    private static final int OPEN_FILES = 512;
+    private static final int OPEN_FILES = 2048;
 
     /** A channel copies through a native buffer of the transfer's size, and each thread keeps its largest. */
     private static final int TRANSFER_BYTES = 256 << 10;

@@ -43,13 +43,7 @@ final class ProtocolOptions {
                     Kind.DURATION,
                     Settings::packInterval,
                     Settings.Builder::packInterval,
-                    "How often logged rows are packed and the log trimmed, which bounds what a takeover replays."),
-            tunable(
-                    "pack-fan-in",
-                    Kind.COUNT,
-                    Settings::packFanIn,
-                    Settings.Builder::packFanIn,
-                    "Packs of one level that are packed again into one. Fewer rewrite rows more often; more make a pass read more ranges."),
+                    "How often logged rows are packed and the log trimmed. Longer makes better pages, and takes more memory and a longer cold start."),
             tunable(
                     "merge-age",
                     Kind.DURATION,
@@ -79,13 +73,13 @@ final class ProtocolOptions {
                     Kind.BOOLEAN,
                     Settings::standby,
                     Settings.Builder::standby,
-                    "Whether a node keeps the snapshots and packs of the shards that it would take if another node died."),
+                    "Whether a node follows the logs and keeps the packs of the shards that it would take if another node died."),
             tunable(
                     "row-memory",
                     Kind.SIZE,
                     Settings::memoryBytes,
                     Settings.Builder::memoryBytes,
-                    "Rows held in memory before they are packed. Passes may hold half as much again."),
+                    "Rows held in memory before they are packed. Passes and the standby may each hold half as much again."),
             tunable(
                     "tablet-backlog",
                     Kind.SIZE,

@@ -52,7 +52,6 @@ final class SampleWriter implements AutoCloseable {
             "gather", "5ms",
             "merge-age", "10000d",
             "pack-interval", "300ms",
-            "pack-fan-in", "1000000",
             "pack-retention", "300ms",
             "sweep-interval", "300ms");
 
@@ -78,11 +77,11 @@ final class SampleWriter implements AutoCloseable {
     void write() {
         rig.start();
         writeHistory();
-        restartWith(Map.of("retention", "2s", "pack-fan-in", "2"));
+        restartWith(Map.of("retention", "2s"));
         settleASplit();
         losePuts("/snapshots/");
         writeConflicts();
-        restartWith(Map.of("pack-fan-in", SETTINGS.get("pack-fan-in")));
+        restartWith(Map.of());
         writeUntrimmedLog();
         writeUnfinishedWork();
         interruptASplit();
@@ -135,16 +134,12 @@ final class SampleWriter implements AutoCloseable {
         });
     }
 
-    /** Packs that are packed again, records that a replay must pass over, and cursors that arrive out of order. */
+    /** Records that a replay must pass over, and cursors that arrive out of order. */
     private void writeConflicts() {
         String id = client.createTable(CONFLICTS, "id long not null").id();
         TableName table = TableName.parse(CONFLICTS);
         appendAndPack(CONFLICTS);
         appendAndPack(CONFLICTS);
-        until(
-                "the packs are one",
-                () -> tablet(CONFLICTS, 0).generations().getFirst().packed().size() == 1);
-
         StreamState old = call(new Call.OpenStream(table, id, 0, "loader", "old", 0)).stream();
         call(batch(id, old, 0, 9, 0, "so long that CBOR writes it in parts ".repeat(200)));
         StreamState open = call(new Call.OpenStream(table, id, 0, "loader", "new", 0)).stream();

@@ -157,9 +157,21 @@ public final class TrueHistory {
             return;
         }
         Snapshot state = chronicle.states.get(position);
-        if (state == null || !Arrays.equals(state.encode(), request.bytes())) {
+        if (state != null && Arrays.equals(state.withoutRows().encode(), request.bytes())) {
+            checkPacked(chronicle.manifest, position, request);
+        } else if (state == null || !Arrays.equals(state.encode(), request.bytes())) {
             throw Promise.AcknowledgedRowsAppearOnce.broken(
                     request + " holds " + Snapshot.decode(request.key(), request.bytes()) + ", not " + state);
+        }
+    }
+
+    /** The rows that a snapshot leaves out must have left the log by the time that it is stored. */
+    private static void checkPacked(Manifest now, long position, StoreRequest request) {
+        if (now.tablets().stream()
+                .flatMap(tablet -> tablet.generations().unmerged().stream())
+                .flatMap(generation -> generation.logged().stream())
+                .anyMatch(batch -> batch.position() <= position)) {
+            throw Promise.AcknowledgedRowsAppearOnce.broken(request + " leaves out rows that no pack holds");
         }
     }
 

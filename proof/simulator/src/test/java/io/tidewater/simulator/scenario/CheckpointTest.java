@@ -119,7 +119,7 @@ class CheckpointTest {
         String away =
                 story.cluster.auditors().history().manifestOf(ORDERS, 1).shard().name();
         var upload =
-                story.hold(uploading(ToyLake.DATA_SUFFIX).and(put -> put.key().contains("/" + away + "/")));
+                story.hold(uploading(ToyLake.DATA_SUFFIX).and(put -> put.key().contains("-" + away + "-")));
 
         var checkpoint = story.client.checkpoint(ORDERS);
         story.until(() -> story.tablet(0).home().published().getFirst() == 1);

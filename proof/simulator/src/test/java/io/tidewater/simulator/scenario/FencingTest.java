@@ -10,6 +10,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters.Count;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
@@ -211,8 +212,10 @@ class FencingTest {
         slowClaim.stopMatching();
         old.wake();
         story.confine(story.client, old);
-        story.await(story.open("job").append(5));
+        Client.Writer writer = story.open("job");
+        story.await(writer.append(4));
         long end = story.manifest().position();
+        story.await(writer.append(1));
         story.until(() -> !story.cluster
                 .store()
                 .objects()
@@ -253,8 +256,10 @@ class FencingTest {
 
         lastWrite.lift();
         owner.wake();
-        String snapshot = Keys.snapshot(story.manifest().shard(), Keys.numberIn(position));
-        story.until(() -> story.cluster.store().objects().containsKey(snapshot));
+        story.until(() -> story.manifest().position() == Keys.numberIn(position));
+        // An owner stores a snapshot of its log's very end only after a long run of records without rows.
+        Snapshot atTheEnd = story.manifest().snapshot();
+        story.cluster.store().direct().put(atTheEnd.key(), atTheEnd.encode()).join();
         // Trimming leaves this one object as a witness to the snapshot, but safety must not rest on that.
         story.cluster.store().direct().delete(List.of(position)).join();
         firstClaim.lift();

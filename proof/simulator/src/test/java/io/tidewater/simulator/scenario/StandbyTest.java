@@ -3,12 +3,17 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.table.Generation;
 import io.tidewater.core.Counters.Count;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -39,11 +44,36 @@ class StandbyTest {
     }
 
     @Test
-    void anHeirWhoseSnapshotIsOutOfDateLosesNothing() {
+    void aSnapshotHoldsNoRowsEvenIfSomeAreLoggedWhileItsPackIsStored() {
+        Client.Writer writer = story.open("job");
+        var packs = story.hold(Story.uploading(".pack"));
+        var snapshots = new ArrayList<Snapshot>();
+        story.when(
+                request -> request.puts()
+                        && request.key()
+                                .startsWith(Keys.snapshotsOf(story.manifest().shard()))
+                        && snapshots.add(Snapshot.decode(request.key(), request.bytes())),
+                Fate.SUCCEEDS);
+
+        story.await(writer.append(5));
+        story.untilHit(packs);
+        story.await(writer.append(5));
+        packs.lift();
+        story.pass(2);
+
+        assertThat(snapshots)
+                .flatMap(saved ->
+                        new Manifest(saved).named(Story.ORDERS, 0).generations().unmerged())
+                .flatMap(Generation::logged)
+                .isNotEmpty()
+                .allMatch(Generation.LoggedRows::leftOut);
+    }
+
+    @Test
+    void anHeirThatHasFallenBehindTheTrimmingLosesNothing() {
         Machine old = story.owner();
-        var reads = story.hold(sentBy(old)
-                .negate()
-                .and(reading(Keys.snapshotsOf(story.manifest().shard()))));
+        var reads = story.hold(
+                sentBy(old).negate().and(reading(Keys.logOf(story.manifest().shard()))));
         story.write(5);
         story.cleanUp();
         story.write(5);

@@ -1,0 +1,52 @@
+package io.tidewater.simulator.scenario;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Counters.Count;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.StoreRequest;
+import java.time.Duration;
+import java.util.function.Predicate;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A takeover must not grow with the pack interval. */
+class FollowingTest {
+    @AutoClose
+    final Story story = new Story(Story.hasty().packInterval(Duration.ofSeconds(60)), 1);
+
+    @Test
+    void theHeirHasReadTheLogBeforeItsOwnerDies() {
+        Client.Writer writer = story.open("job");
+        // Through several packs and trims, which it must pass without beginning again.
+        story.pass(10);
+        var snapshots = story.when(reading(Keys.snapshotsOf(story.manifest().shard())), Fate.SUCCEEDS);
+        for (int second = 0; second < 150; second++) {
+            story.await(writer.append(1));
+            story.pass(1);
+        }
+        assertThat(story.count(Count.SNAPSHOTS)).isGreaterThan(1);
+        assertThat(story.manifest().holdings().loggedBytes()).isPositive();
+        long end = story.manifest().position();
+        var log = story.when(
+                reading(Keys.logOf(story.manifest().shard())).and(request -> Keys.numberIn(request.key()) <= end),
+                Fate.SUCCEEDS);
+
+        Machine old = story.owner();
+        old.kill();
+        story.awaitOwnerOtherThan(old);
+        story.checkpoint();
+
+        assertThat(log.hits()).isZero();
+        assertThat(snapshots.hits()).isZero();
+        assertThat(story.rowsInBase()).isEqualTo(150);
+    }
+
+    private static Predicate<StoreRequest> reading(String prefix) {
+        return request ->
+                request.verb() == StoreRequest.Verb.GET && request.key().startsWith(prefix);
+    }
+}
