@@ -19,6 +19,7 @@ import io.tidewater.cli.checkpoint.CompactCommand;
 import io.tidewater.cli.checkpoint.SealCommand;
 import io.tidewater.cli.command.Group;
 import io.tidewater.cli.operate.AcceptLossCommand;
+import io.tidewater.cli.operate.BucketCommand;
 import io.tidewater.cli.operate.ManifestCommand;
 import io.tidewater.cli.operate.ShardCommand;
 import io.tidewater.cli.operate.StatusCommand;
@@ -84,6 +85,7 @@ final class Commands implements Group {
                 CompactCommand.class,
                 ManifestCommand.class,
                 ShardCommand.class,
+                BucketCommand.class,
                 VerifyCommand.class,
                 AcceptLossCommand.class,
                 NodeCommand.class,

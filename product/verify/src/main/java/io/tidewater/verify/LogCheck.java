@@ -11,7 +11,6 @@ import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.Trash;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Snapshot;
-import io.tidewater.core.manifest.UploadLedger;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.ObjectStore;
@@ -29,7 +28,6 @@ final class LogCheck {
     private static final int OBJECTS_AT_ONCE = 32;
     private static final int SHARDS_AT_ONCE = 8;
     private static final Pattern SHARD_KEY = Pattern.compile(Keys.SHARDS + "([^/]+)/(log|snapshots)/[0-9]+");
-    private static final Pattern EPOCH = Pattern.compile("([0-9]{1,18})/");
 
     private final ObjectStore store;
     private final int roots;
@@ -142,8 +140,7 @@ final class LogCheck {
                     "the log of shard %s ends at position %d, but a heartbeat shows that it reached %d",
                     shard, manifest.position(), reported);
         }
-        String uploads = Keys.uploadsOf(shard);
-        if (inventory.under(uploads).stream().anyMatch(key -> epochOf(uploads, key) > manifest.epoch())) {
+        if (inventory.lastEpochOf(shard) > manifest.epoch()) {
             faults.add("the log of shard %s ends in epoch %d, but a later one has uploads", shard, manifest.epoch());
         }
         if (shard.children().stream().anyMatch(this::hasSnapshot)) {
@@ -151,23 +148,11 @@ final class LogCheck {
         }
     }
 
-    /** 0 for a key that Tidewater did not write, which is a stray. */
-    private static long epochOf(String uploadsOfShard, String key) {
-        Matcher epoch = EPOCH.matcher(key).region(uploadsOfShard.length(), key.length());
-        return epoch.lookingAt() ? Long.parseLong(epoch.group(1)) : 0;
-    }
-
     private void noteGarbage(Manifest manifest) {
         manifest.garbage().packs().forEach(inventory::doom);
         manifest.garbage().files().forEach(inventory::doom);
         manifest.estates().forEach(estate -> estate.packs().forEach(inventory::linger));
-        for (UploadLedger.Epoch epoch : manifest.ledger().epochs()) {
-            for (String key : inventory.under(epoch.uploads())) {
-                faults.read(key, () -> Keys.uploadNumber(epoch.uploads(), key))
-                        .filter(epoch::isUncommitted)
-                        .ifPresent(_ -> inventory.disown(key));
-            }
-        }
+        manifest.ledger().epochs().forEach(inventory::disown);
     }
 
     private byte[] fetch(String key) {

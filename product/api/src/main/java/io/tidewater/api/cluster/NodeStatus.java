@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  * @param address its base URL
  * @param run names this run of its process
  * @param beat rises with every status that this run gives out
+ * @param format the newest stored format that its release knows, or 0 if that is the first
  * @param steady whether it may be handed shards: work does not queue there, and it has not failed lately
  * @param capacity the load that would keep all its cores busy, or less if it has failed to keep up
  */
@@ -24,7 +25,8 @@ public record NodeStatus(
         @Nullable Long capacity,
         List<ShardStatus> shards,
         PoolStatus pool,
-        Stalled stalled) {
+        Stalled stalled,
+        int format) {
     public NodeStatus {
         // A heartbeat in format 1 has none.
         stalled = Objects.requireNonNullElse(stalled, Stalled.NOTHING);

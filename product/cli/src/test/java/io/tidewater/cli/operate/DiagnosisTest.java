@@ -95,7 +95,8 @@ class DiagnosisTest {
                 null,
                 List.of(shard),
                 new PoolStatus(4, 0, 0, 0, 0, 0),
-                stalled);
+                stalled,
+                2);
         var route = new Route("7", 0, HashSpace.SIZE, "http://a");
         return new Diagnosis(new Reply.Status(List.of(node), List.of(silent), List.of(route), serving));
     }

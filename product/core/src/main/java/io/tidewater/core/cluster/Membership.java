@@ -11,6 +11,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Environment;
 import io.tidewater.core.claim.Witness;
+import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
 import java.time.Duration;
 import java.util.List;
@@ -69,7 +70,10 @@ public final class Membership {
 
     /** Announces this node and finds the others. Gives the count of its recent restarts. */
     public CompletableFuture<Integer> join() {
-        return loop.resume(Heartbeat.fetch(env.store(), address).exceptionally(_ -> Optional.empty()))
+        return Upgrade.ifNeeded(env, timing)
+                .thenRun(() -> NewBuckets.watch(env))
+                .thenCompose(
+                        _ -> loop.resume(Heartbeat.fetch(env.store(), address).exceptionally(_ -> Optional.empty())))
                 .thenCompose(last -> {
                     restarts = last.filter(
                                     beat -> loop.wallMillis() - beat.status().startedAtMillis()
@@ -249,7 +253,7 @@ public final class Membership {
 
     /** A peer has spoken directly. */
     public void heard(NodeStatus status) {
-        if (!status.address().equals(address)) {
+        if (!status.address().equals(address) && status.format() >= Envelope.FORMAT_VERSION) {
             Peer peer = peerAt(status.address());
             peer.movedHeartbeats = 0;
             peer.ticksUnanswered = 0;
@@ -307,8 +311,13 @@ public final class Membership {
         return 2 * side + (withLowest ? 1 : 0) > live.size() + 1;
     }
 
+    /** A node that does not know the cluster's format is never heard, so it is given no shard and keeps none. */
+    private static boolean isNews(Peer peer, NodeStatus status) {
+        return status.format() >= Envelope.FORMAT_VERSION && peer.isNews(status);
+    }
+
     private void hear(Peer peer, NodeStatus status) {
-        if (!peer.isNews(status)) {
+        if (!isNews(peer, status)) {
             return;
         }
         NodeStatus before = peer.dead ? null : peer.status;
@@ -397,7 +406,7 @@ public final class Membership {
                             }
                             if (failure == null
                                     && found.isPresent()
-                                    && peer.isNews(found.get().status())) {
+                                    && isNews(peer, found.get().status())) {
                                 heartbeatMoved(peer, found.get().status());
                             } else if (began - peer.aliveNanos > silenceNanos(peer)) {
                                 declareDead(peer, "it is silent and its heartbeat has stopped");

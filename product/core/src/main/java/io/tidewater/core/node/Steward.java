@@ -10,6 +10,7 @@ import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.cluster.Standing;
 import io.tidewater.core.cluster.Timing;
+import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.record.LogRecord;
@@ -106,7 +107,8 @@ final class Steward implements Claims.Listener {
                 standing.capacity(),
                 claims.statuses(),
                 node.pool().status(failing),
-                node.stalls().found());
+                node.stalls().found(),
+                Envelope.FORMAT_VERSION);
     }
 
     Reply.Status clusterStatus() {

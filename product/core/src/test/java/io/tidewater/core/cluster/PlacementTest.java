@@ -200,7 +200,8 @@ class PlacementTest {
                                         null))
                                 .toList(),
                         new PoolStatus(1, 0, 0, 0, 0, 0),
-                        NodeStatus.Stalled.NOTHING))
+                        NodeStatus.Stalled.NOTHING,
+                        2))
                 .toList();
     }
 }

@@ -41,7 +41,8 @@ final class Visibility {
                         node.capacity(),
                         node.shards().stream().map(Visibility::hideProblem).toList(),
                         node.pool(),
-                        new NodeStatus.Stalled(node.stalled().count(), List.of())))
+                        new NodeStatus.Stalled(node.stalled().count(), List.of()),
+                        node.format()))
                 .toList();
         return new Reply.Status(nodes, status.silent(), status.routes(), status.settled());
     }

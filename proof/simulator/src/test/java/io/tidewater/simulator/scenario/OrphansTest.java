@@ -47,6 +47,12 @@ class OrphansTest {
 
         story.until(() -> orphans.stream().noneMatch(story.cluster.store().objects()::containsKey));
         tables.forEach(table -> story.await(story.client.checkpoint(table)));
+        story.pass(10);
+        tables.forEach(table -> story.await(story.client
+                .open(table, "s")
+                .thenCompose(writer -> writer.append(1))
+                .thenCompose(_ -> story.client.checkpoint(table))));
+        assertThat(stored(ToyLake.DATA_SUFFIX)).anyMatch(key -> key.contains("-2/") || key.contains("-3/"));
     }
 
     @Test
