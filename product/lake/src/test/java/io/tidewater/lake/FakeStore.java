@@ -3,9 +3,9 @@ package io.tidewater.lake;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.store.Buckets;
+import io.tidewater.store.Due;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.Striping;
-import io.tidewater.store.Urgency;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -92,7 +92,12 @@ final class FakeStore implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<Void> upload(String key, byte[] bytes, Urgency urgency) {
+    public CompletableFuture<Void> upload(String key, byte[] bytes, Due due) {
+        return upload(key, bytes);
+    }
+
+    @Override
+    public CompletableFuture<Void> upload(String key, byte[] bytes) {
         throw refusal();
     }
 

@@ -68,7 +68,12 @@ public final class DueQueue<T> {
         return order.first().entries.first().item();
     }
 
-    public long firstDueNanos() {
+    public Due firstDue() {
+        return order.first().entries.first().due();
+    }
+
+    /** The next item's due time, or the end of its namespace's last turn if that is later. */
+    public long nextTurnNanos() {
         return order.first().dueNanos();
     }
 

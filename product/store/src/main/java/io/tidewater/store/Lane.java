@@ -2,8 +2,6 @@ package io.tidewater.store;
 
 import io.tidewater.api.time.Scheduler;
 import java.time.Duration;
-import java.util.Comparator;
-import java.util.PriorityQueue;
 
 /**
  * The queue in front of one of the store's rate limits (writes, or reads), with a window of requests in flight that
@@ -12,7 +10,7 @@ import java.util.PriorityQueue;
  * <p>Every throttled request shrinks the window by one, so a single round trip brings it down to what the store
  * accepted. Every success widens it by a fraction, and that fraction is the share of requests that end up throttled:
  * enough to leave no allowance unused, and few enough that a log write nearly always passes first time. Requests do
- * not back off one by one. A throttled one keeps its place, so the oldest work finishes first.
+ * not back off one by one. A throttled one keeps its due time, so the oldest work finishes first.
  */
 final class Lane {
     private static final double WIDEST = 256;
@@ -29,10 +27,7 @@ final class Lane {
     private static final long REFUSAL_NANOS = Duration.ofMillis(20).toNanos();
 
     private final Scheduler scheduler;
-    private final PriorityQueue<Request<?>> waiting =
-            new PriorityQueue<>(Comparator.<Request<?>, Purpose>comparing(Request::purpose)
-                    .thenComparingLong(Request::dueNanos)
-                    .thenComparingLong(Request::number));
+    private final DueQueue<Request<?>> waiting = new DueQueue<>();
     private double window = FIRST;
     private int inFlight;
     private long successesInARow;
@@ -44,7 +39,7 @@ final class Lane {
     /** Calls {@link Request#send} when the request's turn comes. Each attempt sent is later released. */
     void admit(Request<?> request) {
         if (request.purpose().queues()) {
-            waiting.add(request);
+            waiting.add(request, request.due(), request.share());
             advance();
         } else {
             start(request);
@@ -81,7 +76,7 @@ final class Lane {
 
     private void advance() {
         while (inFlight < window && !waiting.isEmpty()) {
-            start(waiting.remove());
+            start(waiting.take(scheduler.nanoTime()));
         }
     }
 

@@ -18,12 +18,11 @@ public interface ObjectStore {
      */
     CompletableFuture<Optional<byte[]>> create(String key, byte[] bytes);
 
-    /** Stores an object under a key that only ever gets these bytes. Uploads slow down when the store throttles. */
-    CompletableFuture<Void> upload(String key, byte[] bytes, Urgency urgency);
+    /** Stores an object under a key that only ever gets these bytes. Uploads queue by their due time. */
+    CompletableFuture<Void> upload(String key, byte[] bytes, Due due);
 
-    default CompletableFuture<Void> upload(String key, byte[] bytes) {
-        return upload(key, bytes, Urgency.LATER);
-    }
+    /** The same, for an object that nobody waits for. */
+    CompletableFuture<Void> upload(String key, byte[] bytes);
 
     /** Replaces an object in one attempt, because the caller will soon have newer bytes. */
     CompletableFuture<Void> overwrite(String key, byte[] bytes);

@@ -1,6 +1,8 @@
 package io.tidewater.store;
 
-/** Why a request is sent, which decides how it queues, hedges and retries. Earlier constants leave a queue first. */
+import java.time.Duration;
+
+/** Why a request is sent, which decides how it queues, hedges and retries. */
 enum Purpose {
     /** A log write. It skips the queue, and its caller settles failures by reading (rule R1). */
     CREATE(Verb.PUT, 0.95),
@@ -41,6 +43,16 @@ enum Purpose {
 
     boolean queues() {
         return this != CREATE && this != OVERWRITE && this != SETTLE && this != PROBE;
+    }
+
+    /** How long it lets later requests pass, unless its caller says when it is due. A takeover reads whole objects. */
+    Duration slack() {
+        return switch (this) {
+            case CREATE, OVERWRITE, SETTLE, PROBE, LIST, GET -> Duration.ZERO;
+            case GET_RANGE -> Duration.ofSeconds(2);
+            case UPLOAD -> Due.UNHURRIED;
+            case DELETE -> Due.UNHURRIED.multipliedBy(2);
+        };
     }
 
     boolean hedges() {

@@ -24,6 +24,11 @@ final class Request<T> {
     /** A few refusals are the ordinary price of working at the limit. More mean that the store is in trouble. */
     private static final int THROTTLES_WITHOUT_BACKOFF = 5;
 
+    /** Enough for a job of several tables. */
+    private static final int REQUESTS_A_TURN = 64;
+
+    private static final long BYTES_A_TURN = 32 << 20;
+
     private final Traffic traffic;
     private final Scheduler scheduler;
     private final Purpose purpose;
@@ -35,8 +40,7 @@ final class Request<T> {
     private final Hedging hedging;
     private final FairShare link;
     private final Responsiveness responsiveness;
-    private final long number;
-    private final long dueNanos;
+    private final Due due;
 
     private final CompletableFuture<T> result;
     private final List<Attempt> racing = new ArrayList<>(2);
@@ -58,13 +62,13 @@ final class Request<T> {
     }
 
     /** May be called from any thread. Everything else here runs on the scheduler. */
-    static <T> CompletableFuture<T> run(Traffic traffic, Plan<T> plan, Urgency urgency) {
+    static <T> CompletableFuture<T> run(Traffic traffic, Plan<T> plan, Due due) {
         var result = new CompletableFuture<T>();
-        traffic.scheduler.execute(() -> new Request<>(traffic, plan, urgency, result).awaitTurn());
+        traffic.scheduler.execute(() -> new Request<>(traffic, plan, due, result).awaitTurn());
         return result;
     }
 
-    private Request(Traffic traffic, Plan<T> plan, Urgency urgency, CompletableFuture<T> result) {
+    private Request(Traffic traffic, Plan<T> plan, Due due, CompletableFuture<T> result) {
         this.traffic = traffic;
         this.scheduler = traffic.scheduler;
         this.purpose = plan.purpose();
@@ -75,10 +79,9 @@ final class Request<T> {
         this.lane = traffic.lane(purpose, plan.key());
         this.hedging = traffic.hedging(purpose, sizeBytes);
         this.link = traffic.link(purpose);
-        this.number = traffic.begin();
         this.responsiveness = traffic.responsivenessAt(key);
         responsiveness.begin(purpose.verb);
-        this.dueNanos = scheduler.nanoTime() + urgency.slack.toNanos();
+        this.due = due;
         this.result = result;
     }
 
@@ -86,12 +89,13 @@ final class Request<T> {
         return purpose;
     }
 
-    long dueNanos() {
-        return dueNanos;
+    Due due() {
+        return due;
     }
 
-    long number() {
-        return number;
+    /** Of a namespace's turn in the queue. */
+    double share() {
+        return 1.0 / REQUESTS_A_TURN + (double) sizeBytes / BYTES_A_TURN;
     }
 
     /** Sends an attempt, unless the request has finished while it queued. Clocks start here, after our own queue. */

@@ -68,9 +68,13 @@ public final class RetryingStore implements ObjectStore {
     }
 
     @Override
-    public CompletableFuture<Void> upload(String key, byte[] bytes, Urgency urgency) {
-        return Request.run(
-                traffic, new Plan<>(Purpose.UPLOAD, key, bytes.length, () -> bucket.put(key, bytes)), urgency);
+    public CompletableFuture<Void> upload(String key, byte[] bytes, Due due) {
+        return Request.run(traffic, new Plan<>(Purpose.UPLOAD, key, bytes.length, () -> bucket.put(key, bytes)), due);
+    }
+
+    @Override
+    public CompletableFuture<Void> upload(String key, byte[] bytes) {
+        return upload(key, bytes, Due.in(Purpose.UPLOAD.slack(), scheduler));
     }
 
     @Override
@@ -169,7 +173,7 @@ public final class RetryingStore implements ObjectStore {
     }
 
     private <T> CompletableFuture<T> run(Plan<T> plan) {
-        return Request.run(traffic, plan, Urgency.FIRST);
+        return Request.run(traffic, plan, Due.in(plan.purpose().slack(), scheduler));
     }
 
     private TidewaterException missing(String key) {

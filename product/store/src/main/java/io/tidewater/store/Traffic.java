@@ -30,7 +30,6 @@ final class Traffic {
     private final Map<Integer, Responsiveness> stripes = new ConcurrentHashMap<>();
     private final FairShare outward;
     private final FairShare inward;
-    private long begun;
     private volatile long throttledUntilNanos;
 
     private record Kind(Purpose purpose, int sizeClass) {}
@@ -58,11 +57,6 @@ final class Traffic {
 
     FairShare link(Purpose purpose) {
         return purpose.writes() ? outward : inward;
-    }
-
-    /** Gives the new request's place in the order of arrival. */
-    long begin() {
-        return begun++;
     }
 
     Responsiveness responsivenessAt(String key) {

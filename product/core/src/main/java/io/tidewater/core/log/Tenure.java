@@ -2,6 +2,7 @@ package io.tidewater.core.log;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -14,7 +15,7 @@ import io.tidewater.core.layout.Keys;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.port.Lake;
-import io.tidewater.store.Urgency;
+import io.tidewater.store.Due;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
@@ -118,9 +119,13 @@ public final class Tenure {
         return resume(reply).whenComplete((_, _) -> calls.remove(reply));
     }
 
-    public CompletableFuture<Void> upload(List<Lake.Upload> objects, Urgency urgency) {
+    public Due dueNow(TableName table) {
+        return new Due(env.loop().nanoTime(), table.namespace());
+    }
+
+    public CompletableFuture<Void> upload(List<Lake.Upload> objects, Due due) {
         return resume(CompletableFuture.allOf(objects.stream()
-                .map(object -> env.store().upload(object.key(), object.bytes(), urgency))
+                .map(object -> env.store().upload(object.key(), object.bytes(), due))
                 .toArray(CompletableFuture[]::new)));
     }
 

@@ -18,6 +18,7 @@ public final class Encoder {
     private final ReadAhead reader;
 
     public Encoder(Environment env, Settings settings, Counters counters, GenerationReader reader, WorkerPool pool) {
+        pool.computeOn(env.workers());
         this.reader = new ReadAhead(reader, env.cache(), env.loop(), settings.memoryBytes() / 16);
     }
 

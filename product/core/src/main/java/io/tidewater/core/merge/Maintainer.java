@@ -2,19 +2,28 @@ package io.tidewater.core.merge;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
+import io.tidewater.core.Settings;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
-import io.tidewater.store.Urgency;
-import java.util.LinkedHashMap;
+import io.tidewater.store.Due;
+import java.util.ArrayDeque;
+import java.util.HashMap;
 import java.util.Map;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
-/** Compacts base tables' files and manifests, one round at a time for each, through the same commit as a merge. */
+/**
+ * Compacts base tables' files and manifests, through the same commit as a merge. A shard has one round going at a time, so
+ * one that stalls holds up no other shard's.
+ */
 final class Maintainer {
     private final Tenure tenure;
     private final WorkerPool pool;
     private final Publisher publisher;
-    private final Map<Tablet, Round> rounds = new LinkedHashMap<>();
+    private final Map<Tablet, Round> rounds = new HashMap<>();
+    private final Queue<Round> waiting = new ArrayDeque<>();
+    private @Nullable Round current;
 
     Maintainer(Tenure tenure, WorkerPool pool, Publisher publisher) {
         this.tenure = tenure;
@@ -23,11 +32,28 @@ final class Maintainer {
         tenure.log().onClose(() -> rounds.values().forEach(pool::remove));
     }
 
+    /** What a round is taken to hold until it has written its files. */
+    static long roundBytes(Settings settings) {
+        return settings.memoryBytes() / 8;
+    }
+
     void consider(Tablet tablet) {
         if (wantsMaintenance(tablet) && !rounds.containsKey(tablet)) {
             var round = new Round(tablet);
             rounds.put(tablet, round);
-            pool.enqueue(round, WorkerPool.Lane.MAINTENANCE);
+            queue(round);
+        }
+    }
+
+    private void queue(Round round) {
+        waiting.add(round);
+        advance();
+    }
+
+    private void advance() {
+        if (current == null && !waiting.isEmpty() && tenure.log().isOpen()) {
+            current = waiting.remove();
+            pool.enqueue(current, tenure.dueNow(current.home.ref().table()).plus(Due.UNHURRIED));
         }
     }
 
@@ -46,25 +72,31 @@ final class Maintainer {
             this.home = home;
         }
 
-        /** The pool bounds maintenance by count, so that it never holds back a pass. */
         @Override
         public long bytes() {
-            return 0;
+            return roundBytes(tenure.settings());
+        }
+
+        @Override
+        public boolean isMaintenance() {
+            return true;
         }
 
         @Override
         public CompletableFuture<?> run(WorkerPool.Worker worker) {
-            return (wantsMaintenance(home) ? rewrite(worker::encoded) : Futures.done()).whenComplete((_, failure) -> {
+            return (wantsMaintenance(home) ? rewrite(worker) : Futures.done()).whenComplete((_, failure) -> {
                 if (failure == null) {
                     rounds.remove(home);
                 } else {
                     tenure.report("maintenance of " + home.ref().table(), failure);
-                    tenure.retry(failures++, () -> pool.enqueue(this, WorkerPool.Lane.MAINTENANCE));
+                    tenure.retry(failures++, () -> queue(this));
                 }
+                current = null;
+                advance();
             });
         }
 
-        private CompletableFuture<Void> rewrite(Runnable encoded) {
+        private CompletableFuture<Void> rewrite(WorkerPool.Worker worker) {
             return tenure.uploads()
                     .withLot(
                             home.definition(),
@@ -75,8 +107,11 @@ final class Maintainer {
                                                     home.home().base(),
                                                     lot.keyPrefix()))
                                     .thenCompose(rewrite -> {
-                                        encoded.run();
-                                        return tenure.upload(rewrite.uploads(), Urgency.LATER)
+                                        worker.holds(rewrite.uploads().stream()
+                                                .mapToLong(file -> file.bytes().length)
+                                                .sum());
+                                        worker.encoded();
+                                        return tenure.upload(rewrite.uploads(), worker.due())
                                                 .thenCompose(_ -> publisher.rewrite(home, rewrite, lot.number()));
                                     }))
                     .thenRun(() -> tenure.counters().increment(Counters.Count.REWRITES));

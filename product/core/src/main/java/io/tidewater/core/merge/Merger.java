@@ -1,6 +1,5 @@
 package io.tidewater.core.merge;
 
-import io.tidewater.api.table.Generation;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply.Progress;
 import io.tidewater.core.Counters;
@@ -8,6 +7,8 @@ import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Generations;
 import io.tidewater.core.manifest.Tablet;
+import io.tidewater.store.Due;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -25,7 +26,6 @@ public final class Merger {
     private final Tenure tenure;
     private final WorkerPool pool;
     private final Encoder encoder;
-
     private final Publisher publisher;
     private final Offerer offerer;
     private final Map<Tablet, Work> works = new LinkedHashMap<>();
@@ -34,17 +34,16 @@ public final class Merger {
         this.tenure = tenure;
         this.pool = pool;
         this.encoder = encoder;
-
         this.publisher = publisher;
         this.offerer = new Offerer(tenure, waiters);
         tenure.log().onClose(() -> works.values().forEach(pool::remove));
         tenure.manifest().tablets().forEach(this::passOnMerges);
     }
 
-    /** Queues the tablet's sealed generations ahead of background work. A repeat adds nothing. */
+    /** Queues the tablet's sealed generations for a checkpoint, which makes them due now. A repeat adds nothing. */
     public void trigger(Tablet tablet) {
         tenure.counters().increment(Counters.Count.TRIGGERS);
-        queue(tablet, tablet.generations().sealedThrough());
+        queue(tablet, tablet.generations().sealedThrough(), Duration.ZERO);
     }
 
     /**
@@ -52,14 +51,20 @@ public final class Merger {
      * and its merge will follow the seal in the log, so the pass need not wait for that write.
      */
     public void triggerAheadOfSeal(Tablet tablet) {
+        publisher.checkpointBegins(tablet);
         if (tablet.generations().openBytes() > 0) {
-            queue(tablet, tablet.generations().open());
+            queue(tablet, tablet.generations().open(), Duration.ZERO);
         }
     }
 
     /** Queues the tablet's sealed generations as background work. */
     void queue(Tablet tablet) {
-        queue(tablet, 0);
+        queue(tablet, 0, slackOf(tablet));
+    }
+
+    /** A tablet that has filled up is due at once, since more is on its way. One that is only old can let a burst pass. */
+    private Duration slackOf(Tablet tablet) {
+        return tablet.generations().unmergedBytes() >= tenure.settings().mergeBytes() ? Duration.ZERO : Due.UNHURRIED;
     }
 
     /** How far the tablet has come with the generations through this one, given that they are not all published. */
@@ -89,23 +94,18 @@ public final class Merger {
                 && tenure.log().isOpen();
     }
 
-    private void queue(Tablet tablet, long triggeredThrough) {
+    private void queue(Tablet tablet, long triggeredThrough, Duration slack) {
         if (!isPassable(tablet, triggeredThrough)) {
             return;
         }
         Work work = works.get(tablet);
         if (work == null) {
-            work = new Work(tablet);
+            work = new Work(tablet, tenure.dueNow(tablet.ref().table()).plus(slack));
             works.put(tablet, work);
             work.triggeredThrough = triggeredThrough;
             work.enqueue();
         } else if (triggeredThrough > work.triggeredThrough) {
-            boolean promoted = !work.isTriggered() && work.state == Progress.State.QUEUED;
-            work.triggeredThrough = triggeredThrough;
-            if (promoted) {
-                work.prefetch();
-                pool.enqueue(work, work.lane());
-            }
+            work.trigger(triggeredThrough);
         }
     }
 
@@ -131,19 +131,36 @@ public final class Merger {
         @Nullable
         String cause;
 
-        Work(Tablet tablet) {
+        /** Of the earliest of the reasons for its next pass. */
+        Due due;
+
+        /** Of the last trigger, which the pass under way may have begun too early to serve. */
+        Due latestDue;
+
+        WorkerPool.@Nullable Worker worker;
+
+        Work(Tablet tablet, Due due) {
             this.tablet = tablet;
+            this.due = due;
+            this.latestDue = due;
         }
 
-        boolean isTriggered() {
+        @Override
+        public boolean isTriggered() {
             return triggeredThrough > tablet.generations().mergedThrough();
         }
 
-        WorkerPool.Lane lane() {
-            if (!isTriggered()) {
-                return WorkerPool.Lane.BACKGROUND;
+        void trigger(long through) {
+            boolean promoted = !isTriggered();
+            triggeredThrough = through;
+            latestDue = tenure.dueNow(tablet.ref().table());
+            due = latestDue.isBefore(due) ? latestDue : due;
+            if (promoted && state == Progress.State.QUEUED) {
+                prefetch();
+                pool.enqueue(this, due);
+            } else if (worker != null) {
+                worker.hasten(due);
             }
-            return tablet.definition().tablets() > 1 ? WorkerPool.Lane.TRIGGERED_SPREAD : WorkerPool.Lane.TRIGGERED;
         }
 
         void enqueue() {
@@ -157,7 +174,7 @@ public final class Merger {
                 prefetch();
             }
             tenure.counters().increment(Counters.Count.PASSES_QUEUED);
-            pool.enqueue(this, lane());
+            pool.enqueue(this, due);
         }
 
         @Override
@@ -169,23 +186,13 @@ public final class Merger {
         }
 
         @Override
-        public long memory() {
-            if (tablet.definition().partitionBy().isEmpty()) {
-                return bytes();
-            }
-            long rows = tablet.generations().unmerged().stream()
-                    .mapToLong(Generation::rows)
-                    .sum();
-            return bytes() + tenure.env().lake().memoryToPartition(tablet.definition(), rows, bytes());
-        }
-
-        @Override
         public CompletableFuture<?> run(WorkerPool.Worker worker) {
             if (!isPassable(tablet, triggeredThrough)) {
                 works.remove(tablet);
                 return Futures.done();
             }
             state = Progress.State.RUNNING;
+            this.worker = worker;
             prefetchBase();
             return new Pass(
                             tenure,
@@ -214,6 +221,10 @@ public final class Merger {
         }
 
         private void ended(@Nullable Throwable failure) {
+            worker = null;
+            due = failure == null && isTriggered()
+                    ? latestDue
+                    : tenure.dueNow(tablet.ref().table()).plus(slackOf(tablet));
             if (failure == null) {
                 cause = null;
                 failures = 0;

@@ -12,6 +12,7 @@ import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.record.LogRecord;
+import io.tidewater.store.Due;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -83,7 +84,7 @@ final class Pass {
                                                     .mapToLong(file -> DETAIL_COPIES * (long) file.details().length)
                                                     .sum());
                                     encoded.run();
-                                    return commit(lot.number());
+                                    return commit(lot.number(), worker.due());
                                 }));
     }
 
@@ -99,7 +100,7 @@ final class Pass {
                         ranges -> Step.of(tenure.env()
                                 .lake()
                                 .join(table, UnmergedRows.blocksOf(ranges, piece.logged()), prefix, pieceCount)),
-                        tenure.env().workers());
+                        worker);
         return store(first, keyPrefix, worker);
     }
 
@@ -107,15 +108,11 @@ final class Pass {
     private CompletableFuture<Void> store(CompletableFuture<Step> making, String keyPrefix, WorkerPool.Worker worker) {
         return tenure.resume(making).thenCompose(step -> {
             files.addAll(step.encoded.files());
-            CompletableFuture<Void> stored =
-                    tenure.upload(step.encoded.uploads(), Publisher.urgencyOf(tablet, triggered.getAsBoolean()));
+            CompletableFuture<Void> stored = tenure.upload(step.encoded.uploads(), worker.due());
             Iterator<Lake.Encoded> rest = step.rest;
             if (rest.hasNext()) {
-                return stored.thenCompose(_ -> store(
-                        CompletableFuture.supplyAsync(
-                                () -> Step.of(rest), tenure.env().workers()),
-                        keyPrefix,
-                        worker));
+                return stored.thenCompose(
+                        _ -> store(CompletableFuture.supplyAsync(() -> Step.of(rest), worker), keyPrefix, worker));
             }
             if (!pieces.isEmpty()) {
                 return stored.thenCompose(_ -> nextPiece(keyPrefix, worker));
@@ -128,7 +125,7 @@ final class Pass {
     }
 
     /** Rule R8: the record is submitted only after the files are stored. */
-    private CompletableFuture<Void> commit(long upload) {
+    private CompletableFuture<Void> commit(long upload, Due due) {
         var merge = new Merge(
                 tablet.index(),
                 generations.getFirst().number(),
@@ -138,9 +135,8 @@ final class Pass {
         UnmergedRows.requireAll(tablet.definition(), generations, rows);
         var logged = new CompletableFuture<Void>();
         CompletableFuture<Void> stored = CompletableFuture.allOf(uploads.toArray(CompletableFuture[]::new));
-        CompletableFuture<Void> metadataReady = tablet.isHome()
-                ? publisher.publishAlong(tablet, merge, triggered.getAsBoolean(), logged)
-                : Futures.done();
+        CompletableFuture<Void> metadataReady =
+                tablet.isHome() ? publisher.publishAlong(tablet, merge, due, logged) : Futures.done();
         return CompletableFuture.allOf(stored, metadataReady)
                 .thenCompose(_ -> {
                     CompletableFuture<Void> committed = tenure.log()

@@ -9,8 +9,7 @@ import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.record.LogRecord;
-import io.tidewater.store.Urgency;
-import java.time.Duration;
+import io.tidewater.store.Due;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -18,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.TreeMap;
+import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
@@ -26,15 +26,11 @@ import org.jspecify.annotations.Nullable;
 
 /** Moves the base tables whose home is this shard, one version at a time for each (rule R9). */
 public final class Publisher {
-    /** About what a version takes in a burst, which is what waiting for the other tablets can save. */
-    private static final Duration LONGEST_HOLD = Duration.ofMillis(250);
-
     /** One table's commits in progress. */
     private static final class Line {
         final TreeMap<Merge, Merge> offered =
                 new TreeMap<>(Comparator.comparingInt(Merge::tablet).thenComparingLong(Merge::from));
         CompletableFuture<?> last = Futures.done();
-        CompletableFuture<Void> hold = Futures.done();
         int commits;
         boolean appendDue;
         int failures;
@@ -43,13 +39,16 @@ public final class Publisher {
         String cause;
     }
 
-    /** What a version changes, besides the pointer, and whether anybody may be waiting for it. */
-    private record Change(List<Merge> added, @Nullable Schema schema, List<Long> otherUploads, boolean awaited) {}
+    /** What a version changes, besides the pointer, and when it is due. */
+    private record Change(List<Merge> added, @Nullable Schema schema, List<Long> otherUploads, Due due) {}
 
     private final Tenure tenure;
     private final Lake lake;
     private final Waiters waiters;
     private final Map<Tablet, Line> lines = new LinkedHashMap<>();
+
+    /** When each table's last checkpoint began. */
+    private final Map<Tablet, Due> checkpoints = new WeakHashMap<>();
 
     public Publisher(Tenure tenure, Waiters waiters) {
         this.tenure = tenure;
@@ -75,7 +74,11 @@ public final class Publisher {
                         ? Futures.done()
                         : commit(
                                 home,
-                                new Change(List.of(), schema, List.of(), true),
+                                new Change(
+                                        List.of(),
+                                        schema,
+                                        List.of(),
+                                        tenure.dueNow(home.ref().table())),
                                 Futures::done,
                                 prefix -> lake.alter(
                                         home.definition().withSchema(schema),
@@ -88,37 +91,16 @@ public final class Publisher {
     void publishMerged(Tablet home) {
         Line line = lineOf(home);
         if (line.appendDue) {
-            if (!line.hold.isDone() && !isPremature(home, line)) {
-                line.hold.complete(null);
-            }
             return;
         }
         line.appendDue = true;
-        inTurn(
-                home,
-                () -> holdForOthers(home, line).thenCompose(_ -> {
-                    line.appendDue = false;
-                    List<Merge> merges = unpublished(home, line);
-                    CompletableFuture<Void> appended =
-                            merges.isEmpty() ? Futures.done() : append(home, merges, true, Futures::done);
-                    return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure));
-                }));
-    }
-
-    /** A checkpoint's merges come within moments of each other, and a version of the first would make the rest queue. */
-    private CompletableFuture<Void> holdForOthers(Tablet home, Line line) {
-        if (isPremature(home, line)) {
-            var hold = new CompletableFuture<Void>();
-            line.hold = hold;
-            tenure.env().loop().schedule(LONGEST_HOLD, () -> hold.complete(null));
-        }
-        return line.hold;
-    }
-
-    private boolean isPremature(Tablet home, Line line) {
-        var reached = new ArrayList<>(home.home().published());
-        unpublished(home, line).forEach(merge -> reached.set(merge.tablet(), merge.to()));
-        return reached.size() > 1 && waiters.allWantMoreThan(home, reached);
+        inTurn(home, () -> {
+            line.appendDue = false;
+            List<Merge> merges = unpublished(home, line);
+            CompletableFuture<Void> appended =
+                    merges.isEmpty() ? Futures.done() : append(home, merges, dueOf(home), Futures::done);
+            return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure));
+        });
     }
 
     /**
@@ -128,14 +110,14 @@ public final class Publisher {
      * @param logged completes when the merge's own record has been submitted, and fails if it never will be
      * @return completes when that record should be submitted, which is once the metadata is stored or has failed
      */
-    CompletableFuture<Void> publishAlong(Tablet home, Merge merge, boolean triggered, CompletableFuture<Void> logged) {
+    CompletableFuture<Void> publishAlong(Tablet home, Merge merge, Due due, CompletableFuture<Void> logged) {
         if (lines.containsKey(home) || !home.generations().merges().isEmpty()) {
             return Futures.done();
         }
         var ready = new CompletableFuture<Void>();
         inTurn(
                         home,
-                        () -> append(home, List.of(merge), triggered, () -> {
+                        () -> append(home, List.of(merge), due, () -> {
                             ready.complete(null);
                             return logged;
                         }))
@@ -148,17 +130,24 @@ public final class Publisher {
                 home,
                 () -> commit(
                         home,
-                        new Change(List.of(), null, List.of(upload), false),
+                        new Change(
+                                List.of(),
+                                null,
+                                List.of(upload),
+                                tenure.dueNow(home.ref().table())),
                         Futures::done,
                         prefix -> rewrite.commit(home.definition(), home.home().base(), prefix, now())));
     }
 
-    /** A table of several tablets would otherwise queue two or three times in a burst: for its data, and for each version. */
-    static Urgency urgencyOf(Tablet tablet, boolean awaited) {
-        if (tablet.definition().tablets() > 1) {
-            return Urgency.FIRST;
-        }
-        return awaited ? Urgency.SOON : Urgency.LATER;
+    void checkpointBegins(Tablet tablet) {
+        checkpoints.put(tablet, tenure.dueNow(tablet.ref().table()));
+    }
+
+    /** A version that follows a checkpoint's merges keeps that checkpoint's place, and does not queue behind a burst again. */
+    private Due dueOf(Tablet home) {
+        Due now = tenure.dueNow(home.ref().table());
+        Due begun = checkpoints.getOrDefault(home, now);
+        return now.isBefore(begun.plus(Due.UNHURRIED)) ? begun : now;
     }
 
     /** Why the table's last append failed, until one succeeds. */
@@ -199,10 +188,10 @@ public final class Publisher {
     }
 
     private CompletableFuture<Void> append(
-            Tablet home, List<Merge> merges, boolean awaited, Supplier<CompletableFuture<Void>> gate) {
+            Tablet home, List<Merge> merges, Due due, Supplier<CompletableFuture<Void>> gate) {
         return commit(
                 home,
-                new Change(merges, null, List.of(), awaited),
+                new Change(merges, null, List.of(), due),
                 gate,
                 prefix -> lake.append(home.definition(), home.home().base(), merges, prefix, now()));
     }
@@ -230,7 +219,7 @@ public final class Publisher {
                                     change.schema(),
                                     version.obsolete(),
                                     uploads);
-                            return tenure.upload(version.uploads(), urgencyOf(home, change.awaited()))
+                            return tenure.upload(version.uploads(), change.due())
                                     .thenCompose(_ -> gate.get())
                                     .thenCompose(_ -> tenure.log().commit(record, waiters.paceFor(home)));
                         }))

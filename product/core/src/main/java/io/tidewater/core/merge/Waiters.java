@@ -1,13 +1,11 @@
 package io.tidewater.core.merge;
 
-import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.manifest.Tablet;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +13,7 @@ import java.util.function.BooleanSupplier;
 
 /** Requests that are waiting for a tablet to be published further. They are open connections, not checkpoint state. */
 public final class Waiters {
-    private record Waiter(List<Long> ticket, BooleanSupplier ready, CompletableFuture<Void> woken) {}
+    private record Waiter(BooleanSupplier ready, CompletableFuture<Void> woken) {}
 
     private final ShardLog log;
     private final Map<Tablet, Set<Waiter>> byTablet = new LinkedHashMap<>();
@@ -33,13 +31,7 @@ public final class Waiters {
 
     /** Completes once the condition holds or the table is dropped. Completing it sooner, on the loop, ends the wait. */
     public CompletableFuture<Void> until(Tablet tablet, BooleanSupplier condition) {
-        return until(tablet, List.of(), condition);
-    }
-
-    /** The same, for a watch of this ticket. */
-    public CompletableFuture<Void> until(Tablet tablet, List<Long> ticket, BooleanSupplier condition) {
-        var waiter =
-                new Waiter(ticket, () -> tablet.isDropped() || condition.getAsBoolean(), new CompletableFuture<>());
+        var waiter = new Waiter(() -> tablet.isDropped() || condition.getAsBoolean(), new CompletableFuture<>());
         if (log.isClosed()) {
             return CompletableFuture.failedFuture(log.moved());
         }
@@ -65,15 +57,6 @@ public final class Waiters {
                     .toList()
                     .forEach(waiter -> waiter.woken().complete(null));
         }
-    }
-
-    /** Whether tickets are being watched at this home, and a version of these generations would serve none of them. */
-    boolean allWantMoreThan(Tablet home, List<Long> generations) {
-        List<List<Long>> tickets = byTablet.getOrDefault(home, Set.of()).stream()
-                .map(Waiter::ticket)
-                .filter(ticket -> !ticket.isEmpty())
-                .toList();
-        return !tickets.isEmpty() && tickets.stream().noneMatch(ticket -> Receipt.reaches(generations, ticket));
     }
 
     /** A record that somebody is waiting for does not wait out the gathering time. */

@@ -100,7 +100,7 @@ final class CheckpointCalls {
                         merger.trigger(tablet);
                     }
                     CompletableFuture<Void> woken =
-                            waiters.until(tablet, call.generations(), () -> isPublished(tablet, call.generations()));
+                            waiters.until(tablet, () -> isPublished(tablet, call.generations()));
                     Scheduler.Timer expiry = tenure.env()
                             .loop()
                             .schedule(Duration.ofMillis(call.waitMillis()), () -> woken.complete(null));

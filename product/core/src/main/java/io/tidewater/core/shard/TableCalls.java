@@ -18,7 +18,6 @@ import io.tidewater.core.merge.Publisher;
 import io.tidewater.core.merge.Waiters;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
-import io.tidewater.store.Urgency;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -86,7 +85,8 @@ final class TableCalls {
                                                         lot.number()),
                                                 Pace.NOW)
                                         .thenApply(_ -> version))
-                                .thenCompose(version -> tenure.upload(version.uploads(), Urgency.SOON)
+                                .thenCompose(version -> tenure.upload(
+                                                version.uploads(), tenure.dueNow(definition.name()))
                                         .thenCompose(_ -> tenure.log()
                                                 .commit(
                                                         new LogRecord.Create(definition, version.base(), lot.number()),

@@ -3,90 +3,134 @@ package io.tidewater.core.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.Settings;
-import io.tidewater.core.merge.WorkerPool.Lane;
+import io.tidewater.store.Due;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorkerPoolTest {
-    private final Deque<Runnable> loop = new ArrayDeque<>();
+    private static final long MEMORY = 64_000;
+
+    private final Loop loop = new Loop();
+    private final Deque<Runnable> core = new ArrayDeque<>();
     private final List<Job> started = new ArrayList<>();
 
     @Test
     void aJobThatIsQueuedAgainRunsOnce() {
         WorkerPool pool = pool(Settings.builder().workers(4));
         var job = new Job(0);
-        pool.enqueue(job, Lane.BACKGROUND);
-        pool.enqueue(job, Lane.TRIGGERED);
+        pool.enqueue(job, now("a").plus(Due.UNHURRIED));
+        pool.enqueue(job, now("a"));
         settle();
         assertThat(started).containsExactly(job);
     }
 
     @Test
-    void neitherATableOfSeveralTabletsNorBackgroundWorkWaitsOutABurst() {
-        WorkerPool pool = pool(Settings.builder().workers(1));
-        IntStream.range(0, 2000).forEach(_ -> pool.enqueue(new Job(1000), Lane.TRIGGERED));
-        var spread = new Job(16 << 20);
-        var background = new Job(1000);
-        var maintenance = new Job(0);
-        pool.enqueue(spread, Lane.TRIGGERED_SPREAD);
-        pool.enqueue(background, Lane.BACKGROUND);
-        pool.enqueue(maintenance, Lane.MAINTENANCE);
-        settle();
-        for (int i = 0; i < started.size(); i++) {
-            started.get(i).done.complete(null);
-            settle();
+    void jobsStartInTheOrderOfTheirDueTimesWhateverTheirSize() {
+        WorkerPool pool = pool(Settings.builder().workers(5).memoryBytes(MEMORY));
+        var background = new Job(10);
+        pool.enqueue(background, now("a").plus(Due.UNHURRIED));
+        var jobs = List.of(new Job(1000), new Job(8000), new Job(10), new Job(4000));
+        for (Job job : jobs) {
+            loop.nanos++;
+            pool.enqueue(job, now("a"));
         }
-        assertThat(started.subList(0, 5)).contains(spread, background);
-        assertThat(started).hasSize(2003).last().isSameAs(maintenance);
+        settle();
+        assertThat(started).startsWith(jobs.toArray(Job[]::new)).endsWith(background);
     }
 
     @Test
-    void checkpointsStartInTheOrderOfTheirArrivalWhateverTheirSize() {
-        WorkerPool pool = pool(Settings.builder().workers(4));
-        var jobs = List.of(new Job(1000), new Job(16 << 20), new Job(10), new Job(8 << 20));
-        jobs.forEach(job -> pool.enqueue(job, Lane.TRIGGERED));
+    void maintenanceAndBackgroundWorkAreNotStarvedByAQueueThatNeverEmpties() {
+        WorkerPool pool = pool(Settings.builder().workers(1));
+        var background = new Job(1000);
+        var maintenance = new Job(1000, true);
+        pool.enqueue(background, now("a").plus(Due.UNHURRIED));
+        pool.enqueue(maintenance, now("a").plus(Due.UNHURRIED));
+        IntStream.range(0, 10).forEach(_ -> pool.enqueue(new Job(1000), now("a")));
         settle();
-        assertThat(started).isEqualTo(jobs);
+        for (int i = 0; i < 70; i++) {
+            loop.nanos += Duration.ofMillis(100).toNanos();
+            pool.enqueue(new Job(1000), now("a"));
+            started.get(i).done.complete(null);
+            settle();
+        }
+        assertThat(started.subList(0, 50)).doesNotContain(background, maintenance);
+        assertThat(started).contains(background, maintenance);
+    }
+
+    @Test
+    void oneNamespacesBurstDoesNotHoldAnothersCheckpoint() {
+        WorkerPool pool = pool(Settings.builder().workers(64));
+        IntStream.range(0, 2000).forEach(_ -> pool.enqueue(new Job(1000), now("many")));
+        loop.nanos++;
+        var neighbour = new Job(1000);
+        pool.enqueue(neighbour, now("one"));
+        loop.nanos++;
+        settle();
+        assertThat(started).hasSize(64).contains(neighbour);
     }
 
     @Test
     void aWorkerMovesOnWhileItsLastPassCommitsUntilTheByteBudgetIsSpent() {
-        WorkerPool pool = pool(Settings.builder().workers(1).memoryBytes(400));
-        IntStream.range(0, 3).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED));
+        WorkerPool pool = pool(Settings.builder().workers(1).memoryBytes(MEMORY));
+        IntStream.range(0, 13).forEach(_ -> pool.enqueue(new Job(2000), now("a")));
         settle();
         for (int i = 0; i < started.size(); i++) {
             started.get(i).worker.encoded();
             settle();
         }
-        assertThat(pool.status(0)).isEqualTo(new NodeStatus.PoolStatus(1, 0, 2, 1, 0, 0));
+        assertThat(pool.status(0)).isEqualTo(new NodeStatus.PoolStatus(1, 0, 12, 1, 0, 0));
     }
 
     @Test
-    void passesThatMayMakeManyFilesStartTwoAtATimeUntilTheyKnowBetter() {
-        WorkerPool pool = pool(Settings.builder().workers(8).memoryBytes(1000));
-        IntStream.range(0, 4).forEach(_ -> pool.enqueue(new Job(10, 5000), Lane.TRIGGERED));
+    void passesThatHoldMuchMemoryKeepOutOnlyTheirLike() {
+        WorkerPool pool = pool(Settings.builder().workers(8).memoryBytes(MEMORY));
+        pool.enqueue(new Job(10), now("a"));
         settle();
-        assertThat(started).hasSize(2);
-        started.get(0).worker.holds(600);
-        started.get(1).worker.holds(5);
+        started.getFirst().worker.holds(MEMORY);
+        var large = new Job(8000);
+        var small = new Job(10);
+        pool.enqueue(large, now("a"));
+        pool.enqueue(small, now("a"));
         settle();
-        assertThat(started).hasSize(2);
-        started.get(0).done.complete(null);
+        assertThat(started).contains(small).doesNotContain(large);
+        started.getFirst().done.complete(null);
         settle();
-        assertThat(started).hasSize(4);
+        assertThat(started).contains(large);
+    }
+
+    @Test
+    void aHugeJobsSlicesLetALaterSmallOnePassAndStillAllRun() {
+        WorkerPool pool = pool(Settings.builder());
+        var ran = new ArrayList<String>();
+        Executor huge = pool.slices(now("a"));
+        IntStream.range(0, 100)
+                .forEach(_ -> huge.execute(() -> {
+                    ran.add("huge");
+                    loop.nanos += Duration.ofMillis(50).toNanos();
+                }));
+        IntStream.range(0, 20).forEach(_ -> core.remove().run());
+        pool.slices(now("a")).execute(() -> ran.add("small"));
+        while (!core.isEmpty()) {
+            core.remove().run();
+        }
+        assertThat(ran).hasSize(101);
+        assertThat(ran.indexOf("small")).isBetween(20, 26);
     }
 
     @Test
     void withoutOverlapAWorkerIsHeldUntilItsCommit() {
         WorkerPool pool = pool(Settings.builder().workers(1).overlapCommits(false));
-        IntStream.range(0, 2).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED));
+        IntStream.range(0, 2).forEach(_ -> pool.enqueue(new Job(100), now("a")));
         settle();
         started.getFirst().worker.encoded();
         settle();
@@ -103,99 +147,78 @@ class WorkerPoolTest {
                 .containsExactly(22, 21, 21);
     }
 
-    @Test
-    void aLastingQueueSpillsOntoIdleNodesUpToTheirWorkers() {
-        WorkerPool pool = pool(Settings.builder().workers(1));
-        IntStream.range(0, 10).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED));
-        settle();
-        pool.borrowFrom(Map.of("idle", 2));
-        var helpers = new ArrayList<String>();
-        for (int i = 0; i < started.size(); i++) {
-            helpers.add(started.get(i).worker.moveToHelper());
-            settle();
-        }
-        assertThat(helpers).containsExactly("idle", "idle", null);
-        assertThat(pool.runIfIdle(CompletableFuture::new)).isFalse();
-    }
-
-    @Test
-    void aPassThatItsHelperRefusesWaitsForAWorkerAheadOfTheQueue() {
-        WorkerPool pool = pool(Settings.builder().workers(1));
-        IntStream.range(0, 10).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED));
-        pool.borrowFrom(Map.of("idle", 1));
-        settle();
-        assertThat(started.getFirst().worker.moveToHelper()).isEqualTo("idle");
-        settle();
-        CompletableFuture<Void> back = started.getFirst().worker.moveBack();
-        settle();
-        assertThat(back).isNotDone();
-        started.getLast().worker.encoded();
-        settle();
-        assertThat(back).isDone();
-        assertThat(started).hasSize(2);
-        assertThat(pool.status(0).running()).isEqualTo(1);
-    }
-
-    @Test
-    void aBurstPressesItsLastPassTooButALoneCheckpointIsNotPressed() {
-        WorkerPool pool = pool(Settings.builder().workers(64));
-        pool.enqueue(new Job(100), Lane.TRIGGERED);
-        settle();
-        assertThat(started.getLast().worker.isPressed()).isFalse();
-        IntStream.range(0, 20).forEach(_ -> pool.enqueue(new Job(100), Lane.TRIGGERED));
-        settle();
-        assertThat(pool.hasTriggered()).isFalse();
-        assertThat(started.getLast().worker.isPressed()).isTrue();
-    }
-
-    @Test
-    void onlyTriggeredPassesStartWhileTheOthersAreHeld() {
-        WorkerPool pool = pool(Settings.builder().workers(64));
-        var background = new Job(100);
-        var triggered = new Job(100);
-        pool.holdUntriggered(true);
-        pool.enqueue(background, Lane.BACKGROUND);
-        pool.enqueue(triggered, Lane.TRIGGERED);
-        settle();
-        assertThat(started).containsExactly(triggered);
-        pool.holdUntriggered(false);
-        settle();
-        assertThat(started).containsExactly(triggered, background);
-    }
-
     private WorkerPool pool(Settings.Builder settings) {
-        return new WorkerPool(settings.build(), loop::add);
+        return new WorkerPool(settings.build(), loop, core::add);
+    }
+
+    private Due now(String namespace) {
+        return new Due(loop.nanos, namespace);
     }
 
     private void settle() {
-        while (!loop.isEmpty()) {
-            loop.remove().run();
+        while (!loop.tasks.isEmpty()) {
+            loop.tasks.remove().run();
+        }
+    }
+
+    private static final class Loop implements Scheduler {
+        final Deque<Runnable> tasks = new ArrayDeque<>();
+        long nanos;
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+        }
+
+        @Override
+        public long nanoTime() {
+            return nanos;
+        }
+
+        @Override
+        public long wallMillis() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public RandomGenerator random() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Timer schedule(Duration delay, Runnable task) {
+            throw new UnsupportedOperationException();
         }
     }
 
     private final class Job implements WorkerPool.Job {
         final long bytes;
-        final long memory;
+        final boolean maintenance;
         final CompletableFuture<Void> done = new CompletableFuture<>();
         WorkerPool.Worker worker;
 
         Job(long bytes) {
-            this(bytes, bytes);
+            this(bytes, false);
         }
 
-        Job(long bytes, long memory) {
+        Job(long bytes, boolean maintenance) {
             this.bytes = bytes;
-            this.memory = memory;
-        }
-
-        @Override
-        public long memory() {
-            return memory;
+            this.maintenance = maintenance;
         }
 
         @Override
         public long bytes() {
             return bytes;
+        }
+
+        @Override
+        public boolean isTriggered() {
+            return !maintenance;
+        }
+
+        @Override
+        public boolean isMaintenance() {
+            return maintenance;
         }
 
         @Override
