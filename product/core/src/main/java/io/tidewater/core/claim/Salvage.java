@@ -113,9 +113,15 @@ public final class Salvage {
         await(store.upload(snapshot.key(), snapshot.encode()));
     }
 
-    /** What follows a hole can never be replayed, and nor can the children of a split that is lost. */
+    /**
+     * What follows a hole can never be replayed, and nor can the children of a split that is lost. Trash that the lost part
+     * filed may name objects that are in use again, so the shard's is forgotten, and what it lists is left as strays.
+     */
     private void discardBeyond(ShardId shard, long kept) {
         await(store.delete(await(store.list(Keys.logOf(shard), Keys.log(shard, kept), Integer.MAX_VALUE))));
+        await(store.delete(await(store.list(Keys.trashOf(shard))).stream()
+                .filter(key -> key.contains("-" + shard))
+                .toList()));
         for (ShardId child : shard.children()) {
             await(store.delete(await(store.list(Keys.SHARDS + child.name()))));
         }

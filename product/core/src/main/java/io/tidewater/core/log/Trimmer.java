@@ -1,5 +1,6 @@
 package io.tidewater.core.log;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.layout.Keys;
@@ -38,7 +39,8 @@ public final class Trimmer {
         ObjectStore store = env.store();
         ShardId shard = snapshot.shard();
         String recent = trimmedThrough > LOOK_BACK ? Keys.snapshot(shard, trimmedThrough - LOOK_BACK) : "";
-        CompletableFuture<Void> done = CompletableFuture.supplyAsync(snapshot::encode, env.chores())
+        CompletableFuture<Void> done = requireLog(snapshot)
+                .thenApplyAsync(_ -> snapshot.encode(), env.chores())
                 .thenCompose(bytes -> store.upload(snapshot.key(), bytes))
                 .thenCompose(_ -> store.list(Keys.snapshotsOf(shard), recent, Integer.MAX_VALUE))
                 .thenCompose(snapshots -> {
@@ -51,6 +53,13 @@ public final class Trimmer {
             trimmedThrough = snapshot.position();
             searchWholeLog(snapshot);
         });
+    }
+
+    /** In a bucket that has been restored, a snapshot would hide the loss, and name objects that are gone. */
+    private CompletableFuture<?> requireLog(Snapshot snapshot) {
+        return snapshot.split()
+                ? Futures.done()
+                : env.store().getRange(Keys.log(snapshot.shard(), snapshot.position()), 0, 1);
     }
 
     /** Once for each owner, for what landed later still. It may take minutes, so nothing waits for it. */

@@ -1,6 +1,5 @@
 package io.tidewater.server.settings;
 
-import io.tidewater.lake.IcebergLake;
 import io.vertx.core.net.HostAndPort;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -57,19 +56,19 @@ public final class Options {
     public static final Setting<Long> CACHE_SIZE = add(
             "cache-size",
             Kind.SIZE,
-            "16GiB",
-            "The most disk that cached packs take: ten unmerged minutes of a node that takes in 25 MB/s.");
+            "",
+            "The most disk that cached packs take. Unset, half of what is free when the node starts.");
 
     public static final Setting<Long> METADATA_MEMORY = add(
             "metadata-memory",
             Kind.SIZE,
-            Kind.SIZE.printer().apply(IcebergLake.DEFAULT_CACHE_BYTES),
-            "Cached Iceberg metadata, which saves a commit a read of the store. Room for about 20,000 tables.");
+            "",
+            "Cached Iceberg metadata, which saves a commit a read of the store. Unset, a 32nd of the heap.");
     public static final Setting<Long> REQUEST_MEMORY = add(
             "request-memory",
             Kind.SIZE,
-            "256MiB",
-            "Bytes of request bodies in flight, past which requests get `busy`. Several seconds of full ingest.");
+            "",
+            "Bytes of request bodies in flight, past which requests get `busy`. Unset, a 32nd of the heap.");
     public static final Setting<Integer> WAITING_REQUESTS = add(
             "waiting-requests",
             Kind.COUNT,

@@ -74,12 +74,13 @@ final class ProtocolOptions {
                     Settings::standby,
                     Settings.Builder::standby,
                     "Whether a node follows the logs and keeps the packs of the shards that it would take if another node died."),
-            tunable(
-                    "row-memory",
-                    Kind.SIZE,
-                    Settings::memoryBytes,
-                    Settings.Builder::memoryBytes,
-                    "Rows held in memory before they are packed. Passes and the standby may each hold half as much again."),
+            new Tunable<>(
+                    new Setting<>(
+                            "row-memory",
+                            Kind.SIZE,
+                            "",
+                            "Rows held in memory before they are packed. Passes and the standby may each hold half as much again. Unset, a fifth of the heap."),
+                    Settings.Builder::memoryBytes),
             tunable(
                     "tablet-backlog",
                     Kind.SIZE,

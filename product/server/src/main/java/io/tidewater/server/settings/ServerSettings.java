@@ -62,7 +62,13 @@ public final class ServerSettings {
         return Optional.ofNullable(values.get(setting.key()))
                 .map(Effective::value)
                 .filter(text -> !text.isEmpty())
+                .or(() -> Sizing.of(setting.key(), Runtime.getRuntime().maxMemory(), this::directory)
+                        .map(Kind.SIZE.printer()))
                 .map(setting.kind().parser());
+    }
+
+    private Path directory() {
+        return find(Options.DIR).orElseGet(() -> Path.of(System.getProperty("user.home"), ".cache"));
     }
 
     /** The settings that the protocol takes. Fails if they contradict each other. */

@@ -39,6 +39,7 @@ class ServerSettingsTest {
         assertThat(settings.protocol())
                 .isEqualTo(Settings.builder()
                         .workers(30)
+                        .memoryBytes(Runtime.getRuntime().maxMemory() / 5)
                         .shards(20)
                         .mergeAge(Duration.ofSeconds(90))
                         .build());
@@ -52,7 +53,20 @@ class ServerSettingsTest {
     @Test
     void everySettingOfTheProtocolIsInTheTable() {
         assertThat(ProtocolOptions.settings()).hasSize(Settings.class.getRecordComponents().length);
-        assertThat(ServerSettings.resolve(Map.of(), Map.of()).protocol()).isEqualTo(Settings.defaults());
+        assertThat(ServerSettings.resolve(Map.of("row-memory", "2GiB"), Map.of())
+                        .protocol())
+                .isEqualTo(Settings.defaults());
+    }
+
+    @Test
+    void budgetsFollowTheHeapAndTheCacheFollowsTheDisk() {
+        var settings = ServerSettings.resolve(
+                Map.of("dir", dir.resolve("not/made/yet").toString(), "metadata-memory", "1MiB"), Map.of());
+
+        assertThat(settings.get(Options.REQUEST_MEMORY))
+                .isEqualTo(Runtime.getRuntime().maxMemory() / 32);
+        assertThat(settings.get(Options.METADATA_MEMORY)).isEqualTo(1 << 20);
+        assertThat(settings.get(Options.CACHE_SIZE)).isBetween(1L, dir.toFile().getTotalSpace() / 2);
     }
 
     @Test

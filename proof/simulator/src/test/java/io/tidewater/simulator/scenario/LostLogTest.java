@@ -9,9 +9,11 @@ import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.core.Counters;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.Rows;
+import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -73,6 +75,26 @@ class LostLogTest {
         assertThat(story.await(reply)).extracting("code").isEqualTo(ErrorCode.MOVED);
         assertRefusedWith("is missing");
         assertAllComesBack(10);
+    }
+
+    @Test
+    void anIdleOwnerDoesNotCoverTheLossWithASnapshot() {
+        try (var idle = new Story()) {
+            var reads =
+                    idle.hold(request -> request.key().contains("/log/") && request.verb() == StoreRequest.Verb.GET);
+            idle.write(5);
+            idle.until(() -> !idle.manifest().holdings().packs().isEmpty());
+            idle.pass(2);
+            var log = new HashMap<>(idle.cluster.store().objects());
+            log.keySet().removeIf(key -> !key.contains("/log/"));
+            idle.cluster.store().direct().delete(List.copyOf(log.keySet()));
+            long snapshots = idle.count(Counters.Count.SNAPSHOTS);
+            reads.lift();
+            idle.pass(5);
+
+            assertThat(idle.count(Counters.Count.SNAPSHOTS)).isEqualTo(snapshots);
+            log.forEach(idle.cluster.store().direct()::put);
+        }
     }
 
     /** Gives the position between the writes. */
