@@ -164,8 +164,7 @@ public final class Tidewater implements AutoCloseable {
     }
 
     public Scan scan(String table, ScanRequest request) {
-        return new Scan(
-                await(async.scans().open(TableName.parse(table), request.withFormat(ScanRequest.Format.NATIVE))));
+        return async.scans().read(TableName.parse(table), request, opening -> await(opening));
     }
 
     public long count(String table, ScanRequest request) {

@@ -1,7 +1,6 @@
 package io.tidewater.lake;
 
 import io.tidewater.api.filter.Filter;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
@@ -170,27 +169,13 @@ public final class IcebergLake implements Lake {
 
     /**
      * The rows of a base table and of merged files that it does not hold yet, as columns of the current schema. The
-     * call and the iterator block, and a missing or damaged file fails them as {@code CORRUPT}. There is nothing to
-     * close.
+     * call may block, and a missing or damaged file fails it or the scan as {@code CORRUPT}.
      */
-    public Iterator<RowBatch> scan(
+    public TableScan scan(
             TableDefinition table, BaseTable base, List<DataFile> extra, Schema projection, @Nullable Filter filter) {
         PartitionSpec spec = specs.of(table);
-        return new TableScan(store, decoding, spec, projection, filter)
-                .read(awaitManifests(base), manifests.describe(spec, extra));
-    }
-
-    /** How many rows {@link #scan} would give. Without a filter it reads no data file. It blocks. */
-    public long count(TableDefinition table, BaseTable base, List<DataFile> extra, @Nullable Filter filter) {
-        if (filter == null) {
-            return awaitManifests(base).stream().mapToLong(Manifest::rows).sum()
-                    + extra.stream().mapToLong(DataFile::rows).sum();
-        }
-        long rows = 0;
-        for (var batches = scan(table, base, extra, new Schema(List.of()), filter); batches.hasNext(); ) {
-            rows += batches.next().rowCount();
-        }
-        return rows;
+        return new TableScan(
+                store, decoding, spec, awaitManifests(base), manifests.describe(spec, extra), projection, filter);
     }
 
     private List<Manifest> awaitManifests(BaseTable base) {

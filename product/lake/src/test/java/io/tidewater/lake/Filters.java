@@ -28,9 +28,7 @@ final class Filters {
         }
         for (Filter test : tests) {
             for (Filter filter : List.of(test, new Filter.Not(test))) {
-                assertThat(table.lake.count(table.definition, table.base, List.of(), filter))
-                        .as("%s", filter)
-                        .isEqualTo(filter.matchingRows(rows).length);
+                assertThat(table.count(List.of(), filter)).as("%s", filter).isEqualTo(filter.matchingRows(rows).length);
             }
         }
     }

@@ -127,10 +127,7 @@ final class LakeBenchmark {
                     "scan of %d files: stock %.0f ms, ours %.0f ms%n",
                     stock.files().size(),
                     bestCpuMicros(stock::readAll) / 1000,
-                    bestCpuMicros(() -> each.lake
-                                    .scan(each.definition, each.base, List.of(), EVENTS, null)
-                                    .forEachRemaining(_ -> {}))
-                            / 1000);
+                    bestCpuMicros(() -> each.scan(EVENTS, null)) / 1000);
         }
     }
 

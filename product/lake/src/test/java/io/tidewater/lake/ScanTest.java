@@ -41,10 +41,34 @@ class ScanTest {
         var table = tableOfTenFiles();
         var extra = table.encode(Rows.of(table.schema(), 5, i -> List.of(100 + i, "late")));
 
-        assertThat(table.lake.count(table.definition, table.base, extra, null)).isEqualTo(105);
+        assertThat(table.lake
+                        .scan(table.definition, table.base, extra, table.schema(), null)
+                        .storedRows())
+                .isEqualTo(105);
         assertThat(table.store.dataReads()).isEmpty();
-        assertThat(table.lake.count(table.definition, table.base, extra, Filter.parse("id > 97", table.schema())))
-                .isEqualTo(7);
+        assertThat(table.count(extra, Filter.parse("id > 97", table.schema()))).isEqualTo(7);
+    }
+
+    @Test
+    void aScanBeginsAtAnyPositionWithoutReadingTheFilesBeforeIt() {
+        var table = tableOfTenFiles();
+        var scan = table.lake.scan(
+                table.definition, table.base, List.of(), table.schema(), Filter.parse("id != 85", table.schema()));
+
+        assertThat(RowBatch.concat(TestTable.read(scan, 83)).rows())
+                .map(row -> ((Number) row.get("id")).intValue())
+                .startsWith(83, 84, 86)
+                .hasSize(16);
+        assertThat(table.store.dataReads()).hasSize(2);
+    }
+
+    @Test
+    void aLongValueThatADictionaryRepeatsStillComesInSmallBatches() {
+        var table = new TestTable("text string");
+        String text = "x".repeat(10_000);
+        table.append(Rows.of(table.schema(), 3000, _ -> List.of(text)));
+
+        assertThat(table.scan(table.schema(), null)).allMatch(batch -> batch.sizeBytes() < 3 << 20);
     }
 
     @Test

@@ -18,6 +18,8 @@ import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Summary;
+import io.tidewater.lake.scan.Allowance;
+import io.tidewater.lake.scan.TableScan;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -167,9 +169,33 @@ final class TestTable {
     }
 
     List<RowBatch> scan(Schema projection, String where) {
-        var batches = new ArrayList<RowBatch>();
         Filter filter = where == null ? null : Filter.parse(where, schema());
-        lake.scan(definition, base, List.of(), projection, filter).forEachRemaining(batches::add);
+        return read(lake.scan(definition, base, List.of(), projection, filter), 0);
+    }
+
+    long count(List<DataFile> extra, Filter filter) {
+        return read(lake.scan(definition, base, extra, new Schema(List.of()), filter), 0).stream()
+                .mapToLong(RowBatch::rowCount)
+                .sum();
+    }
+
+    static List<RowBatch> read(TableScan scan, long position) {
+        var plenty = new Allowance() {
+            @Override
+            public void take(long bytes) {}
+
+            @Override
+            public boolean tryTake(long bytes) {
+                return true;
+            }
+
+            @Override
+            public void give(long bytes) {}
+        };
+        var batches = new ArrayList<RowBatch>();
+        scan.from(position, plenty)
+                .forEachRemaining(group -> group.forEachRemaining(rows -> batches.add(rows.batch())));
+        batches.removeIf(batch -> batch.rowCount() == 0);
         return batches;
     }
 

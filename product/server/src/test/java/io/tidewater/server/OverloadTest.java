@@ -19,7 +19,6 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Test;
@@ -108,17 +107,16 @@ class OverloadTest {
     }
 
     @Test
-    void aReaderWhoStallsHoldsItsScanBackUntilItLeaves() throws IOException {
+    void aReaderWhoStallsHoldsNoThreadAndLeavesNothingBehind() throws IOException {
         http.createTable("big.rows");
         http.append("big.rows", "s", 0, ROWS);
-        CompletableFuture<Long> queued;
         try (Socket stalled = post(SCAN, 0)) {
             assertThat(Http.statusOn(stalled)).isEqualTo(200);
-            queued = CompletableFuture.supplyAsync(() -> http.count("big.rows"), Thread::startVirtualThread);
-            eventually("the second scan waits its turn", () -> http.metric("tidewater_waiting_requests") == 2);
-            assertThat(queued).isNotDone();
+
+            assertThat(http.count("big.rows")).isEqualTo(ROWS);
+            eventually("only the stalled scan is left", () -> http.metric("tidewater_waiting_requests") == 1);
         }
-        assertThat(queued.join()).isEqualTo(ROWS);
+        awaitIdle();
     }
 
     @Test

@@ -27,6 +27,9 @@ import org.jspecify.annotations.Nullable;
 public final class ScanStream {
     public static final String CONTENT_TYPE = "application/vnd.tidewater.scan";
 
+    /** The response header that holds the token with which another node carries a scan on. */
+    public static final String RESUME_HEADER = "Tidewater-Resume";
+
     /** Iceberg's schema JSON. */
     private static final byte SCHEMA = 'S';
 

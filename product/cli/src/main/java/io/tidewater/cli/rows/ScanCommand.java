@@ -87,7 +87,7 @@ public final class ScanCommand extends ClientAction {
                 count,
                 baseOnly,
                 ScanRequest.Format.NATIVE);
-        try (var scan = new Scan(session.await(table, session.scans().open(table, request)))) {
+        try (var scan = session.scans().read(table, request, opening -> session.await(table, opening))) {
             if (count) {
                 terminal.print(Long.toString(scan.count()));
             } else if (glance) {

@@ -2,6 +2,8 @@ package io.tidewater.client.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.EmptyHttpHeaders;
+import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
 import io.netty.handler.codec.http.HttpResponseStatus;
 import io.tidewater.api.error.ErrorCode;
@@ -34,6 +36,7 @@ public final class Download extends InputStream {
     private final CompletableFuture<Void> arrived = new CompletableFuture<>();
     private ByteArrayInputStream current = new ByteArrayInputStream(END);
     private volatile @Nullable TidewaterException failure;
+    private volatile HttpHeaders headers = EmptyHttpHeaders.INSTANCE;
 
     Download(String address, Executor loop) {
         this.address = address;
@@ -47,6 +50,11 @@ public final class Download extends InputStream {
     /** Completes when the node begins a successful response, and fails with its refusal otherwise. */
     public CompletableFuture<Void> accepted() {
         return accepted;
+    }
+
+    /** A header of the response, once it is {@link #accepted}. */
+    public @Nullable String header(String name) {
+        return headers.get(name);
     }
 
     /** Whether nothing more will come from the node. */
@@ -114,6 +122,7 @@ public final class Download extends InputStream {
         @Override
         void onHead(HttpResponse head) {
             if (head.status().equals(HttpResponseStatus.OK)) {
+                headers = head.headers();
                 accepted.complete(null);
             } else {
                 refusal = head;

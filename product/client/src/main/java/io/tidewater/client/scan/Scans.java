@@ -18,9 +18,10 @@ import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
-/** Starts scans. One that has not begun is retried on another node; one that breaks midway fails its reader. */
+/** Starts scans. One that has not begun is retried on another node. */
 public final class Scans {
     /** A scan may rightly be silent for minutes, so it has no timeout. Other nodes say whether its node is alive. */
     private static final Duration LIFE_CHECK = Duration.ofSeconds(2);
@@ -39,22 +40,34 @@ public final class Scans {
 
     /** Gives the response in the request's format, as soon as it begins. Read it on another thread, and close it. */
     public CompletableFuture<Download> open(TableName table, ScanRequest request) {
+        return open(table, request, "");
+    }
+
+    /** Blocks until the scan has begun. {@code await} does the waiting, also whenever the scan must move to another node. */
+    public Scan read(TableName table, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
+        ScanRequest asked = request.withFormat(ScanRequest.Format.NATIVE);
+        return new Scan(asked, query -> await.apply(open(table, asked, query)));
+    }
+
+    private CompletableFuture<Download> open(TableName table, ScanRequest request, String query) {
         var opened = new CompletableFuture<Download>();
-        attempt(table, request, 0, opened);
+        String path = "/v1/tables/" + URLEncoder.encode(table.toString(), StandardCharsets.UTF_8) + "/scan" + query;
+        attempt(table, path, request, 0, opened);
         return opened;
     }
 
-    private void attempt(TableName table, ScanRequest request, int failures, CompletableFuture<Download> opened) {
+    private void attempt(
+            TableName table, String path, ScanRequest request, int failures, CompletableFuture<Download> opened) {
         router.ask(ROUTES).whenComplete((routes, unreachable) -> {
             if (unreachable != null) {
                 opened.completeExceptionally(TidewaterException.from(unreachable));
                 return;
             }
-            start(table, request, choose(table, routes, failures), opened).exceptionally(thrown -> {
+            start(path, request, choose(table, routes, failures), opened).exceptionally(thrown -> {
                 TidewaterException refusal = TidewaterException.from(thrown);
                 if (refusal.code().retryable() && !opened.isDone()) {
                     Duration pause = Backoff.RETRY.after(failures + 1, scheduler.random());
-                    scheduler.schedule(pause, () -> attempt(table, request, failures + 1, opened));
+                    scheduler.schedule(pause, () -> attempt(table, path, request, failures + 1, opened));
                 } else {
                     opened.completeExceptionally(refusal);
                 }
@@ -76,11 +89,10 @@ public final class Scans {
     }
 
     private CompletableFuture<Void> start(
-            TableName table, ScanRequest request, @Nullable String address, CompletableFuture<Download> opened) {
+            String path, ScanRequest request, @Nullable String address, CompletableFuture<Download> opened) {
         if (address == null) {
             return CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "no node is ready"));
         }
-        String path = "/v1/tables/" + URLEncoder.encode(table.toString(), StandardCharsets.UTF_8) + "/scan";
         Download download = transport.download(address, path, request);
         opened.whenComplete((value, thrown) -> {
             if (thrown != null) {

@@ -61,6 +61,19 @@ final class ChunkReader {
         return pageSlot == pageDefinitions.length && slotsInLaterPages == 0;
     }
 
+    /** How many bytes one index may stand for. Call it first. */
+    int longestDictionaryEntry() throws IOException {
+        int longest = 0;
+        if (ValueDecoder.holdsBytes(element.type) && !isExhausted()) {
+            nextPage();
+            for (int i = 0; i < dictionary.size(); i++) {
+                longest = Math.max(
+                        longest, dictionary.offsets()[i + 1] - dictionary.offsets()[i]);
+            }
+        }
+        return longest;
+    }
+
     /** Replaces the levels and values with those of the next rows. A row with a list may span pages. */
     void advance(int rows) throws IOException {
         slots = 0;

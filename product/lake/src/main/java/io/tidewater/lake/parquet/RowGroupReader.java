@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.concurrent.Executor;
@@ -76,6 +77,17 @@ public final class RowGroupReader {
         return summaries;
     }
 
+    /** About what all its batches would take, but for values that a dictionary repeats. */
+    public long decodedBytes() {
+        long bytes = 0;
+        for (Primitive leaf : leaves) {
+            ColumnMetaData chunk = chunk(leaf);
+            // A page can hold many nulls or indexes in a few bytes, so count the slots that they decode to.
+            bytes += chunk.total_uncompressed_size + Long.BYTES * chunk.num_values;
+        }
+        return Math.max(0, bytes);
+    }
+
     /** Decodes a batch at a time, in the types that the file has. */
     public Iterator<RowBatch> batches(Function<Range, ByteBuffer> bytes) {
         return zip(bytes, UnaryOperator.identity());
@@ -83,16 +95,25 @@ public final class RowGroupReader {
 
     /** The same, with each column decoded by the executor, a batch ahead. A single batch is not worth handing over. */
     public Iterator<RowBatch> batches(Function<Range, ByteBuffer> bytes, Executor decoding) {
-        return origin.reading(this::batchRows) < group.num_rows
+        return origin.reading(this::decodedBytes) > BATCH_BYTES
                 ? zip(bytes, column -> Iterators.oneAhead(column, decoding))
                 : batches(bytes);
     }
 
     private Iterator<RowBatch> zip(Function<Range, ByteBuffer> bytes, UnaryOperator<Iterator<Column>> run) {
         return origin.reading(() -> {
-            int batchRows = batchRows();
+            var readers = new HashMap<Integer, ChunkReader>();
+            long groupBytes = decodedBytes();
+            for (Primitive leaf : leaves) {
+                ColumnMetaData chunk = chunk(leaf);
+                var reader = new ChunkReader(leaf, chunk, bytes.apply(rangeOf(chunk)));
+                readers.put(leaf.column(), reader);
+                groupBytes += chunk.num_values * reader.longestDictionaryEntry();
+            }
+            long rowBytes = 1 + Math.max(0, groupBytes) / Math.max(1, group.num_rows);
+            int batchRows = Math.clamp(BATCH_BYTES / rowBytes, 1, BATCH_ROWS);
             List<Iterator<Column>> columns = fields.stream()
-                    .map(field -> run.apply(new Steps<>(batchRows, decoderOf(field, bytes))))
+                    .map(field -> run.apply(new Steps<>(batchRows, decoderOf(field, readers))))
                     .toList();
             return new Steps<>(batchRows, (rows, _) -> {
                 List<Column> decoded = columns.stream().map(Iterator::next).toList();
@@ -109,17 +130,6 @@ public final class RowGroupReader {
         long dictionary = chunk.dictionary_page_offset;
         long offset = dictionary > 0 && dictionary < chunk.data_page_offset ? dictionary : chunk.data_page_offset;
         return new Range(offset, Math.toIntExact(chunk.total_compressed_size));
-    }
-
-    private int batchRows() {
-        long uncompressed = 0;
-        for (Primitive leaf : leaves) {
-            ColumnMetaData chunk = chunk(leaf);
-            // A page can hold many nulls or indexes in a few bytes, so count the slots that they decode to.
-            uncompressed += chunk.total_uncompressed_size + Long.BYTES * chunk.num_values;
-        }
-        long rowBytes = 1 + Math.max(0, uncompressed) / Math.max(1, group.num_rows);
-        return Math.clamp(BATCH_BYTES / rowBytes, 1, BATCH_ROWS);
     }
 
     /** What {@code decode} makes of the group's rows, a batch's worth at a time. */
@@ -153,20 +163,17 @@ public final class RowGroupReader {
         T take(int rows, boolean last);
     }
 
-    private Step<Column> decoderOf(StoredField field, Function<Range, ByteBuffer> bytes) {
-        var readers = new HashMap<Integer, ChunkReader>();
-        for (Primitive leaf : field.leaves()) {
-            ColumnMetaData chunk = chunk(leaf);
-            readers.put(leaf.column(), new ChunkReader(leaf, chunk, bytes.apply(rangeOf(chunk))));
-        }
+    private Step<Column> decoderOf(StoredField field, Map<Integer, ChunkReader> all) {
+        Function<Primitive, ChunkReader> readerOf = leaf -> Objects.requireNonNull(all.get(leaf.column()));
+        List<ChunkReader> readers = field.leaves().stream().map(readerOf).toList();
         return (rows, last) -> origin.reading(() -> {
-            for (ChunkReader reader : readers.values()) {
+            for (ChunkReader reader : readers) {
                 reader.advance(rows);
                 if (last && !reader.isExhausted()) {
                     throw new IOException("a column has more rows than its row group");
                 }
             }
-            return Assembler.assemble(field, leaf -> Objects.requireNonNull(readers.get(leaf.column())));
+            return Assembler.assemble(field, readerOf);
         });
     }
 }

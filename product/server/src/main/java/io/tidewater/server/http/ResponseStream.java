@@ -8,24 +8,29 @@ import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.http.HttpVersion;
 import java.io.OutputStream;
 import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 
 /**
- * A chunked response that blocks its writer while the reader is behind. Nothing goes out until a chunk is full,
- * so an early failure still gets a status and a sentence.
+ * A chunked response. Writing never blocks, and the writer sends what it has written whenever it can wait. Nothing goes
+ * out until a chunk is full, so an early failure still gets a status and a sentence. One thread at a time may use it.
  */
 public final class ResponseStream extends OutputStream {
     private static final int CHUNK_BYTES = 256 << 10;
+    private static final Duration MOMENT = Duration.ofMillis(250);
 
-    /** A reader that takes nothing for this long gives up its thread. */
+    /** A reader that takes nothing for this long is cut off. */
     private static final Duration STALL_LIMIT = Duration.ofMinutes(5);
 
     private final Exchange exchange;
     private final HttpServerResponse response;
     private final String contentType;
     private boolean underWay;
+    private final Queue<Buffer> full = new ArrayDeque<>();
     private Buffer chunk = Buffer.buffer();
+    private Duration stalled = Duration.ZERO;
     private CompletableFuture<Boolean> previousSent = CompletableFuture.completedFuture(true);
 
     ResponseStream(Exchange exchange, HttpServerRequest request, String contentType) {
@@ -36,6 +41,11 @@ public final class ResponseStream extends OutputStream {
         this.exchange = exchange;
         this.response = request.response();
         this.contentType = contentType;
+    }
+
+    /** Call it before anything is sent. */
+    public void setHeader(String name, String value) {
+        exchange.eventLoop().execute(() -> response.putHeader(name, value));
     }
 
     @Override
@@ -50,7 +60,8 @@ public final class ResponseStream extends OutputStream {
             chunk.appendBytes(bytes, offset + done, count);
             done += count;
             if (chunk.length() == CHUNK_BYTES) {
-                sendChunk();
+                full.add(chunk);
+                chunk = Buffer.buffer(CHUNK_BYTES);
             }
         }
     }
@@ -60,27 +71,53 @@ public final class ResponseStream extends OutputStream {
         return underWay;
     }
 
-    /** The rest of the response, which may be all of it. */
+    public long unsentBytes() {
+        return (full.size() + 2L) * CHUNK_BYTES;
+    }
+
+    /** Sends the full chunks, and says whether the reader took them all without keeping the writer waiting for long. */
+    public boolean sendForAMoment() {
+        long deadline = System.nanoTime() + MOMENT.toNanos();
+        while (!full.isEmpty()) {
+            // One chunk is in flight while the next is filled.
+            var sent = previousSent.copy().completeOnTimeout(false, deadline - System.nanoTime(), TimeUnit.NANOSECONDS);
+            if (exchange.await(sent)) {
+                stalled = Duration.ZERO;
+                send(full.remove());
+            } else {
+                stalled = stalled.plus(MOMENT);
+                if (stalled.compareTo(STALL_LIMIT) > 0 || !previousSent.getNow(true)) {
+                    throw giveUp("the client stopped reading");
+                }
+                return false;
+            }
+        }
+        return true;
+    }
+
+    /** What to throw to cut off a reader that would not take an explanation either. */
+    public TidewaterException giveUp(String reason) {
+        underWay = false;
+        return new TidewaterException(ErrorCode.UNAVAILABLE, reason);
+    }
+
+    /** Sends all but the last of the response, which may be all of it, and gives that. */
     public Answer end() {
+        while (!sendForAMoment()) {
+            exchange.checkConnected();
+        }
         return new Answer(200, contentType, chunk.getBytes());
     }
 
-    /** One chunk is in flight while the next is filled. */
-    private void sendChunk() {
-        underWay = false;
-        if (!exchange.await(previousSent.completeOnTimeout(false, STALL_LIMIT.toSeconds(), TimeUnit.SECONDS))) {
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "the client stopped reading");
-        }
-        Buffer full = chunk;
+    private void send(Buffer bytes) {
         var sent = new CompletableFuture<Boolean>();
-        chunk = Buffer.buffer();
         previousSent = sent;
         underWay = true;
         exchange.eventLoop().execute(() -> {
             if (!response.headWritten()) {
                 ResponseHeaders.describe(response.setChunked(true), contentType);
             }
-            response.write(full).onComplete(outcome -> sent.complete(outcome.succeeded()));
+            response.write(bytes).onComplete(outcome -> sent.complete(outcome.succeeded()));
         });
     }
 }

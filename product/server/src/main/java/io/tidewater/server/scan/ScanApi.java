@@ -1,9 +1,13 @@
 package io.tidewater.server.scan;
 
+import io.tidewater.api.checkpoint.PinnedName;
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.scan.ScanStream;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Operation;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.scan.ScanFailures;
@@ -22,21 +26,29 @@ import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.PinnedVersions.Name;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** {@code POST /v1/tables/{table}/scan}. */
 public final class ScanApi {
+    /** How long a scan waits for the memory that stalled readers hold, before one of them is cut off. */
+    private static final Duration PATIENCE = Duration.ofSeconds(2);
+
+    private static final String START = "start";
+    private static final Pattern TOKEN = Pattern.compile("(\\d{1,9})\\.(.+)");
+
     private final ClientLogic client;
     private final PinnedVersions pinned;
-    private final IcebergLake lake;
-    private final GenerationReader generations;
-    private final Executor threads;
+    private final TableScan.Resources node;
+    private final SharedPlans plans = new SharedPlans();
 
-    /** A scan keeps one of the threads from start to end, so their number bounds the memory that scans take. */
+    /** A scan takes one of the threads for a batch at a time. Together, scans keep to a quarter of the heap. */
     public ScanApi(
             ClientLogic client,
             PinnedVersions pinned,
@@ -45,87 +57,136 @@ public final class ScanApi {
             Executor threads) {
         this.client = client;
         this.pinned = pinned;
-        this.lake = lake;
-        this.generations = generations;
-        this.threads = threads;
+        this.node = new TableScan.Resources(
+                lake, generations, threads, new ScanMemory(Runtime.getRuntime().maxMemory() / 4, PATIENCE));
     }
 
     public Endpoint endpoint() {
-        Handler queued = Handler.on(threads, this::scan);
-        return Endpoint.of("POST", "/v1/tables/{table}/scan", exchange -> {
-            exchange.grant().require(Role.READ, nameIn(exchange).table().namespace());
-            queued.handle(exchange);
-        });
+        return Endpoint.of("POST", "/v1/tables/{table}/scan", Handler.waiting(this::scan));
     }
 
-    /** The plan is made only once the scan has its thread, because a plan that waited could outlive its packs. */
     private Answer scan(Exchange exchange) throws IOException {
+        exchange.grant().require(Role.READ, nameIn(exchange).table().namespace());
         ScanRequest request = StrictReader.JSON.read(exchange.takeBody(), ScanRequest.class);
-        var scan = new TableScan(exchange, request, locate(exchange, request.baseOnly()), lake, generations);
-        try {
-            return answer(exchange, request, scan);
-        } catch (TidewaterException e) {
-            throw explain(exchange, e);
+        var format = Objects.requireNonNullElse(request.format(), ScanRequest.Format.JSONL);
+        String resume = exchange.parameters().text("resume").orElse(null);
+        boolean binary = format == ScanRequest.Format.NATIVE || format == ScanRequest.Format.ARROW;
+        if (resume == null ? exchange.parameters().text("skip").isPresent() : request.count() || !binary) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST, "skip needs resume, which is for rows in the native or the Arrow format");
+        }
+        try (var lease = node.memory().lease(exchange::await)) {
+            Sources sources = resume == null || resume.equals(START)
+                    ? locate(exchange, request.baseOnly(), lease)
+                    : locateAgain(exchange, resume);
+            var scan = new TableScan(exchange, request, sources, node, lease);
+            try {
+                if (request.count() && format != ScanRequest.Format.NATIVE) {
+                    return Answer.json(Map.of("count", scan.count()));
+                }
+                ResponseStream out = exchange.stream(contentTypeOf(format));
+                if (resume != null) {
+                    out.setHeader(ScanStream.RESUME_HEADER, sources.table().schemaId() + "." + sources.pin());
+                }
+                return format == ScanRequest.Format.NATIVE
+                        ? writeNative(exchange, scan, request.count(), out)
+                        : write(exchange, scan, FileFormat.valueOf(format.name()), out);
+            } catch (TidewaterException e) {
+                throw explain(exchange, e);
+            }
         }
     }
 
-    private Answer answer(Exchange exchange, ScanRequest request, TableScan scan) throws IOException {
-        var format = Objects.requireNonNullElse(request.format(), ScanRequest.Format.JSONL);
-        if (request.count() && format != ScanRequest.Format.NATIVE) {
-            return Answer.json(Map.of("count", scan.count()));
-        }
+    private static String contentTypeOf(ScanRequest.Format format) {
         return switch (format) {
-            case NATIVE -> writeNative(exchange, scan, request.count());
-            case ARROW -> write(scan, FileFormat.ARROW, exchange.stream(Answer.ARROW));
-            case JSONL -> write(scan, FileFormat.JSONL, exchange.stream("application/jsonl"));
-            case CSV -> write(scan, FileFormat.CSV, exchange.stream("text/csv; charset=utf-8"));
+            case NATIVE -> ScanStream.CONTENT_TYPE;
+            case ARROW -> Answer.ARROW;
+            case JSONL -> "application/jsonl";
+            case CSV -> "text/csv; charset=utf-8";
         };
     }
 
-    private TableScan.Sources locate(Exchange exchange, boolean baseOnly) {
+    /** A plan is not kept while its scan waits for memory: it takes memory too, and could outlive its packs. */
+    private Sources locate(Exchange exchange, boolean baseOnly, ScanMemory.Lease lease) {
         Name name = nameIn(exchange);
         if (name.pin() != null) {
             var version = pinned.fetch(exchange, name.table(), name.pin());
-            return new TableScan.Sources(version.definition(), version.base(), List.of(), List.of());
+            return new Sources(version.definition(), version.base(), name.pin(), List.of(), List.of());
         }
-        ScanPlan plan = exchange.await(plan(exchange, baseOnly));
-        return new TableScan.Sources(plan.table().definition(), plan.table().base(), plan.merged(), plan.generations());
+        while (true) {
+            Sources sources = sourcesOf(exchange.await(plan(exchange, baseOnly)));
+            long bytes = sources.heldBytes();
+            if (lease.tryTake(Math.max(0, bytes - lease.held()))) {
+                lease.give(lease.held() - bytes);
+                return sources;
+            }
+            lease.take(2 * bytes - lease.held());
+        }
+    }
+
+    private static Sources sourcesOf(ScanPlan plan) {
+        Reply.Table table = plan.table();
+        String pin = Objects.requireNonNull(
+                Name.parse(PinnedName.of(table.receipt())).pin());
+        return new Sources(table.definition(), table.base(), pin, plan.merged(), plan.generations());
+    }
+
+    /** The base table that an earlier response began with, in that response's schema. */
+    private Sources locateAgain(Exchange exchange, String token) {
+        Matcher parts = TOKEN.matcher(token);
+        TableName table = nameIn(exchange).table();
+        if (parts.matches()) {
+            var version = pinned.fetch(exchange, table, parts.group(2));
+            TableDefinition now =
+                    exchange.await(client.tables(exchange).describe(table)).definition();
+            int schemaId = Integer.parseInt(parts.group(1));
+            if (now.id().equals(version.definition().id()) && schemaId <= now.schemaId()) {
+                TableDefinition then = now.withSchemas(now.schemas().subList(0, schemaId + 1));
+                return new Sources(then, version.base(), parts.group(2), List.of(), List.of());
+            }
+        }
+        throw new TidewaterException(
+                ErrorCode.BAD_REQUEST, "resume must be \"start\", or a scan's " + ScanStream.RESUME_HEADER + " header");
     }
 
     private CompletableFuture<ScanPlan> plan(Exchange exchange, boolean baseOnly) {
         TableName table = nameIn(exchange).table();
-        return Operation.run(client.caller(exchange), operation -> ScanPlan.fetch(operation, table, baseOnly));
+        return plans.plan(
+                table,
+                baseOnly,
+                () -> Operation.run(client.caller(exchange), operation -> ScanPlan.fetch(operation, table, baseOnly)));
     }
 
     /** A table may be dropped during a scan. Planning again then fails, and says so. */
     private TidewaterException explain(Exchange exchange, RuntimeException failure) {
         try {
-            return exchange.await(ScanFailures.explain(failure, () -> plan(exchange, false), lake));
+            return exchange.await(ScanFailures.explain(failure, () -> plan(exchange, false), node.lake()));
         } catch (TidewaterException onLookingAgain) {
             return onLookingAgain;
         }
     }
 
     private static Name nameIn(Exchange exchange) {
-        return Name.parse(exchange.parameters().only().path("table"));
+        return Name.parse(exchange.parameters().only("resume", "skip").path("table"));
     }
 
     /** These formats cannot carry a failure, so one that comes midway cuts the connection. */
-    private static Answer write(TableScan scan, FileFormat format, ResponseStream out) throws IOException {
+    private static Answer write(Exchange exchange, TableScan scan, FileFormat format, ResponseStream out)
+            throws IOException {
         BatchWriter writer = format.writer(out, scan.schema());
-        scan.writeTo(writer::write);
+        writeRows(exchange, scan, writer::write, out);
         writer.finish();
         return out.end();
     }
 
-    private Answer writeNative(Exchange exchange, TableScan scan, boolean count) throws IOException {
-        ResponseStream out = exchange.stream(ScanStream.CONTENT_TYPE);
+    private Answer writeNative(Exchange exchange, TableScan scan, boolean count, ResponseStream out)
+            throws IOException {
         var writer = new ScanStream.Writer(out, scan.schema());
         try {
             if (count) {
                 writer.finishWithCount(scan.count());
             } else {
-                scan.writeTo(writer::write);
+                writeRows(exchange, scan, writer::write, out);
                 writer.finish();
             }
         } catch (RuntimeException e) {
@@ -135,5 +196,17 @@ public final class ScanApi {
             writer.fail(explain(exchange, e));
         }
         return out.end();
+    }
+
+    private static void writeRows(Exchange exchange, TableScan scan, TableScan.Sink sink, ResponseStream out)
+            throws IOException {
+        scan.connect(sink, out);
+        switch (exchange.parameters().text("resume").orElse(null)) {
+            case null -> scan.writeAll();
+            case START -> scan.writeResumably();
+            default ->
+                scan.writeBase(
+                        exchange.parameters().number("skip", 0, Long.MAX_VALUE).orElse(0L));
+        }
     }
 }

@@ -9,53 +9,69 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.lake.IcebergLake;
+import io.tidewater.lake.scan.TableScan.Rows;
 import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.ResponseStream;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** One scan of one plan, on the calling thread. It throws rather than end with any row missing. */
+/**
+ * One scan of one plan. The calling thread only waits: for the store, for memory and for the reader. Each batch is decoded
+ * and encoded on one of the scan threads. It throws rather than end with any row missing.
+ */
 final class TableScan {
-    /** Unmerged rows that a scan fetches ahead, measured before compression. */
-    private static final long HELD_BYTES = 64 << 20;
+    /** Blocks are decoded a few megabytes at a time, unless one batch was larger. */
+    private static final long MOST_BYTES_AT_ONCE = 40 << 20;
 
-    /** Takes the rows. */
+    private static final int COPIES_WHILE_DECODING = 4;
+
+    /** What all of a node's scans share. */
+    record Resources(IcebergLake lake, GenerationReader generations, Executor threads, ScanMemory memory) {}
+
+    /** Encodes the rows into the response. */
     interface Sink {
         void accept(RowBatch batch) throws IOException;
     }
 
-    /** Where the rows lie: in the base table, in merged files that it does not hold yet, and in generations. */
-    record Sources(TableDefinition table, BaseTable base, List<DataFile> merged, List<Generation> generations) {}
-
-    private record Fetch(long bytes, CompletableFuture<Iterator<RowBatch>> batches) {}
+    private record Fetch(Generation generation, CompletableFuture<Iterator<RowBatch>> batches) {}
 
     private final Exchange exchange;
     private final Sources plan;
-    private final IcebergLake lake;
-    private final GenerationReader generations;
-    private final TableDefinition table;
+    private final Resources node;
+    private final ScanMemory.Lease lease;
     private final Schema schema;
     private final @Nullable Filter filter;
     private final long limit;
-    private long delivered;
 
-    TableScan(Exchange exchange, ScanRequest request, Sources plan, IcebergLake lake, GenerationReader generations) {
+    // The scan threads use these in turn with the calling thread, which waits for each step.
+    private Sink sink = _ -> {};
+    private @Nullable ResponseStream out;
+    private long delivered;
+    private long toSkip;
+    private long lastBatchBytes;
+
+    /** The lease already holds the plan's {@link Sources#heldBytes}. */
+    TableScan(Exchange exchange, ScanRequest request, Sources plan, Resources node, ScanMemory.Lease lease) {
         this.exchange = exchange;
         this.plan = plan;
-        this.lake = lake;
-        this.generations = generations;
-        this.table = plan.table();
-        this.schema =
-                request.columns() == null ? table.schema() : table.schema().select(request.columns());
-        this.filter = request.where() == null ? null : Filter.parse(request.where(), table.schema());
+        this.node = node;
+        this.lease = lease;
+        Schema all = plan.table().schema();
+        this.schema = request.columns() == null ? all : all.select(request.columns());
+        this.filter = request.where() == null ? null : Filter.parse(request.where(), all);
         this.limit = Objects.requireNonNullElse(request.limit(), Long.MAX_VALUE);
         if (schema.size() == 0) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "name at least one column, or leave \"columns\" out");
@@ -66,69 +82,182 @@ final class TableScan {
         return schema;
     }
 
-    long count() throws IOException {
+    long count() {
+        var none = new Schema(List.of());
         if (filter == null) {
-            delivered = plan.generations().stream().mapToLong(Generation::rows).sum();
-        } else {
-            Sink nowhere = _ -> {};
-            deliverAll(fetchGenerations(nowhere), nowhere);
+            long unmerged =
+                    plan.generations().stream().mapToLong(Generation::rows).sum();
+            return Math.min(
+                    limit,
+                    unmerged
+                            + node.lake
+                                    .scan(plan.table(), plan.base(), plan.merged(), none, null)
+                                    .storedRows());
         }
-        return Math.min(limit, delivered + lake.count(table, plan.base(), plan.merged(), filter));
+        deliverAll(fetchGenerations());
+        deliverFiles(plan.base(), plan.merged(), none, 0);
+        return delivered;
+    }
+
+    /** Says where the rows go. Call it before any of the following. */
+    void connect(Sink encoder, ResponseStream response) {
+        sink = encoder;
+        out = response;
     }
 
     /**
      * A pack is deleted soon after its rows merge, and the base table may take a slow reader far longer than that. So
      * unmerged rows are fetched first. As many as can be held go out last, after the older rows.
      */
-    void writeTo(Sink sink) throws IOException {
-        Queue<Fetch> held = fetchGenerations(sink);
+    void writeAll() {
+        Queue<Fetch> held = fetchGenerations();
         held.forEach(fetch -> exchange.await(fetch.batches()));
-        if (delivered < limit) {
-            Iterator<RowBatch> base = lake.scan(table, plan.base(), plan.merged(), schema, filter);
-            while (delivered < limit && base.hasNext()) {
-                deliver(base.next(), sink);
+        deliverFiles(plan.base(), plan.merged(), schema, 0);
+        deliverAll(held);
+    }
+
+    /**
+     * Only the base table keeps its order on every node. So the other rows go first, for the reader to hold, and an empty
+     * batch marks their end. The limit counts for each part.
+     */
+    void writeResumably() throws IOException {
+        Queue<Fetch> held = fetchGenerations();
+        if (!plan.merged().isEmpty()) {
+            deliverFiles(new BaseTable(plan.base().metadataKey(), null, null, false), plan.merged(), schema, 0);
+        }
+        deliverAll(held);
+        sink.accept(RowBatch.empty(schema));
+        writeBase(0);
+    }
+
+    /** The base table's rows but for the first, which the reader has. */
+    void writeBase(long skip) {
+        lease.give(lease.held());
+        delivered = Math.min(skip, limit);
+        toSkip = filter == null ? 0 : skip;
+        deliverFiles(plan.base(), List.of(), schema, skip - toSkip);
+    }
+
+    private void deliverFiles(BaseTable base, List<DataFile> merged, Schema columns, long start) {
+        if (delivered == limit) {
+            return;
+        }
+        var files = node.lake.scan(plan.table(), base, merged, columns, filter);
+        long kept = lease.held();
+        var cursor = new Object() {
+            long position = start;
+            Iterator<Iterator<Rows>> groups = files.from(start, lease);
+            Iterator<Rows> group = Collections.emptyIterator();
+
+            boolean step() {
+                if (!group.hasNext()) {
+                    return false;
+                }
+                Rows rows = group.next();
+                deliver(rows.batch());
+                position = rows.end();
+                return true;
+            }
+
+            long letGo() {
+                groups = files.from(position, lease);
+                group = Collections.emptyIterator();
+                return kept;
+            }
+        };
+        while (delivered < limit && cursor.groups.hasNext()) {
+            cursor.group = cursor.groups.next();
+            while (delivered < limit && work(cursor::step)) {
+                send(cursor::letGo);
             }
         }
-        deliverAll(held, sink);
+        lease.give(lease.held() - kept);
     }
 
     /** Starts fetching every generation, delivers those that do not fit in memory, and gives back the rest. */
-    private Queue<Fetch> fetchGenerations(Sink overflow) throws IOException {
+    private Queue<Fetch> fetchGenerations() {
         var held = new ArrayDeque<Fetch>();
         long heldBytes = 0;
         for (Generation generation : plan.generations()) {
-            while (!held.isEmpty() && heldBytes + generation.bytes() > HELD_BYTES) {
-                heldBytes -= held.element().bytes();
-                deliver(held.remove(), overflow);
+            heldBytes += Sources.packedBytes(generation);
+            while (!held.isEmpty() && heldBytes > Sources.HELD_BYTES) {
+                heldBytes -= Sources.packedBytes(held.element().generation());
+                deliver(held.remove());
             }
             if (delivered < limit) {
-                held.add(new Fetch(generation.bytes(), generations.read(table, generation)));
-                heldBytes += generation.bytes();
+                held.add(new Fetch(generation, node.generations.read(plan.table(), generation)));
             }
         }
         return held;
     }
 
-    private void deliverAll(Queue<Fetch> held, Sink sink) throws IOException {
+    private void deliverAll(Queue<Fetch> held) {
         while (!held.isEmpty()) {
-            deliver(held.remove(), sink);
+            deliver(held.remove());
         }
     }
 
-    private void deliver(Fetch fetch, Sink sink) throws IOException {
+    private void deliver(Fetch fetch) {
         Iterator<RowBatch> batches = exchange.await(fetch.batches());
-        while (delivered < limit && batches.hasNext()) {
+        long kept = lease.held();
+        long working =
+                kept + COPIES_WHILE_DECODING * Math.min(fetch.generation().bytes(), MOST_BYTES_AT_ONCE);
+        BooleanSupplier step = () -> {
+            if (!batches.hasNext()) {
+                return false;
+            }
             RowBatch batch = batches.next();
-            deliver((filter == null ? batch : filter.apply(batch)).project(schema), sink);
+            lastBatchBytes = batch.sizeBytes();
+            deliver((filter == null ? batch : filter.apply(batch)).project(schema));
+            return true;
+        };
+        while (delivered < limit) {
+            lease.take(Math.max(0, working - lease.held()));
+            if (!work(step)) {
+                break;
+            }
+            // Its decoders cannot be dropped, and keep the last batch's pages and values.
+            send(() -> kept + (COPIES_WHILE_DECODING - 1) * lastBatchBytes);
+        }
+        lease.give(lease.held() - kept);
+    }
+
+    private void deliver(RowBatch batch) {
+        int from = (int) Math.min(batch.rowCount(), toSkip);
+        int rows = (int) Math.min(batch.rowCount() - from, limit - delivered);
+        toSkip -= from;
+        delivered += rows;
+        try {
+            if (rows > 0) {
+                sink.accept(batch.slice(from, from + rows));
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
         }
     }
 
-    private void deliver(RowBatch batch, Sink sink) throws IOException {
-        exchange.checkConnected();
-        int rows = (int) Math.min(batch.rowCount(), limit - delivered);
-        if (rows > 0) {
-            sink.accept(batch.slice(0, rows));
-            delivered += rows;
+    private boolean work(BooleanSupplier step) {
+        return exchange.await(CompletableFuture.supplyAsync(step::getAsBoolean, node.threads));
+    }
+
+    /** Waits for the reader. If it is behind while others want memory, {@code letGo} frees some and says what is left. */
+    private void send(LongSupplier letGo) {
+        ResponseStream response = out;
+        if (response == null) {
+            return;
+        }
+        long kept = -1;
+        while (!response.sendForAMoment()) {
+            if (kept < 0 && node.memory.isWanted()) {
+                kept = letGo.getAsLong();
+            }
+            if (kept >= 0 && !lease.park(kept + response.unsentBytes())) {
+                throw response.giveUp("the client reads too slowly for the memory that its scan holds");
+            }
+        }
+        if (kept >= 0) {
+            lease.park(kept);
+            lease.take(0);
         }
     }
 }
