@@ -13,6 +13,7 @@ import java.util.stream.Stream;
  * @param gather the least time between a shard's log writes, unless a checkpoint or a read is waiting
  * @param packInterval how often logged rows are packed and the log trimmed, which bounds a replay by any node but the heir
  * @param mergeAge the longest that a row waits for a background pass
+ * @param mergesPerVersion a base table that nobody asks for is published after this many merges, or merge ages
  * @param mergeBytes a tablet's open generation is sealed and queued at this size
  * @param passBytes a pass takes no further generation beyond this size
  * @param overlapCommits whether a worker starts its next pass while the last one uploads and commits
@@ -32,6 +33,7 @@ public record Settings(
         Duration gather,
         Duration packInterval,
         Duration mergeAge,
+        int mergesPerVersion,
         long mergeBytes,
         long passBytes,
         boolean overlapCommits,
@@ -47,6 +49,7 @@ public record Settings(
         require(workers >= 1, "workers must be at least 1");
         require(shards >= 1 && shards <= 1000, "shards must be from 1 to 1000");
         require(shardsPerNode >= 0, "shards per node must not be negative");
+        require(mergesPerVersion >= 1 && mergesPerVersion <= 100, "merges per version must be from 1 to 100");
         require(!gather.isNegative(), "the gathering time must not be negative");
         require(mergeBytes <= tabletBacklogBytes, "a tablet's backlog limit must not be below the merge size");
         require(
@@ -80,6 +83,7 @@ public record Settings(
         private Duration gather = Duration.ofMillis(100);
         private Duration packInterval = Duration.ofSeconds(30);
         private Duration mergeAge = Duration.ofMinutes(10);
+        private int mergesPerVersion = 6;
         private long mergeBytes = 16L << 20;
         private long passBytes = 64L << 20;
         private boolean overlapCommits = true;
@@ -126,6 +130,11 @@ public record Settings(
 
         public Builder mergeAge(Duration value) {
             mergeAge = value;
+            return this;
+        }
+
+        public Builder mergesPerVersion(int value) {
+            mergesPerVersion = value;
             return this;
         }
 
@@ -192,6 +201,7 @@ public record Settings(
                     gather,
                     packInterval,
                     mergeAge,
+                    mergesPerVersion,
                     mergeBytes,
                     passBytes,
                     overlapCommits,

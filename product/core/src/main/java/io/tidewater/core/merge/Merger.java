@@ -80,6 +80,11 @@ public final class Merger {
                 : new Progress(work.state, pool.placeOf(work), slowedBy, null);
     }
 
+    /** Whether all that is sealed is merged, and waits only because nobody has asked for it. */
+    public boolean isResting(Tablet tablet) {
+        return !tablet.generations().hasSealed() && !publisher.owesVersion(tablet);
+    }
+
     /** Why passes and commits are failing. */
     public List<String> causes() {
         return Stream.concat(
@@ -95,6 +100,7 @@ public final class Merger {
     }
 
     private void queue(Tablet tablet, long triggeredThrough, Duration slack) {
+        publisher.want(tablet, triggeredThrough);
         if (!isPassable(tablet, triggeredThrough)) {
             return;
         }
@@ -114,7 +120,7 @@ public final class Merger {
             return;
         }
         if (tablet.isHome()) {
-            publisher.publishMerged(tablet);
+            publisher.publishIfDue(tablet);
         } else {
             offerer.offerMerged(tablet);
         }
@@ -199,8 +205,7 @@ public final class Merger {
                             encoder,
                             publisher,
                             tablet,
-                            Math.max(triggeredThrough, tablet.generations().sealedThrough()),
-                            this::isTriggered)
+                            Math.max(triggeredThrough, tablet.generations().sealedThrough()))
                     .run(worker, () -> {
                         state = Progress.State.COMMITTING;
                         worker.encoded();

@@ -6,7 +6,6 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
-import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.pack.UnmergedRows;
@@ -19,7 +18,6 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
 /**
@@ -35,7 +33,6 @@ final class Pass {
     private final Tenure tenure;
     private final Encoder reader;
     private final Publisher publisher;
-    private final BooleanSupplier triggered;
     private final Tablet tablet;
     private final List<Generation> generations;
     private final Queue<Piece> pieces;
@@ -51,11 +48,10 @@ final class Pass {
         }
     }
 
-    Pass(Tenure tenure, Encoder reader, Publisher publisher, Tablet tablet, long through, BooleanSupplier triggered) {
+    Pass(Tenure tenure, Encoder reader, Publisher publisher, Tablet tablet, long through) {
         this.tenure = tenure;
         this.reader = reader;
         this.publisher = publisher;
-        this.triggered = triggered;
         this.tablet = tablet;
         this.generations = new ArrayList<>();
         long bytes = 0;
@@ -133,26 +129,12 @@ final class Pass {
                 List.copyOf(files));
         long rows = files.stream().mapToLong(DataFile::rows).sum();
         UnmergedRows.requireAll(tablet.definition(), generations, rows);
-        var logged = new CompletableFuture<Void>();
         CompletableFuture<Void> stored = CompletableFuture.allOf(uploads.toArray(CompletableFuture[]::new));
-        CompletableFuture<Void> metadataReady =
-                tablet.isHome() ? publisher.publishAlong(tablet, merge, due, logged) : Futures.done();
-        return CompletableFuture.allOf(stored, metadataReady)
-                .thenCompose(_ -> {
-                    CompletableFuture<Void> committed = tenure.log()
-                            .commit(
-                                    new LogRecord.Merged(tablet.ref(), merge, upload),
-                                    triggered.getAsBoolean() ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER);
-                    logged.complete(null);
-                    return committed;
-                })
-                .whenComplete((_, failure) -> {
-                    if (failure != null) {
-                        logged.completeExceptionally(failure);
-                    } else {
-                        tenure.counters().increment(Counters.Count.PASSES);
-                        tenure.counters().add(Counters.Count.MERGED_ROWS, rows);
-                    }
+        return publisher
+                .commitMerge(tablet, new LogRecord.Merged(tablet.ref(), merge, upload), stored, due)
+                .thenRun(() -> {
+                    tenure.counters().increment(Counters.Count.PASSES);
+                    tenure.counters().add(Counters.Count.MERGED_ROWS, rows);
                 });
     }
 }

@@ -65,7 +65,10 @@ public final class Patrol {
      * fall due evenly however they were started, and a clock that jumps either way delays nothing.
      */
     private long periodOf(Tablet tablet, long millis) {
-        long age = tenure.settings().mergeAge().toMillis();
+        return periodOf(tablet, millis, tenure.settings().mergeAge().toMillis());
+    }
+
+    static long periodOf(Tablet tablet, long millis, long age) {
         return Math.floorDiv(
                 millis + Math.floorMod((tablet.definition().id().hashCode() * 0x9E3779B97F4A7C15L) >>> 8, age), age);
     }

@@ -3,19 +3,24 @@ package io.tidewater.core.merge;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.Counters;
+import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
+import io.tidewater.core.log.Uploads;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.Due;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
@@ -24,8 +29,14 @@ import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** Moves the base tables whose home is this shard, one version at a time for each (rule R9). */
+/**
+ * Moves the base tables whose home is this shard, one version at a time for each (rule R9). A version costs three times
+ * the requests of a merge, so background merges wait in the manifest until somebody asks, or several have gathered.
+ */
 public final class Publisher {
+    /** Past this a look-up gets the last version, as it would from a table whose commits are slow. */
+    private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(3);
+
     /** One table's commits in progress. */
     private static final class Line {
         final TreeMap<Merge, Merge> offered =
@@ -40,7 +51,12 @@ public final class Publisher {
     }
 
     /** What a version changes, besides the pointer, and when it is due. */
-    private record Change(List<Merge> added, @Nullable Schema schema, List<Long> otherUploads, Due due) {}
+    private record Change(
+            List<Merge> added,
+            @Nullable Schema schema,
+            List<Long> otherUploads,
+            Due due,
+            Function<String, CompletableFuture<Lake.Version>> build) {}
 
     private final Tenure tenure;
     private final Lake lake;
@@ -50,10 +66,63 @@ public final class Publisher {
     /** When each table's last checkpoint began. */
     private final Map<Tablet, Due> checkpoints = new WeakHashMap<>();
 
+    /** The generation of each tablet through which a checkpoint or a compaction is waiting for merges. */
+    private final Map<Tablet, Long> wanted = new WeakHashMap<>();
+
     public Publisher(Tenure tenure, Waiters waiters) {
         this.tenure = tenure;
         this.lake = tenure.env().lake();
         this.waiters = waiters;
+        new Unattended(tenure, this).start();
+    }
+
+    /** Sees to it that the tablet's generations through this one are published as soon as they are merged. */
+    public void want(Tablet tablet, long generation) {
+        if (generation > tablet.generations().retiredThrough()) {
+            wanted.merge(tablet, generation, Math::max);
+            if (tablet.isHome() && generation <= tablet.generations().mergedThrough()) {
+                publishMerged(tablet);
+            }
+        }
+    }
+
+    /** Completes once the base table has every merge that is committed now, unless it fails to, or takes long. */
+    public CompletableFuture<Void> catchUp(Tablet home) {
+        if (!home.isHome() || home.generations().merges().isEmpty() || causeOf(home) != null) {
+            return Futures.done();
+        }
+        long merged = home.generations().mergedThrough();
+        CompletableFuture<Void> published =
+                waiters.until(home, () -> home.generations().retiredThrough() >= merged || causeOf(home) != null);
+        Scheduler.Timer expiry = tenure.env().loop().schedule(LOOK_UP_PATIENCE, () -> published.complete(null));
+        publishMerged(home);
+        return published.whenComplete((_, _) -> expiry.cancel());
+    }
+
+    /** Whether merges of this tablet are on their way to the base table, or should be. */
+    boolean owesVersion(Tablet tablet) {
+        return lines.containsKey(tablet) || isDue(tablet, 0);
+    }
+
+    private ShardLog.Pace paceOf(Tablet tablet) {
+        return wanted.getOrDefault(tablet, 0L) > tablet.generations().mergedThrough()
+                ? ShardLog.Pace.NOW
+                : ShardLog.Pace.GATHER;
+    }
+
+    /** Called when the home has a new merge, or a new owner. */
+    void publishIfDue(Tablet home) {
+        if (isDue(home, 0)) {
+            publishMerged(home);
+        }
+    }
+
+    /** A look-up at the home cannot know of other tablets' merges, so only a table of one tablet waits. */
+    private boolean isDue(Tablet home, int moreMerges) {
+        return home.definition().tablets() > 1
+                || wanted.getOrDefault(home, 0L) > home.generations().retiredThrough()
+                || home.generations().merges().size() + moreMerges
+                        >= tenure.settings().mergesPerVersion();
     }
 
     /** Takes another tablet's committed merges, and completes once they are published or the table is dropped. */
@@ -78,13 +147,12 @@ public final class Publisher {
                                         List.of(),
                                         schema,
                                         List.of(),
-                                        tenure.dueNow(home.ref().table())),
-                                Futures::done,
-                                prefix -> lake.alter(
-                                        home.definition().withSchema(schema),
-                                        home.home().base(),
-                                        prefix,
-                                        now())));
+                                        tenure.dueNow(home.ref().table()),
+                                        prefix -> lake.alter(
+                                                home.definition().withSchema(schema),
+                                                home.home().base(),
+                                                prefix,
+                                                now()))));
     }
 
     /** Sees to it that every committed merge that the home knows of gets published. */
@@ -98,31 +166,38 @@ public final class Publisher {
             line.appendDue = false;
             List<Merge> merges = unpublished(home, line);
             CompletableFuture<Void> appended =
-                    merges.isEmpty() ? Futures.done() : append(home, merges, dueOf(home), Futures::done);
+                    merges.isEmpty() ? Futures.done() : commit(home, appending(home, merges, dueOf(home)));
             return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure));
         });
     }
 
     /**
-     * Publishes a merge of the home tablet along with its commit, if the table is not busy: the metadata goes up beside
-     * the data, and both records share a log object.
-     *
-     * @param logged completes when the merge's own record has been submitted, and fails if it never will be
-     * @return completes when that record should be submitted, which is once the metadata is stored or has failed
+     * Commits a merge once its files are {@code stored} (rule R8). If a version is due and the table is not busy, its
+     * metadata goes up beside those files, and both records share a log object. The merge never depends on the version.
      */
-    CompletableFuture<Void> publishAlong(Tablet home, Merge merge, Due due, CompletableFuture<Void> logged) {
-        if (lines.containsKey(home) || !home.generations().merges().isEmpty()) {
-            return Futures.done();
+    CompletableFuture<Void> commitMerge(
+            Tablet tablet, LogRecord.Merged record, CompletableFuture<Void> stored, Due due) {
+        if (!tablet.isHome() || lines.containsKey(tablet) || !isDue(tablet, 1)) {
+            return stored.thenCompose(_ -> tenure.log().commit(record, paceOf(tablet)));
         }
-        var ready = new CompletableFuture<Void>();
-        inTurn(
-                        home,
-                        () -> append(home, List.of(merge), due, () -> {
-                            ready.complete(null);
-                            return logged;
-                        }))
-                .whenComplete((_, _) -> ready.complete(null));
-        return ready;
+        var merges = new ArrayList<>(tablet.generations().merges());
+        merges.add(record.merge());
+        return inTurn(
+                tablet,
+                () -> tenure.uploads()
+                        .withLot(
+                                tablet.definition(),
+                                lot -> store(tablet, appending(tablet, merges, due), lot)
+                                        .handle((version, _) -> Optional.ofNullable(version))
+                                        .thenCombine(stored, (version, _) -> version)
+                                        .thenCompose(version -> {
+                                            CompletableFuture<Void> merged =
+                                                    tenure.log().commit(record, paceOf(tablet));
+                                            return version.map(ready -> swap(tablet, ready))
+                                                    .orElseGet(Futures::done)
+                                                    .exceptionally(_ -> null)
+                                                    .thenCompose(_ -> merged);
+                                        })));
     }
 
     CompletableFuture<Void> rewrite(Tablet home, Lake.Rewrite rewrite, long upload) {
@@ -134,9 +209,9 @@ public final class Publisher {
                                 List.of(),
                                 null,
                                 List.of(upload),
-                                tenure.dueNow(home.ref().table())),
-                        Futures::done,
-                        prefix -> rewrite.commit(home.definition(), home.home().base(), prefix, now())));
+                                tenure.dueNow(home.ref().table()),
+                                prefix -> rewrite.commit(
+                                        home.definition(), home.home().base(), prefix, now()))));
     }
 
     void checkpointBegins(Tablet tablet) {
@@ -169,6 +244,7 @@ public final class Publisher {
         } else {
             line.cause = tenure.report("publishing " + home.ref().table(), failure);
             line.appendDue = true;
+            waiters.changed(home);
             tenure.retry(line.failures++, () -> {
                 line.appendDue = false;
                 publishMerged(home);
@@ -187,46 +263,44 @@ public final class Publisher {
                 .toList();
     }
 
-    private CompletableFuture<Void> append(
-            Tablet home, List<Merge> merges, Due due, Supplier<CompletableFuture<Void>> gate) {
-        return commit(
-                home,
-                new Change(merges, null, List.of(), due),
-                gate,
+    private Change appending(Tablet home, List<Merge> merges, Due due) {
+        return new Change(
+                merges,
+                null,
+                List.of(),
+                due,
                 prefix -> lake.append(home.definition(), home.home().base(), merges, prefix, now()));
     }
 
-    /** Builds a version, stores it, passes the gate, and swaps the pointer. */
-    private CompletableFuture<Void> commit(
-            Tablet home,
-            Change change,
-            Supplier<CompletableFuture<Void>> gate,
-            Function<String, CompletableFuture<Lake.Version>> build) {
-        String parent = home.home().base().metadataKey();
+    private CompletableFuture<Void> commit(Tablet home, Change change) {
         return tenure.uploads()
                 .withLot(
-                        home.definition(),
-                        lot -> tenure.resume(build.apply(lot.keyPrefix())).thenCompose(version -> {
-                            var uploads = new ArrayList<>(change.otherUploads());
-                            uploads.add(lot.number());
-                            var record = new LogRecord.Published(
-                                    home.ref(),
-                                    parent,
-                                    version.base(),
-                                    change.added().stream()
-                                            .map(LogRecord.Span::of)
-                                            .toList(),
-                                    change.schema(),
-                                    version.obsolete(),
-                                    uploads);
-                            return tenure.upload(version.uploads(), change.due())
-                                    .thenCompose(_ -> gate.get())
-                                    .thenCompose(_ -> tenure.log().commit(record, waiters.paceFor(home)));
-                        }))
-                .thenRun(() -> {
-                    tenure.counters().increment(Counters.Count.PUBLISHES);
-                    waiters.changed(home);
-                });
+                        home.definition(), lot -> store(home, change, lot).thenCompose(version -> swap(home, version)));
+    }
+
+    /** Builds a version and stores it, and gives the record that would publish it. */
+    private CompletableFuture<LogRecord.Published> store(Tablet home, Change change, Uploads.Lot lot) {
+        String parent = home.home().base().metadataKey();
+        return tenure.resume(change.build().apply(lot.keyPrefix())).thenCompose(version -> {
+            var uploads = new ArrayList<>(change.otherUploads());
+            uploads.add(lot.number());
+            var record = new LogRecord.Published(
+                    home.ref(),
+                    parent,
+                    version.base(),
+                    change.added().stream().map(LogRecord.Span::of).toList(),
+                    change.schema(),
+                    version.obsolete(),
+                    uploads);
+            return tenure.upload(version.uploads(), change.due()).thenApply(_ -> record);
+        });
+    }
+
+    private CompletableFuture<Void> swap(Tablet home, LogRecord.Published version) {
+        return tenure.log().commit(version, waiters.paceFor(home)).thenRun(() -> {
+            tenure.counters().increment(Counters.Count.PUBLISHES);
+            waiters.changed(home);
+        });
     }
 
     private CompletableFuture<Void> inTurn(Tablet home, Supplier<CompletableFuture<Void>> commit) {

@@ -54,7 +54,7 @@ final class Arrears {
                         tablet.home().installedSchemas(),
                         tenure.failureOf(tablet).orElse("it waits for the shards of the table's other tablets"));
             }
-            if (retired < tablet.generations().sealedThrough()) {
+            if (retired < tablet.generations().sealedThrough() && !merger.isResting(tablet)) {
                 owe("merging " + tablet, retired, whyUnmerged(tablet, retired + 1));
             }
         }

@@ -99,6 +99,7 @@ final class CheckpointCalls {
                     if (own > tablet.generations().mergedThrough()) {
                         merger.trigger(tablet);
                     }
+                    publisher.want(tablet, own);
                     CompletableFuture<Void> woken =
                             waiters.until(tablet, () -> isPublished(tablet, call.generations()));
                     Scheduler.Timer expiry = tenure.env()
@@ -143,7 +144,9 @@ final class CheckpointCalls {
 
     private @Nullable Progress progressOf(Tablet tablet) {
         Generations rows = tablet.generations();
-        return rows.retiredThrough() == rows.sealedThrough() ? null : merger.progressOf(tablet, rows.sealedThrough());
+        return rows.retiredThrough() == rows.sealedThrough() || merger.isResting(tablet)
+                ? null
+                : merger.progressOf(tablet, rows.sealedThrough());
     }
 
     private static boolean wasSealed(Tablet tablet, List<Long> generations) {

@@ -105,7 +105,9 @@ final class TableCalls {
     }
 
     CompletableFuture<Reply> describe(TabletRef home) {
-        return lookup.confirmed(home).thenApply(views::table);
+        return lookup.confirmed(home)
+                .thenCompose(
+                        tablet -> publisher.catchUp(tablet).thenApply(_ -> views.table(lookup.existing(tablet.ref()))));
     }
 
     CompletableFuture<Reply> alter(Call.AlterTable call) {

@@ -198,6 +198,8 @@ class FencingTest {
         story.cluster.heal();
         story.world.runFor(story.cluster.settings().mergeAge().multipliedBy(2));
 
+        assertThat(story.tablet(0).generations().mergedThrough()).isOne();
+        assertThat(story.rowsInBase()).isEqualTo(5);
         assertThat(story.tablet(0).home().published()).containsExactly(1L);
     }
 

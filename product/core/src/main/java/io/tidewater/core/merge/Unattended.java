@@ -1,0 +1,68 @@
+package io.tidewater.core.merge;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.log.Tenure;
+import io.tidewater.core.manifest.Tablet;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/** Looks after base tables that nobody is asking for: publishes them now and then, and keeps their next commit quick. */
+final class Unattended {
+    private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(2);
+
+    /** A new owner of 2,500 tables has read their metadata in under a minute, at 100 requests a second. */
+    private static final int WARMED_AT_ONCE = 100;
+
+    private final Tenure tenure;
+    private final Publisher publisher;
+    private final Queue<Tablet> cold;
+    private long walkedAtMillis;
+
+    Unattended(Tenure tenure, Publisher publisher) {
+        this.tenure = tenure;
+        this.publisher = publisher;
+        this.cold = new ArrayDeque<>(tenure.manifest().tablets());
+        this.walkedAtMillis = tenure.env().loop().wallMillis();
+    }
+
+    void start() {
+        Duration interval =
+                Collections.min(List.of(LONGEST_INTERVAL, tenure.settings().mergeAge()));
+        // Not at once, since a takeover has more pressing reads.
+        tenure.after(interval, () -> tenure.repeat(interval, this::walk));
+    }
+
+    /** Each table has periods with a phase of its own, so tables fall due evenly and no time need be stored. */
+    private CompletableFuture<Void> walk() {
+        long now = tenure.env().loop().wallMillis();
+        long period =
+                tenure.settings().mergeAge().toMillis() * tenure.settings().mergesPerVersion();
+        for (Tablet tablet : tenure.manifest().tablets()) {
+            if (tablet.isHome()
+                    && !tablet.generations().merges().isEmpty()
+                    && Patrol.periodOf(tablet, walkedAtMillis, period) != Patrol.periodOf(tablet, now, period)) {
+                publisher.publishMerged(tablet);
+            }
+        }
+        walkedAtMillis = now;
+        warm();
+        return Futures.done();
+    }
+
+    private void warm() {
+        for (int warmed = 0; warmed < WARMED_AT_ONCE && !cold.isEmpty(); ) {
+            Tablet tablet = cold.remove();
+            if (tablet.isHome()
+                    && !tablet.isDropped()
+                    && (tablet.generations().unmergedBytes() > 0
+                            || !tablet.generations().merges().isEmpty())) {
+                tenure.env().lake().prefetch(tablet.home().base());
+                warmed++;
+            }
+        }
+    }
+}

@@ -1,0 +1,83 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static io.tidewater.simulator.scenario.Story.uploading;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.wire.Call;
+import io.tidewater.core.Counters.Count;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.lake.ToyLake;
+import io.tidewater.simulator.world.Fate;
+import java.time.Duration;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** Background merges wait for a reader, a checkpoint or their age before they get a version. */
+class LazyPublishingTest {
+    /** Every append is merged at once, and no version falls due by age while a test looks. */
+    @AutoClose
+    private final Story story = new Story(Story.hasty().mergeBytes(1).mergeAge(Duration.ofDays(1000)), 1);
+
+    private final Client.Writer writer = story.open("writer");
+
+    @Test
+    void sixMergesShareAVersion() {
+        merge(5);
+        assertThat(story.count(Count.PUBLISHES)).isZero();
+
+        merge(1);
+
+        assertThat(story.tablet(0).home().published()).containsExactly(6L);
+        assertThat(story.count(Count.PUBLISHES) - story.count(Count.REWRITES)).isOne();
+    }
+
+    @Test
+    void aLookUpFindsEveryMergeEvenAfterATakeover() {
+        merge(3);
+        story.restartOwner();
+        story.pass(20);
+        assertThat(story.tablet(0).home().published()).containsExactly(0L);
+
+        assertThat(story.rowsInBase()).isEqualTo(3);
+    }
+
+    @Test
+    void aCheckpointPublishesTheWaitingMergesInOneVersionWhetherOrNotItHasRowsOfItsOwn() {
+        merge(2);
+        assertThat(story.await(story.client.checkpoint(ORDERS)).published()).containsExactly(2L);
+        merge(2);
+        story.await(writer.append(1));
+
+        assertThat(story.await(story.client.checkpoint(ORDERS)).published()).containsExactly(5L);
+        assertThat(story.count(Count.PUBLISHES)).isEqualTo(2);
+    }
+
+    @Test
+    void aLookUpGetsTheLastVersionIfTheNextCannotBeStored() {
+        merge(1);
+        story.when(uploading(ToyLake.METADATA_SUFFIX), Fate.VANISHES);
+
+        assertThat(story.await(story.client.router().call(new Call.DescribeTable(ORDERS)))
+                        .receipt()
+                        .published())
+                .containsExactly(0L);
+    }
+
+    @Test
+    void aTableThatNobodyAsksForIsPublishedWithinSixMergeAges() {
+        try (var brisk = new Story(Story.hasty().mergeAge(Duration.ofSeconds(10)), 1)) {
+            brisk.write(1);
+            brisk.pass(10 + 60 + 5);
+
+            assertThat(brisk.tablet(0).home().published()).containsExactly(1L);
+        }
+    }
+
+    private void merge(int times) {
+        for (int time = 0; time < times; time++) {
+            story.await(writer.append(1));
+            story.pass(2);
+        }
+    }
+}
