@@ -20,12 +20,10 @@ import io.tidewater.client.routing.Transport;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
-import java.net.ServerSocket;
-import java.net.Socket;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -40,7 +38,6 @@ class TidewaterOverHttpTest {
             .addRow("x".repeat(1 << 20))
             .build();
 
-    private final List<HttpExchange> calls = new CopyOnWriteArrayList<>();
     private HttpServer server;
     private String url;
 
@@ -48,11 +45,6 @@ class TidewaterOverHttpTest {
     void startNode() throws IOException {
         server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         url = "http://127.0.0.1:" + server.getAddress().getPort();
-        server.createContext("/v1/calls", exchange -> {
-            calls.add(exchange);
-            exchange.getRequestBody().readAllBytes();
-            respond(exchange, 200, Wire.CBOR.writeValueAsBytes(new Wire.Response(List.of(routes()))));
-        });
         server.start();
     }
 
@@ -81,17 +73,11 @@ class TidewaterOverHttpTest {
         return writer;
     }
 
-    @Test
-    void sendsItsHeadersAndReusesTheConnection() {
-        try (var transport = new HttpTransport(HttpOptions.defaults().withToken("secret"))) {
-            assertThat(transport.send(url, STATUS).join()).containsExactly(routes());
-            transport.send(url, STATUS).join();
-        }
-
-        assertThat(calls.get(0).getRequestHeaders().getFirst("Authorization")).isEqualTo("Bearer secret");
-        assertThat(calls.get(0).getRequestHeaders().getFirst("Tidewater-Routing"))
-                .isEqualTo("direct");
-        assertThat(calls.get(1).getRemoteAddress()).isEqualTo(calls.get(0).getRemoteAddress());
+    /** Only its scans reach the server. */
+    private Tidewater connect() {
+        return Tidewater.builder(url)
+                .wrapTransport(wire -> (address, calls) -> CompletableFuture.completedFuture(List.of(routes())))
+                .build();
     }
 
     @Test
@@ -107,26 +93,6 @@ class TidewaterOverHttpTest {
     }
 
     @Test
-    void aSilentRequestHoldsUpNoOtherAndCancellingItClosesItsConnection() throws IOException {
-        try (var frozen = new ServerSocket(0, 10, InetAddress.getLoopbackAddress());
-                var transport = new HttpTransport(HttpOptions.defaults())) {
-            String address = "http://127.0.0.1:" + frozen.getLocalPort();
-            var first = transport.send(address, STATUS);
-            try (Socket firstSocket = frozen.accept()) {
-                assertThat(firstSocket.getInputStream().read()).isEqualTo('P');
-                var second = transport.send(address, STATUS);
-                frozen.accept().close();
-                assertThatThrownBy(second::join).cause().hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
-
-                first.cancel(false);
-                assertThat(firstSocket.getInputStream().readAllBytes())
-                        .asString(StandardCharsets.UTF_8)
-                        .startsWith("OST /v1/calls");
-            }
-        }
-    }
-
-    @Test
     void aScanOutlastsAProxysErrorAndStreamsMoreThanItBuffers() {
         var attempts = new AtomicInteger();
         server.createContext(SCAN, exchange -> {
@@ -137,7 +103,7 @@ class TidewaterOverHttpTest {
                 exchange.close();
             }
         });
-        try (var tidewater = Tidewater.connect(url)) {
+        try (var tidewater = connect()) {
             assertThat(tidewater.scan("web.clicks").count()).isEqualTo(40);
         }
     }
@@ -148,7 +114,7 @@ class TidewaterOverHttpTest {
             beginScan(exchange, 2);
             exchange.close();
         });
-        try (var tidewater = Tidewater.connect(url)) {
+        try (var tidewater = connect()) {
             assertThatThrownBy(tidewater.scan("web.clicks")::readAll).hasMessageContaining("cut off after 2 rows");
         }
     }
@@ -161,7 +127,7 @@ class TidewaterOverHttpTest {
                         exchange,
                         404,
                         Wire.JSON.writeValueAsBytes(Reply.Failure.of(ErrorCode.NO_SUCH_TABLE, "no table"))));
-        try (var tidewater = Tidewater.connect(url)) {
+        try (var tidewater = connect()) {
             assertThatThrownBy(() -> tidewater.scan("web.clicks"))
                     .hasFieldOrPropertyWithValue("code", ErrorCode.NO_SUCH_TABLE);
         }

@@ -79,6 +79,7 @@ final class Exposure {
         return HttpOptions.defaults()
                 .withToken(tokens == null ? null : tokens.nodeToken())
                 .withCaFile(settings.find(Options.TLS_CA).orElse(null))
+                .withHeader("Tidewater-Routing", "direct")
                 .withHeader("Tidewater-Node", address);
     }
 

@@ -5,6 +5,9 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
+import io.tidewater.core.connection.Budget;
+import io.tidewater.core.connection.PeerLinks;
+import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.pack.GenerationReader;
@@ -12,10 +15,10 @@ import io.tidewater.formats.RowFormats;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.server.cache.DiskPackCache;
 import io.tidewater.server.calls.CallsApi;
+import io.tidewater.server.calls.ConnectApi;
 import io.tidewater.server.calls.Gateway;
 import io.tidewater.server.catalog.CatalogApi;
 import io.tidewater.server.console.Console;
-import io.tidewater.server.http.Admission;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Dispatch;
@@ -84,7 +87,9 @@ public final class NodeServer implements AutoCloseable {
         var listener = own(new HttpListener(exposure.socket(), exposure.tls(), threads.eventLoops(), connections));
         address = exposure.address(listener.port());
         var cache = own(openCache(settings, address));
-        var peers = own(new HttpTransport(exposure.towardsPeers(address)));
+        var peers = new PeerLinks(
+                own(new HttpTransport(exposure.towardsPeers(address))),
+                own(new HttpTransport(exposure.towardsPeers(address))));
         var store = new RetryingStore(s3.bucket(ShardStriping.INSTANCE), threads.store());
         var lake = new IcebergLake(
                 store,
@@ -109,16 +114,19 @@ public final class NodeServer implements AutoCloseable {
         node.onRush(threads.newRushListener());
         node.start().join();
 
-        var admission = new Admission(settings.get(Options.REQUEST_MEMORY), settings.get(Options.WAITING_REQUESTS));
+        var budget = new Budget(settings.get(Options.REQUEST_MEMORY), settings.get(Options.WAITING_REQUESTS));
+        var port = new Sessions.Port(
+                address, node.routes(), budget, Budget.forPeers(), threads.bulk(), Sessions.ALLOWANCE_BYTES);
         var metrics = new Metrics(address);
         metrics.watch(node.counters());
         metrics.watch(store::counts);
         metrics.watch(cache);
-        metrics.watch(connections, admission);
+        metrics.watch(connections, budget);
 
         var gateway = new Gateway(node, metrics.latencies(), threads.decoding());
         var client = new ClientLogic(gateway, threads.loop());
         var generations = new GenerationReader(store, cache, lake.blocks(), threads.bulk());
+        endpoints.add(new ConnectApi(gateway::serviceFor, port).endpoint());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
         endpoints.add(
                 new ScanApi(client, new PinnedVersions(client, store), lake, generations, threads.scans()).endpoint());
@@ -129,7 +137,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new MonitoringApi(address, gateway::status, metrics, threads.store()).endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
-        listener.serve(new Dispatch(endpoints, exposure.gate(address), admission));
+        listener.serve(new Dispatch(endpoints, exposure.gate(address), budget));
         threads.hurryLoops();
 
         // The port closes before what its last requests need, and after the drain, during which it still redirects.

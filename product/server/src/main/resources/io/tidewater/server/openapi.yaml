@@ -25,6 +25,16 @@ paths:
             application/json: {schema: {$ref: '#/components/schemas/Response'}}
             application/cbor: {schema: {$ref: '#/components/schemas/Response'}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/connect:
+    get:
+      operationId: connect
+      summary: Becomes a WebSocket that carries calls, each with a reply of its own. See docs/connection.md.
+      parameters:
+        - {name: encoding, in: query, schema: {enum: [cbor, json]}}
+        - {name: Tidewater-Routing, in: header, schema: {enum: [direct]}}
+      responses:
+        '101': {description: The connection is a WebSocket}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/tables:
     get:
       operationId: listTables

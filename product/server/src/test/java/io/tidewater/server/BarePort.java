@@ -2,8 +2,8 @@ package io.tidewater.server;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.core.connection.Budget;
 import io.tidewater.server.access.Gate;
-import io.tidewater.server.http.Admission;
 import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Dispatch;
 import io.tidewater.server.http.Endpoint;
@@ -28,7 +28,7 @@ final class BarePort implements AutoCloseable {
 
     BarePort(int loops, Connections connections, Gate gate, Endpoint... endpoints) {
         listener = new HttpListener(new InetSocketAddress(LOOPBACK, 0), null, loops, connections);
-        listener.serve(new Dispatch(List.of(endpoints), gate, new Admission(1 << 20, 100)));
+        listener.serve(new Dispatch(List.of(endpoints), gate, new Budget(1 << 20, 100)));
     }
 
     Socket connect() throws IOException {

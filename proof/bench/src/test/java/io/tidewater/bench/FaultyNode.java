@@ -1,11 +1,22 @@
 package io.tidewater.bench;
 
-import com.sun.net.httpserver.HttpExchange;
-import com.sun.net.httpserver.HttpServer;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.api.wire.Wire;
-import java.io.IOException;
+import io.tidewater.client.http.HttpOptions;
+import io.tidewater.client.http.HttpTransport;
+import io.tidewater.core.connection.Budget;
+import io.tidewater.core.connection.RouteFeed;
+import io.tidewater.core.connection.Service;
+import io.tidewater.core.connection.Sessions;
+import io.tidewater.server.access.Gate;
+import io.tidewater.server.calls.ConnectApi;
+import io.tidewater.server.http.Answer;
+import io.tidewater.server.http.Connections;
+import io.tidewater.server.http.Dispatch;
+import io.tidewater.server.http.Endpoint;
+import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.Handler;
+import io.tidewater.server.http.HttpListener;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.URI;
@@ -13,16 +24,16 @@ import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
 import java.net.http.HttpResponse;
 import java.util.List;
-import java.util.concurrent.Executors;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
-import java.util.stream.IntStream;
 
 /** A deliberately broken server: a real node behind a proxy that changes its calls and replies. */
-final class FaultyNode implements AutoCloseable {
-    private static final String CALLS = "/v1/calls";
-
-    private final HttpServer server;
+final class FaultyNode implements Service, AutoCloseable {
+    private final HttpListener port = new HttpListener(
+            new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), null, 1, new Connections(1000));
+    private final HttpTransport transport = new HttpTransport(HttpOptions.defaults());
     private final HttpClient http =
             HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build();
     private final String nodeUrl;
@@ -30,64 +41,49 @@ final class FaultyNode implements AutoCloseable {
     private final BiFunction<Call<?>, Reply, Reply> changeReply;
 
     /** {@code changeReply} is given each call as the client sent it. */
-    FaultyNode(String nodeUrl, UnaryOperator<Call<?>> changeCall, BiFunction<Call<?>, Reply, Reply> changeReply)
-            throws IOException {
+    FaultyNode(String nodeUrl, UnaryOperator<Call<?>> changeCall, BiFunction<Call<?>, Reply, Reply> changeReply) {
         this.changeCall = changeCall;
         this.changeReply = changeReply;
         this.nodeUrl = nodeUrl;
-        server = HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 1024, "/", this::relay);
-        server.setExecutor(Executors.newVirtualThreadPerTaskExecutor());
-        server.start();
+        var budget = new Budget(1 << 30, 100_000);
+        var calls = new ConnectApi(
+                (_, _) -> this,
+                new Sessions.Port(url(), new RouteFeed(), budget, budget, Runnable::run, Sessions.ALLOWANCE_BYTES));
+        var scans = Endpoint.of("POST", "/v1/tables/{table}/scan", Handler.waiting(this::scan));
+        port.serve(new Dispatch(List.of(calls.endpoint(), scans), Gate.forLoopback(url()), budget));
     }
 
     String url() {
-        return "http://127.0.0.1:" + server.getAddress().getPort();
+        return "http://127.0.0.1:" + port.port();
     }
 
-    private void relay(HttpExchange exchange) throws IOException {
-        try (exchange) {
-            byte[] body = exchange.getRequestBody().readAllBytes();
-            String type = exchange.getRequestHeaders().getFirst("Content-Type");
-            if (exchange.getRequestURI().getPath().equals(CALLS) && type.equals("application/cbor")) {
-                respond(exchange, 200, type, tamper(body, type));
-            } else {
-                HttpResponse<byte[]> response = post(exchange.getRequestURI().getRawPath(), type, body);
-                String responseType =
-                        response.headers().firstValue("Content-Type").orElseThrow();
-                respond(exchange, response.statusCode(), responseType, response.body());
-            }
-        }
+    @Override
+    public void check(Call<?> call) {}
+
+    @Override
+    public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
+        return () -> transport
+                .send(nodeUrl, List.of(changeCall.apply(call)))
+                .thenApply(replies -> changeReply.apply(call, replies.getFirst()));
     }
 
-    private byte[] tamper(byte[] body, String type) throws IOException {
-        List<Call<?>> calls = Wire.CBOR.readValue(body, Wire.Request.class).calls();
-        byte[] changed = Wire.CBOR.writeValueAsBytes(
-                new Wire.Request(calls.stream().map(changeCall).toList()));
-        List<Reply> replies = Wire.CBOR
-                .readValue(post(CALLS, type, changed).body(), Wire.Response.class)
-                .replies();
-        return Wire.CBOR.writeValueAsBytes(new Wire.Response(IntStream.range(0, calls.size())
-                .mapToObj(i -> changeReply.apply(calls.get(i), replies.get(i)))
-                .toList()));
-    }
-
-    private HttpResponse<byte[]> post(String path, String type, byte[] body) {
-        var request = HttpRequest.newBuilder(URI.create(nodeUrl + path))
-                .header("Content-Type", type)
-                .POST(HttpRequest.BodyPublishers.ofByteArray(body))
+    private Answer scan(Exchange exchange) {
+        var request = HttpRequest.newBuilder(URI.create(
+                        nodeUrl + "/v1/tables/" + exchange.parameters().table() + "/scan"))
+                .POST(HttpRequest.BodyPublishers.ofByteArray(exchange.takeBody()))
                 .build();
-        return http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
-    }
-
-    private static void respond(HttpExchange exchange, int status, String type, byte[] body) throws IOException {
-        exchange.getResponseHeaders().set("Content-Type", type);
-        exchange.sendResponseHeaders(status, body.length);
-        exchange.getResponseBody().write(body);
+        HttpResponse<byte[]> response =
+                http.sendAsync(request, HttpResponse.BodyHandlers.ofByteArray()).join();
+        return new Answer(
+                response.statusCode(),
+                response.headers().firstValue("Content-Type").orElseThrow(),
+                response.body());
     }
 
     @Override
     public void close() {
-        server.stop(0);
+        port.close();
+        transport.close();
         http.shutdownNow();
     }
 }

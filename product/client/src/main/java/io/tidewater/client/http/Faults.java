@@ -1,6 +1,5 @@
 package io.tidewater.client.http;
 
-import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpResponse;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -36,7 +35,7 @@ final class Faults {
 
     /** A node explains a refusal in the body. Anything else comes from a proxy, or from some other server. */
     static TidewaterException ofResponse(String address, HttpResponse head, byte[] body) {
-        if (parse(head, body) instanceof Reply.Failure failure && failure.code() != null) {
+        if (parse(body) instanceof Reply.Failure failure && failure.code() != null) {
             return failure.toException();
         }
         int status = head.status().code();
@@ -50,10 +49,10 @@ final class Faults {
         return new TidewaterException(code, address + " answered HTTP " + head.status() + ", not as a Tidewater node");
     }
 
-    private static @Nullable Reply parse(HttpResponse head, byte[] body) {
-        boolean cbor = head.headers().get(HttpHeaderNames.CONTENT_TYPE, "").startsWith(HttpTransport.CBOR);
+    private static @Nullable Reply parse(byte[] body) {
+
         try {
-            return (cbor ? Wire.CBOR : Wire.JSON).readValue(body, Reply.class);
+            return Wire.JSON.readValue(body, Reply.class);
         } catch (IOException notAReply) {
             return null;
         }

@@ -1,11 +1,11 @@
 package io.tidewater.client.http;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import io.netty.buffer.Unpooled;
 import io.netty.handler.codec.http.DefaultFullHttpRequest;
 import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaderNames;
+import io.netty.handler.codec.http.HttpHeaderValues;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpVersion;
@@ -15,31 +15,26 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
+import io.tidewater.client.link.Links;
 import io.tidewater.client.routing.Transport;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * Carries calls as CBOR over HTTP/1.1. An instance has connections of its own but shares its thread with others, so a
+ * Carries calls over one WebSocket to each node. An instance has connections of its own but shares its thread with others, so a
  * process can hold thousands. Thread-safe.
  */
 public final class HttpTransport implements Transport, AutoCloseable {
-    static final String CBOR = "application/cbor";
-    private static final String JSON = "application/json";
 
-    private final LoopScheduler scheduler = new LoopScheduler();
-    private final HttpOptions options;
+    private final LoopScheduler scheduler = LoopScheduler.shared();
+
     private final HttpHeaders headers = new DefaultHttpHeaders();
-    private final Map<String, NodeConnections> nodes = new HashMap<>();
-    private @Nullable Tls tls;
-    private boolean closed;
+    private final Sockets sockets;
+    private final Links links;
+    private final Requests requests;
 
     public HttpTransport(HttpOptions options) {
-        this.options = options;
-        headers.set("Tidewater-Routing", "direct");
+
         options.headers().forEach(headers::set);
         String token = options.token();
         if (token != null) {
@@ -48,9 +43,9 @@ public final class HttpTransport implements Transport, AutoCloseable {
             }
             headers.set(HttpHeaderNames.AUTHORIZATION, "Bearer " + token);
         }
-        if (options.caFile() != null) {
-            tls = new Tls(options.caFile());
-        }
+        sockets = new Sockets(scheduler.loop(), options.caFile());
+        links = new Links((address, receiver) -> new NodeSocket(address, sockets, headers, receiver), scheduler);
+        requests = new Requests(sockets);
     }
 
     /**
@@ -73,46 +68,33 @@ public final class HttpTransport implements Transport, AutoCloseable {
 
     @Override
     public CompletableFuture<List<Reply>> send(String address, List<Call<?>> calls) {
-        var exchange = new CallExchange(address);
-        exchange.replies.whenComplete((replies, thrown) -> {
-            if (thrown != null) {
-                scheduler.execute(exchange::abort);
-            }
-        });
-        scheduler.execute(() -> post(address, "/v1/calls", CBOR, Wire.CBOR, new Wire.Request(calls), exchange));
-        return exchange.replies;
+        return links.send(address, calls);
+    }
+
+    @Override
+    public void watch(Watcher watcher) {
+        links.watch(watcher);
     }
 
     /** Posts {@code body} as JSON, once, and streams the response. */
     public Download download(String address, String path, Object body) {
         var download = new Download(address, scheduler);
-        scheduler.execute(() -> post(address, path, JSON, Wire.JSON, body, download.exchange()));
+        scheduler.execute(() -> post(address, path, body, download.exchange()));
         return download;
     }
 
-    private void post(String address, String path, String type, ObjectMapper mapper, Object body, Exchange exchange) {
-        if (closed) {
-            exchange.onFailure(new TidewaterException(ErrorCode.UNAVAILABLE, "the client is closed"));
-            return;
-        }
+    private void post(String address, String path, Object body, Exchange exchange) {
         try {
-            NodeConnections node = nodes.computeIfAbsent(address, this::connectionsTo);
-            if (!(body instanceof Wire.Request sent
-                    && sent.calls().stream().allMatch(Call.GetRoutes.class::isInstance))) {
-                node.keepOne();
-            }
-            byte[] bytes = mapper.writeValueAsBytes(body);
+            var endpoint = Endpoint.parse(address);
+            byte[] bytes = Wire.JSON.writeValueAsBytes(body);
             var request = new DefaultFullHttpRequest(
-                    HttpVersion.HTTP_1_1,
-                    HttpMethod.POST,
-                    node.endpoint().basePath() + path,
-                    Unpooled.wrappedBuffer(bytes));
+                    HttpVersion.HTTP_1_1, HttpMethod.POST, endpoint.basePath() + path, Unpooled.wrappedBuffer(bytes));
             request.headers()
                     .set(headers)
-                    .set(HttpHeaderNames.HOST, node.endpoint().authority())
-                    .set(HttpHeaderNames.CONTENT_TYPE, type)
+                    .set(HttpHeaderNames.HOST, endpoint.authority())
+                    .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                     .setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);
-            node.begin(request, exchange);
+            requests.begin(address, endpoint, request, exchange);
         } catch (JsonProcessingException unencodable) {
             exchange.onFailure(
                     new TidewaterException(ErrorCode.BAD_REQUEST, unencodable.getOriginalMessage(), unencodable));
@@ -121,20 +103,10 @@ public final class HttpTransport implements Transport, AutoCloseable {
         }
     }
 
-    private NodeConnections connectionsTo(String address) {
-        var endpoint = Endpoint.parse(address);
-        if (endpoint.secure() && tls == null) {
-            tls = new Tls(options.caFile());
-        }
-        return new NodeConnections(address, endpoint, scheduler.loop(), endpoint.secure() ? tls : null);
-    }
-
     /** Drops every connection at once. Requests under way fail, with their outcome unknown. */
     @Override
     public void close() {
-        scheduler.execute(() -> {
-            closed = true;
-            nodes.values().forEach(NodeConnections::close);
-        });
+        links.close();
+        scheduler.execute(sockets::close);
     }
 }

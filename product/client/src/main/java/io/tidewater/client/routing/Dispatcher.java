@@ -2,15 +2,12 @@ package io.tidewater.client.routing;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.frame.Frame;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import java.time.Duration;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.Comparator;
 import java.util.HashMap;
-import java.util.LinkedHashMap;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
@@ -18,273 +15,254 @@ import java.util.Objects;
 import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
-/**
- * The retry rules for routed calls. Every unanswered call is in one {@link Group}, and leaves it when the group's
- * request or pause ends, or as soon as the call's shard is known to have another owner. Runs on the scheduler only.
- */
-final class Dispatcher implements RouteFinder.Listener {
+/** Where each call goes, and when it goes again. docs/connection.md has the rules. Runs on the scheduler only. */
+@SuppressWarnings("UndefinedEquals") // Futures are compared by identity.
+final class Dispatcher implements Transport.Watcher {
     /** A hand-over takes one hint, or two if this router is far behind. More suggest nodes that disagree. */
     private static final int HINTS_FOLLOWED_AT_ONCE = 2;
 
-    private final Inquiry.Context context;
+    private final Transport transport;
     private final Scheduler scheduler;
+    private final Nodes nodes;
+    private final boolean relayed;
     private final RouteTable table = new RouteTable();
-    private final RouteFinder finder;
-    private final Set<Group> groups = new LinkedHashSet<>();
-    private final Set<Group> inDoubt = new LinkedHashSet<>();
+    private final RouteSearch search;
 
-    /** New calls join the pause of a node that failed, so that it gets one retry per router, not one per call. */
-    private final Map<@Nullable String, Group> resting = new HashMap<>();
+    /** In the order in which they were made, which is the order in which those that move together are sent. */
+    private final Set<Pending> calls = new LinkedHashSet<>();
 
-    Dispatcher(Transport transport, Scheduler scheduler, RouterOptions options, Nodes nodes) {
-        this.context = new Inquiry.Context(
-                transport, scheduler, options, nodes, new Patience(scheduler, options.doubtAfter()), this::doubts);
+    /** Calls wait out the pause of a node that failed, so that it gets one new connection and not one for each call. */
+    private final Map<String, Scheduler.Timer> resting = new HashMap<>();
+
+    Dispatcher(Transport transport, Scheduler scheduler, Nodes nodes, boolean relayed) {
+        this.transport = transport;
         this.scheduler = scheduler;
-        this.finder = new RouteFinder(context, table, this);
+        this.nodes = nodes;
+        this.relayed = relayed;
+        this.search = new RouteSearch(this, transport, scheduler, nodes);
     }
 
-    Inquiry.Context context() {
-        return context;
-    }
-
-    void dispatch(List<Pending> calls) {
-        var ordered = new ArrayList<>(calls);
-        ordered.sort(Comparator.comparingLong(pending -> pending.order));
-        Map<String, List<Pending>> byOwner = new LinkedHashMap<>();
-        for (Pending pending : ordered) {
-            if (pending.result.isDone()) {
-                continue;
-            }
-            String owner = table.ownerOf(pending.position);
-            if (owner == null || resting.containsKey(owner)) {
-                resting.computeIfAbsent(owner, none -> doubt(open(null))).add(pending);
-            } else {
-                byOwner.computeIfAbsent(owner, any -> new ArrayList<>()).add(pending);
-            }
+    void add(Pending pending) {
+        if (!pending.result.isDone()) {
+            calls.add(pending);
+            place(pending);
         }
-        byOwner.forEach((owner, owned) -> Requests.divide(owned).forEach(request -> send(owner, request)));
-        finder.look();
     }
 
-    private void send(String address, List<Pending> members) {
-        Group group = open(address);
-        List<Call<?>> calls = new ArrayList<>(members.size());
-        for (Pending pending : members) {
-            group.add(pending);
-            calls.add(pending.call);
-        }
-        var request = Requests.send(context.transport(), address, calls);
-        long sentNanos = scheduler.nanoTime();
-        group.request = request;
-        group.timer = scheduler.schedule(context.patience().doubtAfter(), () -> unanswered(group, address));
-        request.whenCompleteAsync(
-                (replies, thrown) -> {
-                    if (!groups.contains(group)) {
-                        return;
-                    }
-                    TidewaterException fault = Requests.faultOf(address, calls.size(), replies, thrown);
-                    if (fault == null) {
-                        context.patience().answered(sentNanos, calls.get(0));
-                        answered(group, address, members, replies);
-                    } else {
-                        failed(group, address, fault);
-                    }
-                },
-                scheduler);
+    void withdraw(Pending pending) {
+        calls.remove(pending);
+        pending.stop();
     }
 
-    /** The owner may be slow or frozen, and only the other nodes can tell. The request stays open meanwhile. */
-    private void unanswered(Group group, String address) {
-        long waitMillis = 0;
-        int timeouts = 0;
-        for (Pending pending : group.calls) {
-            waitMillis = Math.max(waitMillis, Requests.waitMillis(pending.call));
-            timeouts = Math.max(timeouts, pending.timeouts);
-        }
-        // The limit grows, so that a large request on a slow link gets through in the end, and a slow node is not sent
-        // everything twice.
-        Duration usual = context.options().requestTimeout();
-        Duration limit = Collections.max(List.of(
-                usual.multipliedBy(1L << Math.min(timeouts, 3)),
-                context.patience().stretch(usual)));
-        group.timer = scheduler.schedule(limit.plusMillis(waitMillis), () -> {
-            group.calls.forEach(pending -> pending.timeouts++);
-            failed(group, address, new TidewaterException(ErrorCode.UNAVAILABLE, address + " did not answer"));
-        });
-        doubt(group);
-        finder.look();
+    void failAll(TidewaterException cause) {
+        search.stop();
+        List.copyOf(calls).forEach(pending -> fail(pending, cause));
     }
 
-    private void failed(Group group, String address, TidewaterException fault) {
-        List<Pending> calls = close(group);
-        if (!fault.code().retryable()) {
-            calls.forEach(pending -> pending.result.completeExceptionally(fault));
-            return;
-        }
-        if (!resting.containsKey(address)) {
-            int failures = context.nodes().failed(address, fault);
-            resting.put(address, doubt(pause(address, Backoff.RETRY.after(failures, scheduler.random()))));
-        }
-        dispatch(calls);
-        calls.forEach(pending -> report(pending, fault));
+    /** No node will tell this client the routes. */
+    void failUnrouted(TidewaterException cause) {
+        calls.stream().filter(pending -> pending.target == null).toList().forEach(pending -> fail(pending, cause));
     }
 
-    private void answered(Group group, String address, List<Pending> members, List<Reply> replies) {
-        context.nodes().answered(address);
-        Map<Pending, Reply> answers = new LinkedHashMap<>();
-        Map<Pending, Reply.Failure> refusals = new LinkedHashMap<>();
-        for (int i = 0; i < members.size(); i++) {
-            Pending pending = members.get(i);
-            if (group.calls.contains(pending)) {
-                Reply reply = Requests.checked(pending.call, replies.get(i));
-                if (reply instanceof Reply.Failure failure && failure.code().retryable()) {
-                    refusals.put(pending, failure);
-                } else {
-                    answers.put(pending, reply);
+    @Override
+    public void changed(String address, Transport.Health health) {
+        nodes.changed(address, health);
+        if (health == Transport.Health.UP || health == Transport.Health.SILENT) {
+            reconsider(Duration.ZERO);
+        }
+    }
+
+    @Override
+    public void learned(@Nullable String greeter, Reply.Routes routes) {
+        nodes.learn(routes.nodes());
+        if (table.learnAll(routes.routes())) {
+            for (Pending pending : calls) {
+                // The node that has just said this passes these calls on by the same routes.
+                if (pending.attempt != null && Objects.equals(pending.target, greeter) && mayBeRelayed(pending)) {
+                    pending.owner = ownerOf(pending);
                 }
             }
+            reconsider(Duration.ZERO);
         }
-        close(group);
-        if (!refusals.isEmpty()) {
-            retry(address, refusals);
-        }
-        answers.forEach((pending, reply) -> {
-            if (reply instanceof Reply.Failure failure) {
-                pending.result.completeExceptionally(failure.toException());
-            } else {
-                pending.result.complete(reply);
-            }
-        });
     }
 
-    /** Calls that were refused together pause together, so that they come back as one request and in order. */
-    private void retry(String address, Map<Pending, Reply.Failure> refusals) {
-        boolean learned = false;
-        for (Reply.Failure refusal : refusals.values()) {
-            learned |= refusal.route() != null && table.learn(refusal.route());
+    /** The nodes at which calls are stuck that a new route might free, with null for calls that have no owner. */
+    Set<@Nullable String> stuckAt() {
+        Set<@Nullable String> stuck = new HashSet<>();
+        calls.stream().filter(this::isStuck).forEach(pending -> stuck.add(pending.target));
+        return stuck;
+    }
+
+    private boolean isStuck(Pending pending) {
+        return pending.position != Pending.ANYWHERE
+                && (pending.target == null || pending.misdirected || nodes.isTroubled(pending.target));
+    }
+
+    private @Nullable String ownerOf(Pending pending) {
+        return pending.position == Pending.ANYWHERE ? null : table.ownerOf(pending.position);
+    }
+
+    private boolean mayBeRelayed(Pending pending) {
+        return pending.position == Pending.ANYWHERE || (relayed && !pending.straight && Frame.isRelayed(pending.call));
+    }
+
+    /** A handshake costs more than all of a checkpoint's calls, so a connection that is there is the one to use. */
+    private @Nullable String targetFor(Pending pending) {
+        String owner = pending.owner;
+        boolean straight = !mayBeRelayed(pending)
+                || (owner != null
+                        && (nodes.isConnected(owner) || (!nodes.hasConnection() && !nodes.isTroubled(owner))));
+        return straight ? owner : nodes.choose(Set.of(), scheduler.random());
+    }
+
+    private void place(Pending pending) {
+        pending.stop();
+        if (pending.result.isDone()) {
+            return;
         }
-        List<Pending> now = learned ? takeMisplaced() : new ArrayList<>();
-        List<Pending> later = new ArrayList<>();
-        int attempts = 0;
-        long askedMillis = 0;
-        boolean ownerUnknown = false;
-        for (var entry : refusals.entrySet()) {
-            Pending pending = entry.getKey();
-            Reply.Failure refusal = entry.getValue();
-            boolean moved = !address.equals(table.ownerOf(pending.position));
-            if (++pending.refusals <= HINTS_FOLLOWED_AT_ONCE && moved) {
-                now.add(pending);
-                continue;
+        noteOwner(pending);
+        String target = targetFor(pending);
+        pending.target = target;
+        if (target != null && !resting.containsKey(target)) {
+            var attempt = Replies.ask(transport, target, pending.call);
+            pending.attempt = attempt;
+            attempt.whenCompleteAsync(
+                    (replies, thrown) -> {
+                        if (attempt.equals(pending.attempt)) {
+                            pending.attempt = null;
+                            ended(pending, target, replies, thrown);
+                        }
+                    },
+                    scheduler);
+        }
+        if (isStuck(pending)) {
+            search.start();
+        }
+    }
+
+    /** Returns whether it has changed. */
+    private boolean noteOwner(Pending pending) {
+        String owner = ownerOf(pending);
+        if (Objects.equals(owner, pending.owner)) {
+            return false;
+        }
+        pending.owner = owner;
+        pending.straight = false;
+        pending.misdirected = false;
+        return true;
+    }
+
+    private void ended(Pending pending, String target, @Nullable List<Reply> replies, @Nullable Throwable thrown) {
+        if (thrown != null) {
+            broke(pending, target, TidewaterException.from(thrown));
+            return;
+        }
+        nodes.answered(target);
+        Reply reply = Replies.checked(pending.call, replies);
+        if (!(reply instanceof Reply.Failure failure)) {
+            calls.remove(pending);
+            pending.result.complete(reply);
+        } else if (failure.code().retryable()) {
+            refused(pending, target, failure);
+        } else {
+            fail(pending, failure.toException());
+        }
+    }
+
+    private void broke(Pending pending, String target, TidewaterException fault) {
+        if (!fault.code().retryable()) {
+            fail(pending, fault);
+            return;
+        }
+        resting.computeIfAbsent(
+                target,
+                any -> scheduler.schedule(Backoff.RETRY.after(nodes.failed(target, fault), scheduler.random()), () -> {
+                    resting.remove(target);
+                    reconsider(Duration.ZERO);
+                }));
+        pending.straight = false;
+        report(pending, fault);
+        place(pending);
+    }
+
+    private void refused(Pending pending, String target, Reply.Failure refusal) {
+        report(pending, refusal.toException());
+        pending.refusals++;
+        if (refusal.route() != null && table.learn(refusal.route())) {
+            int excess = pending.refusals - HINTS_FOLLOWED_AT_ONCE;
+            boolean moves = !Objects.equals(pending.owner, ownerOf(pending));
+            if (!moves) {
+                pauseAfter(pending, target, refusal);
             }
-            later.add(pending);
-            attempts = Math.max(attempts, moved ? pending.refusals - HINTS_FOLLOWED_AT_ONCE : pending.refusals);
-            askedMillis = Math.max(askedMillis, Objects.requireNonNullElse(refusal.retryAfterMillis(), 0L));
-            ownerUnknown |= refusal.code().remedy() == ErrorCode.Remedy.FIND_OWNER;
+            reconsider(excess > 0 ? Backoff.RETRY.after(excess, scheduler.random()) : Duration.ZERO);
+        } else {
+            pauseAfter(pending, target, refusal);
         }
-        if (!later.isEmpty()) {
-            Duration own = Backoff.RETRY.after(attempts, scheduler.random());
-            Duration asked = Backoff.jittered(askedMillis, scheduler.random());
-            Group paused = pause(address, own.compareTo(asked) > 0 ? own : asked);
-            later.forEach(paused::add);
-            if (ownerUnknown) {
-                doubt(paused);
+    }
+
+    private void pauseAfter(Pending pending, String target, Reply.Failure refusal) {
+        Duration own = Backoff.RETRY.after(pending.refusals, scheduler.random());
+        Duration asked =
+                Backoff.jittered(Objects.requireNonNullElse(refusal.retryAfterMillis(), 0L), scheduler.random());
+        pause(pending, own.compareTo(asked) > 0 ? own : asked);
+        if (refusal.code().remedy() != ErrorCode.Remedy.FIND_OWNER) {
+            return;
+        }
+        if (pending.position == Pending.ANYWHERE) {
+            nodes.distrust(target);
+        } else if (target.equals(pending.owner)) {
+            pending.misdirected = true;
+            search.start();
+        } else {
+            pending.straight = true;
+        }
+    }
+
+    private void pause(Pending pending, Duration delay) {
+        pending.stop();
+        pending.pause = scheduler.schedule(delay, () -> place(pending));
+    }
+
+    /** Places the calls again that have a new owner, after {@code delay}, and those that need wait no longer. */
+    private void reconsider(Duration delay) {
+        for (Pending pending : List.copyOf(calls)) {
+            String target = pending.target;
+            boolean underWay = pending.attempt != null;
+            if (noteOwner(pending)) {
+                if (underWay) {
+                    report(pending, new TidewaterException(ErrorCode.MOVED, "the shard has a new owner"));
+                }
+                if (delay.isZero()) {
+                    place(pending);
+                } else {
+                    pause(pending, delay);
+                }
+            } else if (!underWay && pending.pause == null) {
+                place(pending);
+            } else if (underWay && target != null && nodes.isSilent(target)) {
+                leaveIfFree(pending, target);
             }
         }
-        dispatch(now);
-        refusals.forEach((pending, refusal) -> report(pending, refusal.toException()));
+    }
+
+    /** A silent owner may only be slow, and keeps its calls until another is known. Any other node is left. */
+    private void leaveIfFree(Pending pending, String silent) {
+        String other = silent.equals(pending.owner) ? null : targetFor(pending);
+        if (other != null && !nodes.isTroubled(other)) {
+            report(pending, new TidewaterException(ErrorCode.UNAVAILABLE, silent + " is silent"));
+            place(pending);
+        } else {
+            search.start();
+        }
+    }
+
+    private void fail(Pending pending, TidewaterException cause) {
+        withdraw(pending);
+        pending.result.completeExceptionally(cause);
     }
 
     /** In a turn of its own, so that a listener that throws cannot strand a call. */
     private void report(Pending pending, TidewaterException cause) {
         scheduler.execute(() -> pending.onRetry.accept(cause));
-    }
-
-    @Override
-    public void routesChanged() {
-        dispatch(takeMisplaced());
-    }
-
-    /** Takes every call out of its group whose shard now has an owner other than the one it waits for. */
-    private List<Pending> takeMisplaced() {
-        List<Pending> misplaced = new ArrayList<>();
-        for (Group group : groups) {
-            for (Pending pending : group.calls) {
-                if (!Objects.equals(group.address, table.ownerOf(pending.position))) {
-                    misplaced.add(pending);
-                    if (group.address != null) {
-                        report(pending, new TidewaterException(ErrorCode.MOVED, "the shard has left " + group.address));
-                    }
-                }
-            }
-        }
-        misplaced.forEach(this::withdraw);
-        return misplaced;
-    }
-
-    /** Takes a call out of its group. A request that nobody waits for any more is aborted. */
-    void withdraw(Pending pending) {
-        Group group = pending.group;
-        if (group != null) {
-            pending.group = null;
-            group.calls.remove(pending);
-            if (group.calls.isEmpty()) {
-                close(group);
-            }
-        }
-    }
-
-    @Override
-    public void routesRefused(TidewaterException refusal) {
-        Group unrouted = resting.get(null);
-        if (unrouted != null) {
-            close(unrouted).forEach(pending -> pending.result.completeExceptionally(refusal));
-        }
-    }
-
-    void failAll(TidewaterException cause) {
-        finder.stop();
-        for (Group group : List.copyOf(groups)) {
-            close(group).forEach(pending -> pending.result.completeExceptionally(cause));
-        }
-    }
-
-    @Override
-    public boolean inDoubt() {
-        return !inDoubt.isEmpty();
-    }
-
-    @Override
-    public boolean overdue() {
-        return inDoubt.stream()
-                .flatMap(group -> group.calls.stream())
-                .anyMatch(pending -> Requests.waitMillis(pending.call) == 0);
-    }
-
-    private boolean doubts(String address) {
-        return inDoubt.stream().anyMatch(group -> address.equals(group.address));
-    }
-
-    private Group open(@Nullable String address) {
-        var group = new Group(address);
-        groups.add(group);
-        return group;
-    }
-
-    private Group doubt(Group group) {
-        inDoubt.add(group);
-        return group;
-    }
-
-    private Group pause(String address, Duration delay) {
-        Group group = open(address);
-        group.timer = scheduler.schedule(delay, () -> dispatch(close(group)));
-        return group;
-    }
-
-    private List<Pending> close(Group group) {
-        groups.remove(group);
-        inDoubt.remove(group);
-        resting.remove(group.address, group);
-        return group.disband();
     }
 }

@@ -1,38 +1,19 @@
 package io.tidewater.client.routing;
 
-import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.Route;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Set;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
 /** What a router believes about who owns each position. A wrong belief costs a round trip, never a wrong answer. */
 final class RouteTable {
     private final TreeMap<Long, Route> byStart = new TreeMap<>();
-    private final Set<Long> usedStarts = new LinkedHashSet<>();
-
-    /** The routes that {@link #ownerOf} has given an answer from: a handful for a job, however large the cluster. */
-    List<Route> used() {
-        return usedStarts.stream().map(byStart::get).filter(Objects::nonNull).toList();
-    }
-
-    /** Rises whenever another route is used. */
-    int timesWidened() {
-        return usedStarts.size();
-    }
 
     @Nullable
     String ownerOf(long position) {
         Route route = routeAt(position);
-        if (route == null) {
-            return null;
-        }
-        usedStarts.add(route.start());
-        return route.address();
+        return route == null ? null : route.address();
     }
 
     private @Nullable Route routeAt(long position) {
@@ -40,20 +21,11 @@ final class RouteTable {
         return entry != null && entry.getValue().contains(position) ? entry.getValue() : null;
     }
 
-    /** Takes in a node's whole view, unless it has holes. Returns whether anything changed. */
+    /** Returns whether anything changed. */
     boolean learnAll(List<Route> routes) {
-        long covered = 0;
-        for (Route route : routes) {
-            if (route.start() != covered) {
-                return false;
-            }
-            covered = route.end();
-        }
         boolean changed = false;
-        if (covered == HashSpace.SIZE) {
-            for (Route route : routes) {
-                changed |= learn(route);
-            }
+        for (Route route : routes) {
+            changed |= learn(route);
         }
         return changed;
     }

@@ -8,10 +8,8 @@ import io.tidewater.api.wire.Reply;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -19,8 +17,8 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The one layer of retries. It learns who owns what, sends the calls of one scheduler turn to each node as one request,
- * and keeps trying until an answer is final or the call is cancelled.
+ * The one layer of retries. It learns who owns what, and keeps trying until an answer is final or the
+ * call is cancelled.
  *
  * <p>Any thread may call it, and futures complete on the scheduler. It has no threads, clocks or randomness of its own,
  * so clients, nodes and the simulator all run the same rules.
@@ -34,8 +32,6 @@ public final class Router implements Caller, AutoCloseable {
     private final AtomicBoolean flushDue = new AtomicBoolean();
     private final AtomicBoolean lingering = new AtomicBoolean();
 
-    private final Set<Inquiry> inquiries = new LinkedHashSet<>();
-    private long callsMade;
     private boolean closed;
     private Scheduler.@Nullable Timer connectTimer;
 
@@ -48,7 +44,23 @@ public final class Router implements Caller, AutoCloseable {
         this.scheduler = scheduler;
         this.options = options;
         this.nodes = new Nodes(seeds);
-        this.dispatcher = new Dispatcher(transport, scheduler, options, nodes);
+        this.dispatcher = new Dispatcher(transport, scheduler, nodes, options.relayed());
+        transport.watch(new Transport.Watcher() {
+            @Override
+            public void changed(String address, Transport.Health health) {
+                scheduler.execute(() -> dispatcher.changed(address, health));
+            }
+
+            @Override
+            public void learned(@Nullable String greeter, Reply.Routes routes) {
+                scheduler.execute(() -> dispatcher.learned(greeter, routes));
+            }
+        });
+    }
+
+    /** Takes in routes that were learned in some other way. */
+    public void learn(Reply.Routes routes) {
+        scheduler.execute(() -> dispatcher.learned(null, routes));
     }
 
     @Override
@@ -58,6 +70,10 @@ public final class Router implements Caller, AutoCloseable {
 
     @Override
     public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call, Consumer<TidewaterException> onRetry) {
+        return submit(call, onRetry);
+    }
+
+    private <R extends Reply> CompletableFuture<R> submit(Call<R> call, Consumer<TidewaterException> onRetry) {
         var pending = new Pending(call, onRetry);
         pending.result.whenComplete((reply, thrown) -> {
             if (thrown != null) {
@@ -77,18 +93,7 @@ public final class Router implements Caller, AutoCloseable {
 
     /** Sends a call that any node can answer, such as {@link Call.GetStatus}, to one node after another. */
     public <R extends Reply> CompletableFuture<R> ask(Call<R> call) {
-        if (call instanceof Call.Routed<R> routed) {
-            return call(routed);
-        }
-        var inquiry = new Inquiry(dispatcher.context(), address -> call);
-        scheduler.execute(() -> {
-            inquiries.add(inquiry);
-            inquiry.result.whenCompleteAsync((reply, thrown) -> inquiries.remove(inquiry), scheduler);
-            if (admit()) {
-                inquiry.askNext();
-            }
-        });
-        return typed(inquiry.result);
+        return submit(call, cause -> {});
     }
 
     /** Fails every unanswered call, leaving its outcome unknown, and every later one. */
@@ -103,14 +108,14 @@ public final class Router implements Caller, AutoCloseable {
     private void flush(AtomicBoolean due) {
         due.set(false);
         if (!inbox.isEmpty() && admit()) {
-            dispatcher.dispatch(drainInbox());
+            drainInbox().forEach(dispatcher::add);
         }
     }
 
     private List<Pending> drainInbox() {
         List<Pending> calls = new ArrayList<>();
         for (Pending pending = inbox.poll(); pending != null; pending = inbox.poll()) {
-            pending.order = callsMade++;
+
             calls.add(pending);
         }
         return calls;
@@ -148,7 +153,6 @@ public final class Router implements Caller, AutoCloseable {
         }
         dispatcher.failAll(cause);
         drainInbox().forEach(pending -> pending.result.completeExceptionally(cause));
-        List.copyOf(inquiries).forEach(inquiry -> inquiry.result.completeExceptionally(cause));
     }
 
     /** Replies are checked against their call's type before they complete a future. */

@@ -4,28 +4,27 @@ import java.time.Duration;
 import org.jspecify.annotations.Nullable;
 
 /**
- * When a {@link Router} acts. None of these decides whether a call succeeds, except {@code connectTimeout}.
+ * How a {@link Router} behaves.
  *
- * @param doubtAfter how long a request may go unanswered before another node is asked who owns its shard
- * @param requestTimeout how long a request may go unanswered, beyond any wait that it asks for, before it is sent again
- * @param appendLinger how long an append waits for others to share its request
+ * @param relayed whether nodes pass its calls on to their owners, as they do for clients and not for each other
+ * @param appendLinger how long an append waits for others to share its write to the socket
  * @param connectTimeout fails calls when no node has ever answered for this long; absent to keep trying
  */
 public record RouterOptions(
-        Duration doubtAfter,
-        Duration requestTimeout,
-        Duration appendLinger,
-        @Nullable Duration connectTimeout) {
-    /** Doubt begins well past a healthy append's p99, and before the other nodes can have replaced a frozen owner. */
+        boolean relayed, Duration appendLinger, @Nullable Duration connectTimeout) {
     public static RouterOptions defaults() {
-        return new RouterOptions(Duration.ofMillis(700), Duration.ofSeconds(10), Duration.ZERO, null);
+        return new RouterOptions(true, Duration.ZERO, null);
+    }
+
+    public RouterOptions straightToOwners() {
+        return new RouterOptions(false, appendLinger, connectTimeout);
     }
 
     public RouterOptions withAppendLinger(Duration linger) {
-        return new RouterOptions(doubtAfter, requestTimeout, linger, connectTimeout);
+        return new RouterOptions(relayed, linger, connectTimeout);
     }
 
     public RouterOptions withConnectTimeout(@Nullable Duration timeout) {
-        return new RouterOptions(doubtAfter, requestTimeout, appendLinger, timeout);
+        return new RouterOptions(relayed, appendLinger, timeout);
     }
 }

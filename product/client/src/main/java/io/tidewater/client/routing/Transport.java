@@ -6,15 +6,36 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** Carries calls to one node, once, without retries. Thread-safe. */
 public interface Transport {
     /**
-     * Sends the calls in one request, for the node to answer itself. The future gives one reply for each call, or fails
-     * with a {@link TidewaterException}, on any thread. It may never complete if the node is frozen or cut off: the
-     * caller keeps the time, and cancels the future to abandon the request.
+     * The future gives one reply for each call, or fails with a {@link TidewaterException}, on any thread. Cancelling it
+     * abandons the calls. A router sends each call alone, so that none waits for another.
      */
     CompletableFuture<List<Reply>> send(String address, List<Call<?>> calls);
+
+    /** Tells the watcher, on any one thread, what comes unasked. A transport without connections has nothing to tell. */
+    default void watch(Watcher watcher) {}
+
+    /** The state of the connection to one node. */
+    enum Health {
+        UP,
+        /** It is open, and owes replies, but nothing comes. */
+        SILENT,
+        /** It has ended. */
+        BROKEN,
+        /** It could not be opened. */
+        UNREACHED
+    }
+
+    interface Watcher {
+        void changed(String address, Health health);
+
+        /** Some or all of the routes. {@code greeter} is the address dialled, if they are its first words. */
+        default void learned(@Nullable String greeter, Reply.Routes routes) {}
+    }
 
     /** Nothing listens at the address, which tells a dead process from a slow one. */
     final class ConnectionRefused extends TidewaterException {

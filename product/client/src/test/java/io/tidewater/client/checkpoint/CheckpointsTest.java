@@ -9,6 +9,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.fake.FakeClock;
 import io.tidewater.client.fake.FakeNodes;
 import io.tidewater.client.routing.Router;
+import io.tidewater.client.routing.RouterOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -19,7 +20,9 @@ class CheckpointsTest {
 
     private final FakeClock clock = new FakeClock(1);
     private final FakeNodes nodes = new FakeNodes();
-    private final Checkpoints checkpoints = new Checkpoints(new Router(List.of("a"), nodes, clock), clock);
+    private final Router router =
+            new Router(List.of("a"), nodes, clock, RouterOptions.defaults().straightToOwners());
+    private final Checkpoints checkpoints = new Checkpoints(router, clock);
 
     private void answerAfterASecond(Reply reply) {
         clock.runFor(Duration.ofSeconds(1));
@@ -50,7 +53,7 @@ class CheckpointsTest {
         answerAfterASecond(new Reply.Sealed("t1", 1, 7, null));
         answerAfterASecond(new Reply.Progress(Reply.Progress.State.QUEUED, 12, null, null));
         answerAfterASecond(new Reply.Progress(Reply.Progress.State.FAILING, 0, "disk full", null));
-        nodes.polls.get(0).answer(FakeNodes.allOn("b"));
+        router.learn(FakeNodes.allOn("b"));
         clock.runFor(Duration.ZERO);
 
         assertThat(news).containsExactly("sealed [7]", "QUEUED 12 null", "FAILING 0 disk full", "MOVED");

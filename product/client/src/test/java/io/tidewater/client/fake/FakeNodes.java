@@ -18,16 +18,14 @@ public final class FakeNodes implements Transport {
     }
 
     public final List<Request> requests = new ArrayList<>();
-    public final List<Request> polls = new ArrayList<>();
-
-    private final Reply.Routes first;
+    private final Reply.Routes routes;
 
     public FakeNodes() {
         this(allOn("a"));
     }
 
     public FakeNodes(Reply.Routes first) {
-        this.first = first;
+        this.routes = first;
     }
 
     public static Reply.Routes allOn(String owner) {
@@ -37,12 +35,10 @@ public final class FakeNodes implements Transport {
     @Override
     public CompletableFuture<List<Reply>> send(String address, List<Call<?>> calls) {
         var request = new Request(address, calls, new CompletableFuture<>());
-        if (!(calls.get(0) instanceof Call.GetRoutes routes)) {
-            requests.add(request);
-        } else if (routes.doubted().isEmpty()) {
-            request.answer(first);
+        if (calls.get(0) instanceof Call.GetRoutes) {
+            request.answer(routes);
         } else {
-            polls.add(request);
+            requests.add(request);
         }
         return request.response();
     }

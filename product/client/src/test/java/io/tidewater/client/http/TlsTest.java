@@ -1,14 +1,12 @@
 package io.tidewater.client.http;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpsConfigurator;
 import com.sun.net.httpserver.HttpsServer;
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.wire.Call;
-import io.tidewater.api.wire.Reply;
-import io.tidewater.api.wire.Wire;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
@@ -52,9 +50,9 @@ class TlsTest {
         context.init(managers.getKeyManagers(), null, null);
         server = HttpsServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
         server.setHttpsConfigurator(new HttpsConfigurator(context));
-        server.createContext("/v1/calls", exchange -> {
-            exchange.sendResponseHeaders(200, 0);
-            Wire.CBOR.writeValue(exchange.getResponseBody(), new Wire.Response(List.of(new Reply.Done())));
+        server.createContext("/", exchange -> {
+            exchange.sendResponseHeaders(200, -1);
+            exchange.close();
         });
         server.start();
     }
@@ -64,17 +62,18 @@ class TlsTest {
         server.stop(0);
     }
 
-    private static List<Reply> call(String host, Path trusted) {
+    private static void call(String host, Path trusted) {
         try (var transport = new HttpTransport(HttpOptions.defaults().withCaFile(trusted))) {
-            return transport
-                    .send("https://" + host + ":" + server.getAddress().getPort(), List.of(new Call.GetStatus()))
+            transport
+                    .download("https://" + host + ":" + server.getAddress().getPort(), "/", List.of())
+                    .accepted()
                     .join();
         }
     }
 
     @Test
     void trustsTheCaFile() {
-        assertThat(call("127.0.0.1", caFile)).containsExactly(new Reply.Done());
+        assertThatNoException().isThrownBy(() -> call("127.0.0.1", caFile));
     }
 
     @Test

@@ -15,17 +15,18 @@ class NodesTest {
     private final Random random = new Random(1);
 
     @Test
-    void aClientAsksTheSameFewNodesWhicheverItDoubts() {
+    void aClientKeepsToOneNode() {
         var nodes = new Nodes(thirty);
-        assertThat(thirty.stream()
-                        .map(doubted -> nodes.choose(Set.of(), doubted::equals, random))
+
+        assertThat(Stream.generate(() -> nodes.choose(Set.of(), random))
+                        .limit(100)
                         .distinct())
-                .hasSize(2);
+                .hasSize(1);
     }
 
     @Test
     void aCrowdSpreadsOverAllNodes() {
-        assertThat(Stream.generate(() -> new Nodes(thirty).choose(Set.of(), address -> false, random))
+        assertThat(Stream.generate(() -> new Nodes(thirty).choose(Set.of(), random))
                         .limit(1000)
                         .distinct())
                 .hasSize(30);

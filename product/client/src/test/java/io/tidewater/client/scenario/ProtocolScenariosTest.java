@@ -34,7 +34,7 @@ class ProtocolScenariosTest {
     private static final int SEEDS = 20;
 
     static List<Path> scenarios() throws IOException {
-        try (var files = Files.list(DIRECTORY.resolve("scripts"))) {
+        try (var files = Files.list(DIRECTORY.resolve("calls"))) {
             return files.sorted().toList();
         }
     }
@@ -58,7 +58,7 @@ class ProtocolScenariosTest {
     }
 
     private static void play(JsonNode scenario, FakeClock clock) {
-        var nodes = new ScriptedNodes(scenario.get("script"), clock);
+        var nodes = new ScriptedNodes(scenario, clock);
         var options = RouterOptions.defaults();
         if (scenario.has("connect_timeout_ms")) {
             options = options.withConnectTimeout(

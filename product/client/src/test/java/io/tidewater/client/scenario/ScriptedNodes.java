@@ -2,7 +2,6 @@ package io.tidewater.client.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.core.type.TypeReference;
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -13,8 +12,14 @@ import io.tidewater.api.wire.Wire;
 import io.tidewater.client.routing.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Nodes that answer from a scenario's script. */
@@ -25,9 +30,53 @@ final class ScriptedNodes implements Transport {
     private final List<String> unexpected = new ArrayList<>();
     private final Scheduler clock;
 
-    ScriptedNodes(JsonNode script, Scheduler clock) {
-        script.forEach(step -> steps.add(new Step(step, new ArrayList<>())));
+    private final Map<String, JsonNode> greetings = new HashMap<>();
+    private final Set<String> dialled = new HashSet<>();
+    private final List<Watcher> watchers = new ArrayList<>();
+
+    ScriptedNodes(JsonNode scenario, Scheduler clock) {
         this.clock = clock;
+        scenario.get("script").forEach(step -> steps.add(new Step(step, new ArrayList<>())));
+        greetings.putAll(scenario.get("hello")
+                .propertyStream()
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue)));
+        scenario.path("events")
+                .forEach(event ->
+                        clock.schedule(Duration.ofMillis(event.get("at_ms").asLong()), () -> happen(event)));
+    }
+
+    @Override
+    public void watch(Watcher watcher) {
+        watchers.add(watcher);
+    }
+
+    private void happen(JsonNode event) {
+        String node = event.get("node").asText();
+        if (event.has("routes")) {
+            greetings.put(node, event.get("routes"));
+        }
+        if (dialled.contains(node) && event.has("routes")) {
+            tell(null, event.get("routes"));
+        } else if (dialled.contains(node)) {
+            tell(node, Health.valueOf(event.get("health").asText().toUpperCase(Locale.ROOT)));
+        }
+    }
+
+    private void tell(String greeter, JsonNode routes) {
+        watchers.forEach(watcher -> watcher.learned(greeter, Wire.JSON.convertValue(routes, Reply.Routes.class)));
+    }
+
+    private void tell(String node, Health health) {
+        watchers.forEach(watcher -> watcher.changed(node, health));
+    }
+
+    private void dial(String node, JsonNode step) {
+        boolean accepted = !List.of("refused", "unauthenticated")
+                .contains(step.path("fault").asText());
+        if (accepted && dialled.add(node) && greetings.containsKey(node)) {
+            tell(node, greetings.get(node));
+            tell(node, Health.UP);
+        }
     }
 
     /** Whether {@code actual} has everything that {@code expected} names. */
@@ -45,7 +94,7 @@ final class ScriptedNodes implements Transport {
 
     @Override
     public CompletableFuture<List<Reply>> send(String address, List<Call<?>> calls) {
-        JsonNode sent = Wire.JSON.valueToTree(new Wire.Request(calls)).get("calls");
+        JsonNode sent = Wire.JSON.valueToTree(new Wire.Request(calls)).at("/calls/0");
         long now = clock.wallMillis();
         var response = new CompletableFuture<List<Reply>>();
         for (Step step : steps) {
@@ -54,8 +103,9 @@ final class ScriptedNodes implements Transport {
                     && step.taken().size() < json.path("up_to").asInt(1)
                     && now >= json.path("from_ms").asLong(0)
                     && now <= json.path("by_ms").asLong(Long.MAX_VALUE)
-                    && matches(json.get("calls"), sent)) {
+                    && matches(json.get("call"), sent)) {
                 step.taken().add(response);
+                dial(address, json);
                 long due = json.path("at_ms").asLong(now + json.path("after_ms").asLong(0));
                 clock.schedule(Duration.ofMillis(due - now), () -> answer(address, json, response));
                 return response;
@@ -65,12 +115,15 @@ final class ScriptedNodes implements Transport {
         return response;
     }
 
-    private static void answer(String address, JsonNode step, CompletableFuture<List<Reply>> response) {
+    private void answer(String address, JsonNode step, CompletableFuture<List<Reply>> response) {
         switch (step.path("fault").asText("none")) {
-            case "none" ->
-                response.complete(Wire.JSON.convertValue(step.get("replies"), new TypeReference<List<Reply>>() {}));
+            case "none" -> response.complete(List.of(Wire.JSON.convertValue(step.get("reply"), Reply.class)));
             case "refused" -> response.completeExceptionally(new ConnectionRefused(address));
-            case "broken" -> response.completeExceptionally(new TidewaterException(ErrorCode.UNAVAILABLE, "reset"));
+            case "broken" -> {
+                dialled.remove(address);
+                tell(address, Health.BROKEN);
+                response.completeExceptionally(new TidewaterException(ErrorCode.UNAVAILABLE, "reset"));
+            }
             case "unauthenticated" ->
                 response.completeExceptionally(new TidewaterException(ErrorCode.UNAUTHENTICATED, "unknown token"));
             case "silence" -> {}
@@ -79,7 +132,7 @@ final class ScriptedNodes implements Transport {
     }
 
     void assertFollowed() {
-        assertThat(unexpected).as("requests that are not in the script").isEmpty();
+        assertThat(unexpected).as("calls that are not in the script").isEmpty();
         for (Step step : steps) {
             if (!step.json().has("up_to")) {
                 assertThat(step.taken()).as("%s", step.json()).hasSize(1);

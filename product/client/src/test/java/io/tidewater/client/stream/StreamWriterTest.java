@@ -19,7 +19,6 @@ import io.tidewater.client.fake.FakeNodes;
 import io.tidewater.client.routing.Router;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
@@ -75,52 +74,6 @@ class StreamWriterTest {
         assertThat(writer.nextOffset()).isEqualTo(1);
     }
 
-    @Test
-    void largeBatchesDoNotWaitBehindALateOneUntilTheWindowIsFull() {
-        StreamWriter writer = open(StreamOptions.defaults());
-        nodes.requests.clear();
-        for (int second = 0; second < 3; second++) {
-            writer.append(row("x".repeat(12 << 20)));
-            clock.runFor(Duration.ofSeconds(1));
-        }
-        assertThat(nodes.requests).hasSize(2);
-
-        nodes.requests.get(0).answer(new Reply.Appended(1));
-        clock.runFor(Duration.ZERO);
-        assertThat(nodes.requests).hasSize(3);
-    }
-
-    @Test
-    void aBacklogBehindLateBatchesGoesAsOneRequestOnceTheyAreAllAcknowledged() {
-        StreamWriter writer = open(StreamOptions.defaults());
-        nodes.requests.clear();
-        for (int second = 0; second < 4; second++) {
-            writer.append(row("x".repeat(12 << 20)));
-            clock.runFor(Duration.ofSeconds(1));
-        }
-        nodes.requests.get(0).answer(new Reply.Appended(1));
-        clock.runFor(Duration.ZERO);
-        assertThat(nodes.requests).hasSize(2);
-
-        answer(new Reply.Appended(2));
-        assertThat(nodes.requests).extracting(request -> request.calls().size()).containsExactly(1, 1, 2);
-    }
-
-    @Test
-    void aFullNodeIsSentOneLargeBatchAndThenAsMuchMoreAsItHasTaken() {
-        StreamWriter writer = open(StreamOptions.defaults());
-        nodes.requests.clear();
-        for (int i = 0; i < 8; i++) {
-            writer.append(row("x".repeat(900_000)));
-        }
-        answer(Collections.nCopies(8, FULL).toArray(Reply[]::new));
-        clock.runFor(Duration.ofSeconds(1));
-        answer(new Reply.Appended(1));
-        answer(new Reply.Appended(2), new Reply.Appended(3));
-
-        assertThat(nodes.requests).extracting(request -> request.calls().size()).containsExactly(8, 1, 2, 4);
-    }
-
     @ParameterizedTest
     @ValueSource(longs = {1, 2, 3, 4, 5, 6, 7, 8})
     void everyBatchGetsThroughANodeThatIsOftenFullAndAnswersInAnyOrder(long seed) {
@@ -134,6 +87,7 @@ class StreamWriterTest {
                 writer.append(row("x".repeat(random.nextInt(600_000)))).thenAccept(acknowledged::add);
             }
             clock.runFor(Duration.ofMillis(random.nextInt(40)));
+            nodes.requests.removeIf(request -> request.response().isCancelled() && random.nextBoolean());
             if (!nodes.requests.isEmpty() && random.nextInt(3) == 0) {
                 FakeNodes.Request request = nodes.requests.remove(random.nextInt(nodes.requests.size()));
                 request.answer(request.calls().stream().map(node::answer).toArray(Reply[]::new));
@@ -207,7 +161,9 @@ class StreamWriterTest {
         var before = writer.append(row("/"), "c1");
         var after = writer.append(row("/"), "c2");
 
-        answer(new Reply.Appended(1), Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        answer(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        nodes.requests.remove(nodes.last());
+        answer(new Reply.Appended(1));
 
         assertThat(before).isCompletedWithValue(1L);
         assertThat(after).isCompletedExceptionally();

@@ -8,6 +8,8 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.client.routing.Router;
+import io.tidewater.client.routing.RouterOptions;
+import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
@@ -15,6 +17,8 @@ import io.tidewater.core.Stalls;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.cluster.PeerTransport;
 import io.tidewater.core.cluster.Timing;
+import io.tidewater.core.connection.Relaying;
+import io.tidewater.core.connection.RouteFeed;
 import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.merge.Encoder;
@@ -33,6 +37,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -48,6 +53,8 @@ public final class Node {
     private final Membership membership;
     private final PeerTransport peers;
     private final Router router;
+    private final RouteFeed routes = new RouteFeed();
+    private final Relaying relaying;
     private final NodeResources resources;
     private @Nullable Steward steward;
     private boolean started;
@@ -62,7 +69,15 @@ public final class Node {
         this.membership =
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
         this.peers = new PeerTransport(address, env, membership, this::handle);
-        this.router = new Router(List.of(address), peers, env.loop());
+        this.router = new Router(
+                List.of(address), peers, env.loop(), RouterOptions.defaults().straightToOwners());
+        this.relaying = new Relaying(address, routes, env.transport());
+        routes.subscribe(() -> router.learn(routes.current()));
+        env.transport().watch((_, health) -> {
+            if (health == Transport.Health.BROKEN) {
+                env.loop().execute(this::connectionBroke);
+            }
+        });
         var reader = new GenerationReader(env.store(), env.cache(), env.lake().blocks(), env.background());
         var pool = new WorkerPool(settings, env.loop());
         this.resources = new NodeResources(
@@ -104,6 +119,7 @@ public final class Node {
                         restarts -> {
                             started = true;
                             steward().start(restarts);
+                            routes.follow(this::handle, steward().directory().routes());
                         },
                         env.loop());
     }
@@ -114,17 +130,42 @@ public final class Node {
      * call's other fields against the stated limits.
      */
     public CompletableFuture<Reply> handle(Call<?> call) {
+        return prepare(call).get();
+    }
+
+    /** The same in two steps. The first checks an append's rows, and may run beside that of the batch before. */
+    public Supplier<CompletableFuture<Reply>> prepare(Call<?> call) {
         var reply = new CompletableFuture<Reply>();
-        guard(reply, () -> {
-            LogRecord.Append checked = call instanceof Call.Append append ? checker.checkIfKnown(append) : null;
-            Runnable task = () -> guard(reply, () -> dispatch(call, checked, reply));
+        LogRecord.Append checked;
+        try {
+            checked = call instanceof Call.Append append ? checker.checkIfKnown(append) : null;
+        } catch (RuntimeException e) {
+            refuse(reply, e);
+            return () -> reply;
+        }
+        Runnable task = () -> {
+            try {
+                dispatch(call, checked, reply);
+            } catch (RuntimeException e) {
+                refuse(reply, e);
+            }
+        };
+        return () -> {
             if (call instanceof Call.Append) {
                 inbox.runSoon(task);
             } else {
                 inbox.runNow(task);
             }
-        });
-        return reply;
+            return reply;
+        };
+    }
+
+    public RouteFeed routes() {
+        return routes;
+    }
+
+    public Relaying relaying() {
+        return relaying;
     }
 
     /** Takes calls to their owners, this node included, with retries. */
@@ -176,14 +217,17 @@ public final class Node {
         }
     }
 
-    private static void guard(CompletableFuture<Reply> reply, Runnable step) {
-        try {
-            step.run();
-        } catch (RuntimeException e) {
-            if (!(e instanceof TidewaterException)) {
-                LoggerFactory.getLogger(Node.class).error("a call failed", e);
-            }
-            reply.complete(Reply.Failure.of(e));
+    private static void refuse(CompletableFuture<Reply> reply, RuntimeException why) {
+        if (!(why instanceof TidewaterException)) {
+            LoggerFactory.getLogger(Node.class).error("a call failed", why);
+        }
+        reply.complete(Reply.Failure.of(why));
+    }
+
+    /** A process that dies resets its connections, and a ping now finds that nothing listens there. */
+    private void connectionBroke() {
+        if (started) {
+            membership.announce();
         }
     }
 

@@ -14,6 +14,7 @@ import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.vertx.core.http.HttpHeaders;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -64,6 +65,11 @@ public final class CallsApi {
         });
     }
 
+    /** Whether the sender wants calls for other nodes' shards refused, and not passed on. */
+    static boolean isDirect(Exchange exchange) {
+        return "direct".equalsIgnoreCase(exchange.header(ROUTING));
+    }
+
     private record StreamId(TableName table, String stream) {}
 
     /** The calls of one request, until each has its reply. */
@@ -77,7 +83,7 @@ public final class CallsApi {
         Request(Exchange exchange) {
             this.exchange = exchange;
             this.cbor = exchange.hasContentType(CBOR);
-            this.direct = "direct".equalsIgnoreCase(exchange.header(ROUTING));
+            this.direct = isDirect(exchange);
         }
 
         void start(byte[] body) {
@@ -85,6 +91,9 @@ public final class CallsApi {
                 exchange.checkConnected();
                 List<Parsed> calls = (cbor ? StrictReader.CBOR : StrictReader.JSON).readCalls(body);
                 exchange.countWaiting(Math.max(0, calls.size() - 1));
+                if (!calls.isEmpty() && calls.getFirst() instanceof Parsed.Valid(Call.Append append)) {
+                    exchange.chargeTo(append.table());
+                }
                 replies = new Reply[calls.size()];
                 unanswered.addAndGet(calls.size());
                 var submitted = new ArrayList<CompletableFuture<? extends Reply>>();
@@ -158,24 +167,29 @@ public final class CallsApi {
         }
 
         private boolean isLarge() {
-            for (Reply reply : replies) {
-                if (reply instanceof Reply.TabletView
-                        || reply instanceof Reply.Tables
-                        || reply instanceof Reply.Streams) {
-                    return true;
-                }
-            }
-            return replies.length > INLINE_REPLIES;
+            return replies.length > INLINE_REPLIES || Arrays.stream(replies).anyMatch(LargeReplies::isLarge);
         }
 
         private void respond() {
             try {
                 exchange.checkConnected();
-                byte[] body =
-                        (cbor ? CBOR_WRITER : JSON_WRITER).writeValueAsBytes(new Wire.Response(Arrays.asList(replies)));
-                exchange.answer(new Answer(200, cbor ? CBOR : Answer.JSON, body));
-            } catch (JsonProcessingException | RuntimeException e) {
+                String type = cbor ? CBOR : Answer.JSON;
+                if (replies.length == 1 && replies[0] instanceof Reply.Table table && LargeReplies.isLarge(table)) {
+                    byte[] shared = LargeReplies.encode(table, type, _ -> encode());
+                    exchange.answerInTurn(LargeReplies.ownerOf(table), new Answer(200, type, shared));
+                } else {
+                    exchange.answer(new Answer(200, type, encode()));
+                }
+            } catch (RuntimeException e) {
                 exchange.fail(e);
+            }
+        }
+
+        private byte[] encode() {
+            try {
+                return (cbor ? CBOR_WRITER : JSON_WRITER).writeValueAsBytes(new Wire.Response(Arrays.asList(replies)));
+            } catch (JsonProcessingException e) {
+                throw new UncheckedIOException(e);
             }
         }
     }

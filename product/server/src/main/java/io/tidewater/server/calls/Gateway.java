@@ -3,6 +3,7 @@ package io.tidewater.server.calls;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Caller;
+import io.tidewater.core.connection.Service;
 import io.tidewater.core.node.Node;
 import io.tidewater.formats.RowConverter;
 import io.tidewater.server.access.Grant;
@@ -18,6 +19,9 @@ import java.util.function.Supplier;
 public final class Gateway {
     private final Node node;
     private final Latencies latencies;
+    private final SharedDescribes forwarded = new SharedDescribes();
+    private final SharedDescribes relayed = new SharedDescribes();
+    private final SharedDescribes local = new SharedDescribes();
     private final Executor conversions;
 
     public Gateway(Node node, Latencies latencies, Executor conversions) {
@@ -34,12 +38,39 @@ public final class Gateway {
                 return checked(
                         call,
                         grant,
-                        () -> isPartialListing(call, grant) ? list(call) : Forwarding.send(node.caller(), call));
+                        () -> isPartialListing(call, grant)
+                                ? list(call)
+                                : typed(forwarded.send(call, () -> Forwarding.send(node.caller(), call))));
             }
 
-            @SuppressWarnings("unchecked") // R is the reply of the listing.
             private <R extends Reply> CompletableFuture<R> list(Call.Routed<R> call) {
-                return (CompletableFuture<R>) Visibility.list(this, (Call.ListTables) call, grant);
+                return typed(Visibility.list(this, (Call.ListTables) call, grant));
+            }
+        };
+    }
+
+    /** Answers the calls of one connection. With {@code direct} none is passed on to another node. */
+    public Service serviceFor(Grant grant, boolean direct) {
+        return new Service() {
+            @Override
+            public void check(Call<?> call) {
+                grant.require(call);
+                CallRules.check(call);
+            }
+
+            @Override
+            public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
+                if (call instanceof Call.Append) {
+                    check(call);
+                    long began = System.nanoTime();
+                    Supplier<CompletableFuture<Reply>> start = node.prepare(call);
+                    return () -> latencies.observe(call, began, start.get());
+                }
+                if (direct || isPartialListing(call, grant) || !node.relaying().isForAnother(call)) {
+                    return () -> submit(call, grant, true);
+                }
+                check(call);
+                return () -> relayed.send(call, () -> node.relaying().passOn(call));
             }
         };
     }
@@ -65,7 +96,7 @@ public final class Gateway {
         if (call instanceof Call.GetStatus) {
             return status(grant);
         }
-        return checked(call, grant, () -> node.handle(call));
+        return checked(call, grant, () -> typed(local.send(call, () -> node.handle(call))));
     }
 
     private <R extends Reply> CompletableFuture<R> checked(
@@ -78,6 +109,11 @@ public final class Gateway {
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
+    }
+
+    @SuppressWarnings("unchecked") // It is the reply to a call whose reply is an R.
+    private static <R extends Reply> CompletableFuture<R> typed(CompletableFuture<? extends Reply> reply) {
+        return (CompletableFuture<R>) reply;
     }
 
     private static boolean isPartialListing(Call<?> call, Grant grant) {

@@ -82,6 +82,17 @@ public final class StrictReader {
         }
     }
 
+    /** The body of one frame. */
+    Call<?> readCall(byte[] body) {
+        try {
+            Call<?> call = calls.readValue(body);
+            require(call != null, "a call must be an object");
+            return call;
+        } catch (IOException e) {
+            throw explain(e);
+        }
+    }
+
     /** The calls of a {@link Wire.Request}. A call that is wrong spoils only itself; bad syntax fails the request. */
     List<Parsed> readCalls(byte[] body) {
         String shape = "the body must be one object with one array, \"calls\"";

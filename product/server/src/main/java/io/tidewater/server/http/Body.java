@@ -3,6 +3,7 @@ package io.tidewater.server.http;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.core.connection.Budget;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
@@ -11,12 +12,12 @@ import java.util.List;
 
 /** A request's body as it arrives, within the size limit and the node's budget. Confined to its event loop. */
 final class Body {
-    private final Admission.Share share;
+    private final Budget.Share share;
     private final List<Buffer> chunks = new ArrayList<>(2);
     private int size;
 
     /** Refuses from the headers alone when it can, before a sender who asked first has sent anything. */
-    Body(HttpServerRequest request, Admission.Share share) {
+    Body(HttpServerRequest request, Budget.Share share) {
         this.share = share;
         String encoding = request.getHeader(HttpHeaders.CONTENT_ENCODING);
         if (encoding != null && !encoding.equalsIgnoreCase("identity")) {

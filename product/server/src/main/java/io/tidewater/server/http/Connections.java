@@ -7,13 +7,13 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
+import io.vertx.core.http.HttpServerResponse;
 import java.lang.management.ManagementFactory;
-import java.util.HashSet;
-import java.util.LinkedHashSet;
-import java.util.SequencedSet;
-import java.util.Set;
+import java.util.LinkedHashMap;
+import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
+import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 
 /**
@@ -29,7 +29,7 @@ public final class Connections {
 
     private final int limit;
     private final AtomicInteger open = new AtomicInteger();
-    private final AtomicInteger inUse = new AtomicInteger();
+
     private final LongAdder shed = new LongAdder();
 
     public Connections(int limit) {
@@ -55,11 +55,6 @@ public final class Connections {
     /** How many have been closed for lack of room. */
     public long shed() {
         return shed.sum();
-    }
-
-    /** How many have a client's request under way. */
-    int inUse() {
-        return inUse.get();
     }
 
     /** The handler for the listening socket. It counts connections as they are accepted, before any loop sees them. */
@@ -91,47 +86,42 @@ public final class Connections {
 
     /** One event loop's connections, confined to that loop. */
     final class OfLoop {
-        private final SequencedSet<HttpConnection> idle = new LinkedHashSet<>();
-        private final Set<HttpConnection> busy = new HashSet<>();
+        /** Those that may be closed, the one that was used longest ago first. */
+        private final SequencedMap<HttpConnection, Candidate> candidates = new LinkedHashMap<>();
+
+        private record Candidate(BooleanSupplier idle, Runnable close) {}
 
         void opened(HttpConnection connection) {
-            idle.add(connection);
-            connection.closeHandler(_ -> forget(connection));
+            candidates.put(connection, new Candidate(() -> true, connection::close));
+            connection.closeHandler(_ -> candidates.remove(connection));
             if (open.get() > limit) {
-                HttpConnection longestIdle = idle.getFirst();
-                forget(longestIdle);
-                shed.increment();
-                longestIdle.close();
+                shedOne();
             }
         }
 
-        /** A peer's connection never counts as idle, so that a flood of clients cannot make a node look dead. */
+        /** A peer's connection is never closed, so that a flood of clients cannot make a node look dead. */
         void used(HttpServerRequest request, boolean byPeer) {
             HttpConnection connection = request.connection();
-            idle.remove(connection);
-            if (!byPeer) {
-                if (busy.add(connection)) {
-                    inUse.incrementAndGet();
-                }
-                request.response().endHandler(_ -> {
-                    if (release(connection)) {
-                        idle.add(connection);
-                    }
-                });
+            if (candidates.remove(connection) != null && !byPeer) {
+                HttpServerResponse response = request.response();
+                candidates.put(connection, new Candidate(response::ended, connection::close));
             }
         }
 
-        private void forget(HttpConnection connection) {
-            idle.remove(connection);
-            release(connection);
+        void upgraded(HttpConnection connection, Channel channel, Upgraded socket) {
+            candidates.replace(connection, new Candidate(socket::hasBeenIdle, socket::close));
+            channel.closeFuture().addListener(_ -> candidates.remove(connection));
         }
 
-        private boolean release(HttpConnection connection) {
-            boolean wasBusy = busy.remove(connection);
-            if (wasBusy) {
-                inUse.decrementAndGet();
+        /** It ends at the newcomer, if not before. */
+        private void shedOne() {
+            var first = candidates.pollFirstEntry();
+            while (!first.getValue().idle().getAsBoolean()) {
+                candidates.put(first.getKey(), first.getValue());
+                first = candidates.pollFirstEntry();
             }
-            return wasBusy;
+            shed.increment();
+            first.getValue().close().run();
         }
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.server.http;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.connection.Budget;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.access.Role;
@@ -37,15 +38,15 @@ public final class Dispatch {
 
     private final List<Template> templates;
     private final Gate gate;
-    private final Admission admission;
+    private final Budget budget;
 
     /** The first endpoint that matches is taken, so the busiest one goes first. */
-    public Dispatch(List<Endpoint> endpoints, Gate gate, Admission admission) {
+    public Dispatch(List<Endpoint> endpoints, Gate gate, Budget budget) {
         this.templates = endpoints.stream()
                 .map(endpoint -> new Template(endpoint, endpoint.segments()))
                 .toList();
         this.gate = gate;
-        this.admission = admission;
+        this.budget = budget;
     }
 
     /** Whether the sender says that it is a node, and may say so. */
@@ -57,7 +58,7 @@ public final class Dispatch {
         }
     }
 
-    void accept(HttpServerRequest request) {
+    void accept(HttpServerRequest request, Connections.OfLoop connections) {
         String method = request.method().name();
         String[] path = String.valueOf(request.path()).split("/", -1);
         boolean pathExists = false;
@@ -65,7 +66,7 @@ public final class Dispatch {
             var values = template.match(path);
             String served = template.endpoint().method();
             if (values.isPresent() && (served.equals(method) || served.equals(Endpoint.ANY_METHOD))) {
-                start(request, template.endpoint(), values.get());
+                start(request, template.endpoint(), values.get(), connections);
                 return;
             }
             pathExists |= values.isPresent();
@@ -73,12 +74,16 @@ public final class Dispatch {
         var failure = Reply.Failure.of(
                 ErrorCode.BAD_REQUEST,
                 "there is no " + method + " " + request.path() + "; GET /v1/openapi.yaml lists the routes");
-        new Exchange(request, Map.of(), Endpoint::plainRefusal, admission.newShare())
+        new Exchange(request, Map.of(), Endpoint::plainRefusal, budget, connections)
                 .answer(Answer.json(pathExists ? 405 : 404, failure));
     }
 
-    private void start(HttpServerRequest request, Endpoint endpoint, Map<String, String> pathValues) {
-        var exchange = new Exchange(request, pathValues, endpoint.refusal(), admission.newShare());
+    private void start(
+            HttpServerRequest request,
+            Endpoint endpoint,
+            Map<String, String> pathValues,
+            Connections.OfLoop connections) {
+        var exchange = new Exchange(request, pathValues, endpoint.refusal(), budget, connections);
         try {
             switch (endpoint.entry()) {
                 case COUNTED -> exchange.readBodyFor(gate.admit(request), endpoint.handler());

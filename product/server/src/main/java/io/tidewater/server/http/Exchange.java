@@ -1,16 +1,23 @@
 package io.tidewater.server.http;
 
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.EventLoop;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.connection.Budget;
 import io.tidewater.server.access.Grant;
 import io.vertx.core.Context;
+import io.vertx.core.Future;
 import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
+import io.vertx.core.internal.http.WebSocketInternal;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -40,7 +47,9 @@ public final class Exchange {
     private final HttpServerRequest request;
     private final Parameters parameters;
     private final Function<Reply.Failure, Answer> refusal;
-    private final Admission.Share share;
+    private final Budget budget;
+    private final Budget.Share share;
+    private final Connections.OfLoop connections;
     private final Context context = Vertx.currentContext();
     private final Thread loopThread = Thread.currentThread();
 
@@ -61,11 +70,14 @@ public final class Exchange {
             HttpServerRequest request,
             Map<String, String> pathValues,
             Function<Reply.Failure, Answer> refusal,
-            Admission.Share share) {
+            Budget budget,
+            Connections.OfLoop connections) {
         this.request = request;
         this.parameters = new Parameters(pathValues, request.uri());
         this.refusal = refusal;
-        this.share = share;
+        this.budget = budget;
+        this.connections = connections;
+        this.share = budget.shareOf(this);
     }
 
     public Grant grant() {
@@ -98,7 +110,39 @@ public final class Exchange {
 
     /** Counts the request as this many more waiting calls, or fails as {@link ErrorCode#BUSY}. */
     public void countWaiting(int more) {
-        share.addPlaces(more);
+        share.addCalls(more);
+    }
+
+    /** Counts the body against this table's share of the budget, or fails as {@link ErrorCode#BUSY}. */
+    public void chargeTo(TableName table) {
+        share.passTo(table);
+    }
+
+    /** Answers by turning the connection into a WebSocket. Call it on the event loop. */
+    public void upgrade(Function<EventLoop, Upgraded> newHandler) {
+        if (!request.canUpgradeToWebSocket()) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "this route is for a WebSocket's upgrade");
+        }
+        HttpConnection connection = request.connection();
+        request.toWebSocket().onSuccess(socket -> {
+            // Vert.x would copy each message to the heap, and write each with a future of its own.
+            ChannelHandlerContext last = ((WebSocketInternal) socket).channelHandlerContext();
+            Upgraded handler = newHandler.apply(last.channel().eventLoop());
+            socket.exceptionHandler(failure -> {
+                LOG.debug("A connection failed", failure);
+                handler.close();
+            });
+            last.pipeline().addBefore(last.name(), "frames", handler);
+            connections.upgraded(connection, last.channel(), handler);
+        });
+    }
+
+    /** Sends a large answer once the budget has room for the copies that sending makes of it. */
+    public void answerInTurn(Object owner, Answer answer) {
+        Budget.Share sending = budget.shareOf(owner);
+        sending.ask(
+                answer.body().length,
+                () -> eventLoop().execute(() -> send(answer, null).onComplete(_ -> sending.release())));
     }
 
     /** Runs the task on the event loop if the request is still open by then. One such task can wait at a time. */
@@ -180,7 +224,8 @@ public final class Exchange {
     void readBodyFor(Grant granted, Handler handler) {
         grant = granted;
         request.response().closeHandler(_ -> abandon());
-        share.addPlaces(1);
+        share.addCalls(1);
+        parameters.tableIfAny().ifPresent(share::passTo);
         var arriving = new Body(request, share);
         request.exceptionHandler(_ -> refuse(new TidewaterException(ErrorCode.BAD_REQUEST, "the body is malformed")));
         request.handler(chunk -> unlessFinished(arriving, () -> receive(arriving, chunk)));
@@ -241,14 +286,13 @@ public final class Exchange {
         abandon();
     }
 
-    private void send(Answer answer, Reply.@Nullable Failure failure) {
+    private Future<Void> send(Answer answer, Reply.@Nullable Failure failure) {
         HttpServerResponse response = request.response();
         if (!finish() || response.closed()) {
-            return;
+            return Future.succeededFuture();
         }
         if (response.headWritten()) {
-            response.end(Buffer.buffer(answer.body()));
-            return;
+            return response.end(Buffer.buffer(answer.body()));
         }
         ResponseHeaders.describe(response, answer.contentType());
         if (failure != null) {
@@ -257,7 +301,7 @@ public final class Exchange {
         if (!request.isEnded()) {
             closeUnlessBodyEnds(response);
         }
-        response.setStatusCode(answer.status()).end(Buffer.buffer(answer.body()));
+        return response.setStatusCode(answer.status()).end(Buffer.buffer(answer.body()));
     }
 
     private void closeUnlessBodyEnds(HttpServerResponse response) {

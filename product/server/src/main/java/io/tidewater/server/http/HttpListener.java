@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.client.http.FramePipe;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
@@ -117,7 +118,7 @@ public final class HttpListener implements AutoCloseable {
                 .requestHandler(request -> {
                     Dispatch ready = dispatch;
                     connections.used(request, ready != null && ready.isFromPeer(request));
-                    accept(request);
+                    accept(request, connections);
                 })
                 .exceptionHandler(failure -> LOG.debug("A connection failed", failure))
                 .connectionHandler(connection -> {
@@ -128,10 +129,10 @@ public final class HttpListener implements AutoCloseable {
         return server;
     }
 
-    private void accept(HttpServerRequest request) {
+    private void accept(HttpServerRequest request, Connections.OfLoop connections) {
         Dispatch ready = dispatch;
         if (ready != null) {
-            ready.accept(request);
+            ready.accept(request, connections);
             return;
         }
         ResponseHeaders.describe(request.response(), STARTING.contentType());
@@ -146,6 +147,7 @@ public final class HttpListener implements AutoCloseable {
                 .setHttp2ClearTextEnabled(false)
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false)
+                .setMaxWebSocketFrameSize(FramePipe.MAX_MESSAGE_BYTES)
                 .setMaxInitialLineLength(32 << 10)
                 .setMaxChunkSize(256 << 10);
     }

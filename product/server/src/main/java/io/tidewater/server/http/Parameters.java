@@ -31,6 +31,15 @@ public final class Parameters {
         return TableName.parse(path("table"));
     }
 
+    /** Leaves it to the handler to refuse a name that is none. */
+    Optional<TableName> tableIfAny() {
+        try {
+            return pathValues.containsKey("table") ? Optional.of(table()) : Optional.empty();
+        } catch (TidewaterException _) {
+            return Optional.empty();
+        }
+    }
+
     public Optional<String> text(String name) {
         return query().getOrDefault(name, List.of()).stream().findFirst();
     }

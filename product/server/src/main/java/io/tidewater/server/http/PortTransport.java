@@ -3,19 +3,16 @@ package io.tidewater.server.http;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
-import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
-import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.InternetProtocolFamily;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.spi.transport.Transport;
-import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Epoll where there is one, and otherwise NIO, with two hooks that Vert.x's options lack: on accepting, and on polling. */
+/** Epoll where there is one, and otherwise NIO, with a hook on accepting, which Vert.x's options lack. */
 final class PortTransport implements Transport, io.vertx.core.transport.Transport {
     private final Transport base;
     private final Connections connections;
@@ -33,13 +30,6 @@ final class PortTransport implements Transport, io.vertx.core.transport.Transpor
     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
         base.configure(config, domainSocket, bootstrap);
         bootstrap.handler(connections.newDoor(equip));
-    }
-
-    @Override
-    public EventLoopGroup eventLoopGroup(int type, int threads, ThreadFactory factory, int ioRatio) {
-        IoHandlerFactory plain = ioHandlerFactory();
-        IoHandlerFactory paced = executor -> new PacedPolling(plain.newHandler(executor), connections::inUse);
-        return new MultiThreadIoEventLoopGroup(threads, factory, type == IO_EVENT_LOOP_GROUP ? paced : plain);
     }
 
     @Override

@@ -11,8 +11,8 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
+import io.tidewater.core.connection.Budget;
 import io.tidewater.server.cache.DiskPackCache;
-import io.tidewater.server.http.Admission;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Connections;
 import io.tidewater.store.StoreCounts;
@@ -86,13 +86,13 @@ public final class Metrics {
         counter("cache_misses", "Ranges of packs that had to come from the store", cache::misses);
     }
 
-    public void watch(Connections connections, Admission admission) {
+    public void watch(Connections connections, Budget budget) {
         gauge("connections", "Open client and peer connections", _ -> connections.open());
         gauge("connections_limit", "The most that may be open", _ -> connections.limit());
         counter("connections_shed", "Connections closed to stay within that", connections::shed);
-        gauge("request_bytes", "Bytes of the bodies of unanswered requests", _ -> admission.bytes());
-        gauge("waiting_requests", "Unanswered calls and requests", _ -> admission.waiting());
-        counter("requests_refused", "Requests answered busy for lack of room", admission::refusals);
+        gauge("request_bytes", "Bytes of the bodies of unanswered requests", _ -> budget.bytes());
+        gauge("waiting_requests", "Unanswered calls and requests", _ -> budget.calls());
+        counter("requests_refused", "Requests answered busy for lack of room", budget::refusals);
     }
 
     Answer scrape(Reply.Status current) throws IOException {

@@ -12,6 +12,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.server.calls.CallRules;
+import io.tidewater.server.calls.LargeReplies;
 import io.tidewater.server.calls.StrictReader;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
@@ -49,7 +50,7 @@ public final class TablesApi {
         return List.of(
                 Endpoint.of("POST", "/v1/tables", waiting(this::create)),
                 Endpoint.of("GET", "/v1/tables", waiting(this::list)),
-                Endpoint.of("GET", "/v1/tables/{table}", waiting(this::describe)),
+                Endpoint.of("GET", "/v1/tables/{table}", this::describe),
                 Endpoint.of("PATCH", "/v1/tables/{table}", waiting(this::alter)),
                 Endpoint.of("DELETE", "/v1/tables/{table}", waiting(this::drop)),
                 Endpoint.of("GET", "/v1/tables/{table}/manifest", waiting(this::manifest)));
@@ -84,9 +85,20 @@ public final class TablesApi {
                 found.size() > limit ? new Page(found.subList(0, limit), found.get(limit - 1)) : new Page(found, null));
     }
 
-    private Answer describe(Exchange exchange) {
+    private void describe(Exchange exchange) {
         TableName table = exchange.parameters().only().table();
-        return Answer.json(exchange.await(client.tables(exchange).describe(table)));
+        exchange.tie(client.tables(exchange).describe(table))
+                .thenAcceptAsync(
+                        reply -> {
+                            byte[] body = LargeReplies.encode(
+                                    reply, Answer.class, _ -> Answer.json(reply).body());
+                            exchange.answerInTurn(LargeReplies.ownerOf(reply), new Answer(200, Answer.JSON, body));
+                        },
+                        Thread::startVirtualThread)
+                .exceptionally(thrown -> {
+                    exchange.fail(thrown);
+                    return null;
+                });
     }
 
     private Answer alter(Exchange exchange) {

@@ -61,7 +61,8 @@ class FrozenOwnerTest {
     @TempDir
     Path dir;
 
-    private final HttpTransport direct = new HttpTransport(HttpOptions.defaults());
+    private final HttpTransport direct =
+            new HttpTransport(HttpOptions.defaults().withHeader("Tidewater-Routing", "direct"));
     private Rig rig;
 
     @BeforeEach

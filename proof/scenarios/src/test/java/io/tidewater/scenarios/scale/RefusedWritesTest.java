@@ -34,7 +34,8 @@ class RefusedWritesTest {
     @TempDir
     Path dir;
 
-    private final HttpTransport direct = new HttpTransport(HttpOptions.defaults());
+    private final HttpTransport direct =
+            new HttpTransport(HttpOptions.defaults().withHeader("Tidewater-Routing", "direct"));
     private Rig rig;
     private List<Feed> feeds;
 

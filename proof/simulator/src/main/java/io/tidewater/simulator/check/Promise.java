@@ -14,6 +14,7 @@ public enum Promise {
     NoCheckpointState,
     LostClaimCommitsNothing,
     EverythingFinishes,
+    TheRestFinishes,
     FailuresAreExplicit,
     OnlyLiveDataRemains;
 

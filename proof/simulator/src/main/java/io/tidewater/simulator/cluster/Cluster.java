@@ -3,6 +3,7 @@ package io.tidewater.simulator.cluster;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.Settings;
+import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.world.Network;
@@ -27,6 +28,8 @@ public final class Cluster {
     private final List<Machine> machines = new ArrayList<>();
     private final Set<TableName> unencodable = new HashSet<>();
     private final List<Runnable> starvedChores = new ArrayList<>();
+    private long budgetBytes = 1L << 40;
+    private int allowanceBytes = Sessions.ALLOWANCE_BYTES;
     private boolean choresStarve;
     private double slowestTaskMillis = QUICK_TASK_MILLIS;
 
@@ -77,6 +80,20 @@ public final class Cluster {
         return Optional.ofNullable(auditors.history().manifestOf(table, tablet).claim())
                 .map(LogRecord.Claim::address)
                 .map(address -> machines.get(addresses().indexOf(address)));
+    }
+
+    /** Bounds the unanswered calls of clients at each node that starts from now on. */
+    public void setBudget(long bytes, int allowance) {
+        budgetBytes = bytes;
+        allowanceBytes = allowance;
+    }
+
+    long budgetBytes() {
+        return budgetBytes;
+    }
+
+    int allowanceBytes() {
+        return allowanceBytes;
     }
 
     /** Bounds how long a task takes on any node's background threads and workers. */

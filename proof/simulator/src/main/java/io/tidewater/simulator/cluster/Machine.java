@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
+import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.node.Node;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Disk;
@@ -17,6 +18,9 @@ import java.util.concurrent.Executor;
 
 /** An address, a disk and a clock, on which a real {@link Node} runs, dies and runs again. */
 public final class Machine {
+    /** How many calls of clients a node holds. */
+    public static final int WAITING_CALLS = 20_000;
+
     private final Cluster cluster;
     private final World world;
     private final String address;
@@ -76,16 +80,19 @@ public final class Machine {
                 threads,
                 () -> 0,
                 store,
-                cluster.network().seenFrom(process),
+                new PeerLinks(
+                        cluster.network().seenFrom(process, true),
+                        cluster.network().seenFrom(process, true)),
                 new ToyLake(store, threads, cluster::isUnencodable),
                 disk,
                 (format, _, _, _) -> {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no simulated client sends " + format);
                 });
         var launched = new Node(address, cluster.settings(), environment);
-        cluster.network().listen(process, launched::handle);
+        var port = new NodePort(cluster, process, launched, threads);
+        cluster.network().listen(process, port);
         // A node that cannot start exits, and its supervisor tries again.
-        process.execute(() -> launched.start().exceptionally(_ -> {
+        process.execute(() -> launched.start().thenRun(port::serve).exceptionally(_ -> {
             kill();
             world.after(Duration.ofSeconds(1), this::start);
             return null;

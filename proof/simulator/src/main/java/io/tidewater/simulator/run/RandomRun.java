@@ -50,6 +50,9 @@ public final class RandomRun {
         Dice dice = world.dice();
         var cluster = new Cluster(world, drawSettings(dice));
         world.note(() -> cluster.settings().toString());
+        if (dice.chance(0.3)) {
+            cluster.setBudget(dice.pick(List.of(100, 2_000)), dice.pick(List.of(0, 100)));
+        }
         for (int machines = dice.pick(List.of(1, 2, 2, 3, 3, 3, 4)); machines > 0; machines--) {
             cluster.addMachine();
         }
@@ -67,6 +70,7 @@ public final class RandomRun {
 
         var ending = new Ending(cluster);
         ending.awaitNone(Promise.EverythingFinishes, Ending.PATIENCE, "unfinished", workload::unfinished);
+        new LastingDamage(cluster, workload).inflictByChance();
         workload.killClients();
         ending.awaitUnattendedWork();
         ending.useEveryTable();

@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Clients that write, checkpoint, scan and change a few tables at random, and are themselves paused and killed. */
@@ -42,7 +43,7 @@ final class Workload {
         }
     }
 
-    private record Operation(Client client, String what, CompletableFuture<?> outcome) {}
+    private record Operation(Client client, TableName table, String what, CompletableFuture<?> outcome) {}
 
     private record Held(Client client, Client.Writer writer) {}
 
@@ -59,6 +60,7 @@ final class Workload {
     private final List<Client.SavedTicket> tickets = new ArrayList<>();
     private final List<Operation> unfinished = new ArrayList<>();
     private final Map<TableName, Created> created = new HashMap<>();
+    private int mostUnfinished = MOST_UNFINISHED;
     private int clientsMade;
     private boolean stopped;
 
@@ -95,8 +97,26 @@ final class Workload {
 
     /** What living clients still wait for. */
     List<String> unfinished() {
+        return unfinished(_ -> true);
+    }
+
+    List<String> unfinished(Predicate<TableName> of) {
         forgetFinished();
-        return unfinished.stream().map(Operation::what).toList();
+        return unfinished.stream()
+                .filter(operation -> of.test(operation.table))
+                .map(Operation::what)
+                .toList();
+    }
+
+    List<TableName> tables() {
+        return tables;
+    }
+
+    /** Starts again, with the same clients and their connections. What is stuck holds up nothing new. */
+    void resume() {
+        stopped = false;
+        mostUnfinished = Integer.MAX_VALUE;
+        actLater();
     }
 
     void killClients() {
@@ -116,7 +136,7 @@ final class Workload {
         world.after(dice.millis(meanGapMillis / 50, meanGapMillis * 5), () -> {
             if (!stopped) {
                 forgetFinished();
-                if (unfinished.size() < MOST_UNFINISHED) {
+                if (unfinished.size() < mostUnfinished) {
                     act(dice.pick(actions), dice.pick(clients), dice.pick(tables));
                 }
                 actLater();
@@ -199,7 +219,7 @@ final class Workload {
             Action action, Client client, TableName table, long named, CompletableFuture<T> outcome, Consumer<T> then) {
         String what = action + " of " + table + " by " + client.host() + " from step " + world.steps();
         world.note(() -> what);
-        unfinished.add(new Operation(client, what, outcome));
+        unfinished.add(new Operation(client, table, what, outcome));
         outcome.whenComplete((value, thrown) -> {
             if (thrown == null) {
                 world.note(() -> what + " gave " + value);

@@ -1,16 +1,15 @@
 package io.tidewater.simulator.world;
 
-import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.frame.Frame;
+import io.tidewater.api.frame.Pipe;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.api.wire.Wire;
+import io.tidewater.client.link.Dialer;
+import io.tidewater.client.link.Links;
 import io.tidewater.client.routing.Transport;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.time.Duration;
+import io.tidewater.core.connection.Session;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
@@ -21,15 +20,21 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
+import org.jspecify.annotations.Nullable;
 
-/** Carries requests between hosts, where a node's address is its host's name. It may lose, delay and repeat them. */
+/**
+ * Connections between hosts, with the real logic at both ends. A node's address is its host's name. A connection keeps
+ * its order, but may stall, go dead or be reset, and a call may also come again much later by another.
+ */
 public final class Network {
-    private final World world;
+    final World world;
+    final Set<Connection> connections = new LinkedHashSet<>();
     private final Map<String, Listener> listeners = new HashMap<>();
-    private final Set<Link> cuts = new HashSet<>();
+    private final Set<Direction> cuts = new HashSet<>();
     private final List<Rule<Request, UnaryOperator<List<Reply>>>> forgeries = new ArrayList<>();
     private final List<Rule<Request, Boolean>> holds = new ArrayList<>();
     private final List<Observer> observers = new ArrayList<>();
+    private final Map<Host, Integer> dialled = new HashMap<>();
     private Weather weather = Weather.CALM;
 
     public record Request(Host sender, String address, List<Call<?>> calls) {
@@ -42,60 +47,136 @@ public final class Network {
     public interface Observer {
         default void arrived(Request request) {}
 
+        /** Only for a call that the node answers itself, and does not pass on. */
         default void answered(Host node, long arrivedAtStep, Call<?> call, Reply reply) {}
     }
 
     /**
      * How the network behaves.
      *
-     * @param faultRate the share of messages that are lost, and likewise of those long delayed and those repeated
-     * @param encoded whether messages go through the wire format, which is truer and slower
+     * @param faultRate the share of writes that are long delayed, of those that end their connection, and of the calls
+     *     that are repeated
+     * @param encoded whether frames go through the wire format, which is truer and slower
      */
     public record Weather(double slowestMillis, double faultRate, boolean encoded) {
         public static final Weather CALM = new Weather(2, 0, false);
     }
 
-    private record Link(String from, String to) {}
+    /** A node's port. */
+    public interface Port {
+        /** Gives nothing while the node is starting. */
+        @Nullable
+        Session accept(Pipe pipe, Host sender, boolean direct);
+    }
 
-    private record Listener(Host host, Function<Call<?>, CompletableFuture<Reply>> handler, Set<Exchange> open) {}
+    record Listener(Host host, Port port) {}
+
+    private record Direction(String from, String to) {}
 
     public Network(World world) {
         this.world = world;
     }
 
-    public void listen(Host host, Function<Call<?>, CompletableFuture<Reply>> handler) {
-        listeners.put(host.name(), new Listener(host, handler, new LinkedHashSet<>()));
+    public void listen(Host host, Port port) {
+        listeners.put(host.name(), new Listener(host, port));
     }
 
     /** The process has ended, so its machine resets its connections and refuses new ones. */
     public void close(Host host) {
-        Listener listener = listeners.remove(host.name());
-        if (listener != null) {
-            listener.open.forEach(exchange -> exchange.fail(reset(host.name())));
-        }
+        listeners.remove(host.name());
+        List.copyOf(connections).forEach(connection -> connection.ended(host));
     }
 
+    /** A client's connections. */
     public Transport seenFrom(Host host) {
-        return (address, calls) -> send(new Request(host, address, calls));
+        return seenFrom(host, false);
+    }
+
+    /** With {@code direct}, nodes pass none of its calls on. */
+    public Transport seenFrom(Host host, boolean direct) {
+        Links links = linksOf(host, direct);
+        return new Transport() {
+            @Override
+            public CompletableFuture<List<Reply>> send(String address, List<Call<?>> calls) {
+                var request = new Request(host, address, calls);
+                repeatByChance(request, direct);
+                return holds.isEmpty() && forgeries.isEmpty() ? links.send(address, calls) : byTheRules(links, request);
+            }
+
+            @Override
+            public void watch(Watcher watcher) {
+                links.watch(watcher);
+            }
+        };
+    }
+
+    /** Sends one call that is not to be passed on, and waits however long the node is silent. */
+    public CompletableFuture<Reply> ask(Host sender, String address, Call<?> call) {
+        var reply = new CompletableFuture<Reply>();
+        Pipe pipe = new Connection(this, sender, address, true, new Dialer.Receiver() {
+                    @Override
+                    public void heard() {}
+
+                    @Override
+                    public void receive(Frame frame) {
+                        if (frame instanceof Frame.Answer answer) {
+                            reply.complete(answer.reply());
+                        }
+                    }
+
+                    @Override
+                    public void closed(TidewaterException why) {
+                        reply.completeExceptionally(why);
+                    }
+                })
+                .open();
+        pipe.write(new Frame.Request(1, call));
+        pipe.flush();
+        reply.whenComplete((_, _) -> pipe.close());
+        return reply;
     }
 
     public void observe(Observer observer) {
         observers.add(observer);
     }
 
+    /** A port tells this of each call. */
+    public void arrived(Host sender, Host node, Call<?> call) {
+        var request = new Request(sender, node.name(), List.of(call));
+        observers.forEach(observer -> observer.arrived(request));
+    }
+
+    /** A port answers through this what it does not pass on. */
+    public CompletableFuture<Reply> answer(
+            Host node, Call<?> call, Function<Call<?>, CompletableFuture<Reply>> handler) {
+        long arrivedAt = world.steps();
+        CompletableFuture<Reply> reply = handler.apply(call);
+        reply.thenAccept(given -> observers.forEach(observer -> observer.answered(node, arrivedAt, call, given)))
+                .whenComplete((_, thrown) -> {
+                    if (reply.isCancelled()) {
+                        world.coverage().count("request aborted");
+                    } else if (thrown != null) {
+                        world.fail(thrown);
+                    }
+                });
+        return reply;
+    }
+
     public void setWeather(Weather weather) {
         this.weather = weather;
     }
 
-    /** Loses everything that travels in this one direction. */
+    /** Holds up everything that travels in this one direction. */
     public void cut(String from, String to) {
-        cuts.add(new Link(from, to));
+        cuts.add(new Direction(from, to));
     }
 
     public void mend(String from, String to) {
-        cuts.remove(new Link(from, to));
+        cuts.remove(new Direction(from, to));
+        List.copyOf(connections).forEach(Connection::resume);
     }
 
+    /** Keeps calls from leaving their sender. */
     public Rule<Request, Boolean> hold(Predicate<Request> matches) {
         var rule = new Rule<>(matches, true);
         holds.add(rule);
@@ -110,135 +191,79 @@ public final class Network {
         return rule;
     }
 
+    public long connectionsOpenedBy(Host sender) {
+        return dialled.getOrDefault(sender, 0);
+    }
+
     public void heal() {
         weather = Weather.CALM;
         cuts.clear();
         forgeries.clear();
         holds.forEach(Rule::lift);
         holds.clear();
+        List.copyOf(connections).forEach(Connection::resume);
     }
 
-    private CompletableFuture<List<Reply>> send(Request request) {
-        var exchange = new Exchange(request);
-        exchange.answer.whenComplete((_, _) -> {
-            if (exchange.answer.isCancelled()) {
-                exchange.abort();
-            }
-        });
-        for (Rule<Request, Boolean> rule : holds) {
-            if (rule.takes(request)) {
-                rule.hold(exchange::depart);
-                return exchange.answer;
-            }
-        }
-        exchange.depart();
+    Weather weather() {
+        return weather;
+    }
+
+    boolean isCut(String from, String to) {
+        return !cuts.isEmpty() && cuts.contains(new Direction(from, to));
+    }
+
+    @Nullable
+    Listener listenerAt(String address) {
+        return listeners.get(address);
+    }
+
+    private Links linksOf(Host host, boolean direct) {
+        return new Links(
+                (address, receiver) -> {
+                    dialled.merge(host, 1, Integer::sum);
+                    return new Connection(this, host, address, direct, receiver).open();
+                },
+                host);
+    }
+
+    /** The copy outlives its sender, as one that a proxy holds does. */
+    private void repeatByChance(Request request, boolean direct) {
         if (world.dice().chance(weather.faultRate)) {
             world.coverage().count("request repeated");
-            world.after(world.dice().millis(1, 20_000), new Exchange(request)::depart);
-        }
-        return exchange.answer;
-    }
-
-    private void carry(String from, String to, Runnable arrival) {
-        if ((!cuts.isEmpty() && cuts.contains(new Link(from, to)))
-                || world.dice().chance(weather.faultRate)) {
-            return;
-        }
-        Duration delay = world.dice().chance(weather.faultRate)
-                ? world.dice().millis(100, 20_000)
-                : world.dice().millis(weather.slowestMillis / 20, weather.slowestMillis);
-        world.after(delay, arrival);
-    }
-
-    private static TidewaterException reset(String address) {
-        return new TidewaterException(ErrorCode.UNAVAILABLE, address + " reset the connection");
-    }
-
-    private static <T> T throughTheWire(T message, Class<T> type) {
-        try {
-            return Wire.CBOR.readValue(Wire.CBOR.writeValueAsBytes(message), type);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
+            world.after(world.dice().millis(1, 20_000), () -> {
+                Links late = linksOf(new Host(world, request.sender.name()), direct);
+                late.send(request.address, request.calls).whenComplete((_, _) -> late.close());
+            });
         }
     }
 
-    private final class Exchange {
-        private final Request request;
-        private final CompletableFuture<List<Reply>> answer = new CompletableFuture<>();
-        private List<CompletableFuture<Reply>> replies = List.of();
-
-        Exchange(Request request) {
-            this.request = request;
-        }
-
-        void depart() {
-            carry(request.sender.name(), request.address, () -> {
-                Listener listener = listeners.get(request.address);
-                if (listener == null) {
-                    fail(new Transport.ConnectionRefused(request.address));
+    private CompletableFuture<List<Reply>> byTheRules(Links links, Request request) {
+        var answer = new CompletableFuture<List<Reply>>();
+        Runnable depart = () -> {
+            CompletableFuture<List<Reply>> sent = links.send(request.address, request.calls);
+            sent.whenComplete((replies, thrown) -> {
+                if (thrown == null) {
+                    answer.complete(forged(request, replies));
                 } else {
-                    listener.open.add(this);
-                    listener.host.execute(() -> serve(listener));
+                    answer.completeExceptionally(thrown);
                 }
             });
-        }
+            answer.whenComplete((_, _) -> sent.cancel(false));
+        };
+        holds.stream()
+                .filter(rule -> rule.takes(request))
+                .findFirst()
+                .ifPresentOrElse(rule -> rule.hold(depart), depart);
+        return answer;
+    }
 
-        private void serve(Listener listener) {
-            long arrivedAt = world.steps();
-            observers.forEach(observer -> observer.arrived(request));
-            List<Call<?>> calls = weather.encoded
-                    ? throughTheWire(new Wire.Request(request.calls), Wire.Request.class)
-                            .calls()
-                    : request.calls;
-            replies = calls.stream().map(listener.handler).toList();
-            var observed = new CompletableFuture<?>[calls.size()];
-            Arrays.setAll(
-                    observed,
-                    i -> replies.get(i)
-                            .thenAccept(reply -> observers.forEach(
-                                    observer -> observer.answered(listener.host, arrivedAt, calls.get(i), reply))));
-            CompletableFuture.allOf(observed)
-                    .thenRun(() -> respond(
-                            replies.stream().map(CompletableFuture::join).toList()))
-                    .whenComplete((_, thrown) -> {
-                        listener.open.remove(this);
-                        if (thrown != null && !answer.isCancelled()) {
-                            world.fail(thrown);
-                        }
-                    });
-        }
-
-        /** The sender has closed its connection, and the node stops working for it once it notices. */
-        void abort() {
-            carry(request.sender.name(), request.address, () -> {
-                Listener listener = listeners.get(request.address);
-                if (listener != null && listener.open.contains(this)) {
-                    world.coverage().count("request aborted");
-                    listener.host.execute(() -> replies.forEach(reply -> reply.cancel(false)));
-                }
-            });
-        }
-
-        private void respond(List<Reply> given) {
-            List<Reply> sent = weather.encoded
-                    ? throughTheWire(new Wire.Response(given), Wire.Response.class)
-                            .replies()
-                    : given;
-            for (var rule : forgeries) {
-                if (rule.takes(request)) {
-                    sent = rule.treatment().apply(sent);
-                }
+    private List<Reply> forged(Request request, List<Reply> given) {
+        List<Reply> replies = given;
+        for (var rule : forgeries) {
+            if (rule.takes(request)) {
+                replies = rule.treatment().apply(replies);
             }
-            List<Reply> delivered = sent;
-            goBack(() -> answer.complete(delivered));
         }
-
-        void fail(TidewaterException cause) {
-            goBack(() -> answer.completeExceptionally(cause));
-        }
-
-        private void goBack(Runnable outcome) {
-            carry(request.address, request.sender.name(), () -> request.sender.execute(outcome));
-        }
+        return replies;
     }
 }

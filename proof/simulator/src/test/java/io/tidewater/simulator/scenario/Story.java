@@ -176,17 +176,15 @@ final class Story implements AutoCloseable {
 
     /** From now on this client reaches only that node. */
     void confine(Client confined, Machine machine) {
-        cluster.network()
-                .hold(request -> request.sender().equals(confined.host())
-                        && !request.address().equals(machine.address()));
+        for (Machine other : peersOf(machine)) {
+            cluster.network().cut(confined.host().name(), other.address());
+            cluster.network().cut(other.address(), confined.host().name());
+        }
     }
 
     /** Sends one call to one node, with no retry. */
     CompletableFuture<Reply> ask(Machine machine, Call<?> call) {
-        return cluster.network()
-                .seenFrom(new Host(world, "curl"))
-                .send(machine.address(), List.of(call))
-                .thenApply(List::getFirst);
+        return cluster.network().ask(new Host(world, "curl"), machine.address(), call);
     }
 
     /** Writes one more row, and runs until the log is trimmed past its present end and everything that can be deleted has been. */

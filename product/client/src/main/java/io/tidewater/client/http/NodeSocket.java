@@ -1,0 +1,120 @@
+package io.tidewater.client.http;
+
+import io.netty.buffer.ByteBuf;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.channel.Channel;
+import io.netty.channel.ChannelFutureListener;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.FullHttpResponse;
+import io.netty.handler.codec.http.HttpClientCodec;
+import io.netty.handler.codec.http.HttpHeaders;
+import io.netty.handler.codec.http.HttpObjectAggregator;
+import io.netty.handler.codec.http.HttpResponseStatus;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
+import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
+import io.netty.handler.codec.http.websocketx.WebSocketVersion;
+import io.netty.util.ReferenceCountUtil;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.frame.FrameCodec;
+import io.tidewater.api.frame.FrameReader;
+import io.tidewater.client.link.Dialer;
+import java.io.EOFException;
+import java.net.URI;
+import java.util.concurrent.CompletableFuture;
+
+/** A client's WebSocket to one node. Used on the transport's thread only. */
+final class NodeSocket extends FramePipe {
+    private static final int MAX_REFUSAL_BYTES = 1 << 20;
+
+    private final String address;
+    private final Dialer.Receiver receiver;
+    private final FrameReader reader;
+    private final WebSocketClientHandshaker handshaker;
+    private final CompletableFuture<Channel> connecting;
+
+    NodeSocket(String address, Sockets sockets, HttpHeaders headers, Dialer.Receiver receiver) {
+        super(FrameCodec.CBOR);
+        this.address = address;
+        this.receiver = receiver;
+        this.reader = new FrameReader(FrameCodec.CBOR, false, receiver::receive);
+        var endpoint = Endpoint.parse(address);
+        var uri = URI.create(
+                (endpoint.secure() ? "wss://" : "ws://") + endpoint.authority() + endpoint.basePath() + PATH);
+        boolean masks = true;
+        boolean sendsOrigin = false;
+        this.handshaker = WebSocketClientHandshakerFactory.newHandshaker(
+                uri,
+                WebSocketVersion.V13,
+                null,
+                false,
+                headers,
+                MAX_MESSAGE_BYTES,
+                masks,
+                false,
+                -1,
+                false,
+                sendsOrigin);
+        this.connecting = sockets.connect(address, endpoint);
+        connecting
+                .thenAccept(this::upgrade)
+                .exceptionallyAsync(
+                        thrown -> {
+                            receiver.closed(TidewaterException.from(thrown));
+                            return null;
+                        },
+                        sockets.loop());
+    }
+
+    private void upgrade(Channel channel) {
+        channel.pipeline().addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_REFUSAL_BYTES), this);
+        handshaker.handshake(channel).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+    }
+
+    @Override
+    protected void read(ByteBuf bytes) {
+        receiver.heard();
+        reader.feed(bytes.nioBuffer());
+    }
+
+    @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof FullHttpResponse response) {
+            try {
+                if (response.status().equals(HttpResponseStatus.SWITCHING_PROTOCOLS)) {
+                    handshaker.finishHandshake(context.channel(), response);
+                } else {
+                    receiver.closed(Faults.ofResponse(address, response, ByteBufUtil.getBytes(response.content())));
+                }
+            } finally {
+                response.release();
+            }
+        } else if (message instanceof PingWebSocketFrame ping) {
+            context.writeAndFlush(new PongWebSocketFrame(ping.content()));
+        } else if (message instanceof CloseWebSocketFrame) {
+            ReferenceCountUtil.release(message);
+            context.close();
+        } else {
+            super.channelRead(context, message);
+        }
+    }
+
+    @Override
+    public void channelInactive(ChannelHandlerContext context) {
+        exceptionCaught(context, new EOFException("it was closed"));
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable cause) {
+        receiver.closed(Faults.ofConnection(address, cause));
+    }
+
+    @Override
+    public void close() {
+        if (!connecting.cancel(false)) {
+            connecting.thenAccept(Channel::close);
+        }
+    }
+}

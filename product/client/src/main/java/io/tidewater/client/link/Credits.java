@@ -1,0 +1,138 @@
+package io.tidewater.client.link;
+
+import io.tidewater.api.frame.Frame;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.RowFormat;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/** Sends one connection's appends as the node has room for them. Each stream keeps its order, and holds up no other. */
+final class Credits {
+    private record Key(
+            TableName table, String tableId, int tablet, String stream, long token, int schemaId, RowFormat format) {}
+
+    /** A stream that has a number, and its appends that have been asked for and not sent. */
+    record Stream(int number, Deque<Outgoing> asked) {}
+
+    private final int allowance;
+    private final Writer writer;
+
+    /** The one that was used longest ago comes first. */
+    private final Map<Key, Stream> streams = new LinkedHashMap<>(16, 0.75f, true);
+
+    private long unaskedBytes;
+
+    interface Writer {
+        /** Sends a frame for a call, or fails the call and returns false. */
+        boolean write(Outgoing outgoing, Frame frame);
+    }
+
+    Credits(int allowance, Writer writer) {
+        this.allowance = allowance;
+        this.writer = writer;
+    }
+
+    void send(Outgoing outgoing, Call.Append append) {
+        var key = new Key(
+                append.table(),
+                append.tableId(),
+                append.tablet(),
+                append.stream(),
+                append.token(),
+                append.schemaId(),
+                append.format());
+        Stream stream = streams.get(key);
+        if (stream == null) {
+            stream = bind(outgoing, key);
+        }
+        int bytes = append.rows().length;
+        if (stream == null) {
+            return;
+        } else if (stream.asked.isEmpty() && unaskedBytes + bytes <= allowance) {
+            outgoing.unaskedBytes = bytes;
+            unaskedBytes += bytes;
+            write(outgoing, stream);
+        } else {
+            outgoing.queue = stream;
+            stream.asked.add(outgoing);
+            writer.write(outgoing, new Frame.Ask(outgoing.id, stream.number, bytes));
+        }
+    }
+
+    void granted(Outgoing outgoing) {
+        outgoing.granted = true;
+        sendGranted(outgoing.queue);
+    }
+
+    /** The call has been answered or cancelled. */
+    void ended(Outgoing outgoing) {
+        unaskedBytes -= outgoing.unaskedBytes;
+        if (outgoing.queue != null) {
+            outgoing.queue.asked.remove(outgoing);
+            sendGranted(outgoing.queue);
+        }
+    }
+
+    private void sendGranted(@Nullable Stream stream) {
+        while (stream != null && !stream.asked.isEmpty() && stream.asked.element().granted) {
+            Outgoing next = stream.asked.remove();
+            next.queue = null;
+            if (!next.reply.isDone()) {
+                write(next, stream);
+            }
+        }
+    }
+
+    private void write(Outgoing outgoing, Stream stream) {
+        var append = (Call.Append) outgoing.call;
+        writer.write(
+                outgoing,
+                new Frame.Append(
+                        outgoing.id,
+                        stream.number,
+                        append.offset(),
+                        append.sequence(),
+                        append.cursor(),
+                        append.rows()));
+    }
+
+    /** Gives nothing if the call has been dealt with in another way. */
+    private @Nullable Stream bind(Outgoing outgoing, Key key) {
+        Iterator<Stream> oldest = streams.values().iterator();
+        Stream stream = streams.size() < Frame.STREAM_NUMBERS ? new Stream(streams.size(), new ArrayDeque<>(0)) : null;
+        boolean reused = stream == null;
+        while (stream == null && oldest.hasNext()) {
+            Stream candidate = oldest.next();
+            stream = candidate.asked.isEmpty() ? candidate : null;
+        }
+        if (stream == null) {
+            writer.write(outgoing, new Frame.Request(outgoing.id, outgoing.call));
+            return null;
+        }
+        var shared = new Call.Append(
+                key.table,
+                key.tableId,
+                key.tablet,
+                key.stream,
+                key.token,
+                0,
+                0,
+                key.schemaId,
+                null,
+                key.format,
+                new byte[0]);
+        if (!writer.write(outgoing, new Frame.Bind(stream.number, shared))) {
+            return null;
+        }
+        if (reused) {
+            oldest.remove();
+        }
+        streams.put(key, stream);
+        return stream;
+    }
+}

@@ -1,0 +1,233 @@
+package io.tidewater.client.link;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.frame.Frame;
+import io.tidewater.api.frame.Pipe;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.client.routing.Transport.Health;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import org.jspecify.annotations.Nullable;
+
+/** The client's end of one connection. Calls have no timeout here: it is the connection that is watched. On the loop. */
+final class Link implements Dialer.Receiver {
+    /** Three missed keep-alives, and less than the other nodes need to replace a frozen owner. */
+    private static final long SILENT_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private static final long PING_AFTER_NANOS = TimeUnit.SECONDS.toNanos(2);
+    private static final long REPLACE_NANOS = TimeUnit.SECONDS.toNanos(5);
+
+    private final Links links;
+    private final String address;
+    private final List<String> names = new ArrayList<>(2);
+    private final Pipe pipe;
+    private final Map<Integer, Outgoing> unanswered = new LinkedHashMap<>();
+
+    /** Absent until the node has said hello. */
+    private @Nullable Credits credits;
+
+    private int lastId;
+    private long heardNanos;
+
+    /** When the ping under way was sent, or the last was answered. Until hello, dialling counts as a ping. */
+    private long pingNanos;
+
+    private boolean pinging = true;
+    private boolean carriedSincePing;
+    private boolean silent;
+    private boolean flushDue;
+    private boolean closed;
+
+    Link(Links links, String address, Dialer dialer) {
+        this.links = links;
+        this.address = address;
+        this.pingNanos = links.loop.nanoTime();
+        // A handshake in a crowd takes longer than a keep-alive, and turning to another node would add to the crowd.
+        this.heardNanos = pingNanos + SILENT_NANOS;
+        this.pipe = dialer.dial(address, this);
+        names.add(address);
+    }
+
+    void send(Call<?> call, CompletableFuture<Reply> reply) {
+        long now = links.loop.nanoTime();
+        if (!isOwed()) {
+            heardNanos = now;
+        }
+        do {
+            lastId++;
+        } while (lastId == 0 || unanswered.containsKey(lastId));
+        var outgoing = new Outgoing(lastId, call, reply, now);
+        unanswered.put(outgoing.id, outgoing);
+        reply.whenComplete((value, thrown) -> {
+            if (thrown != null) {
+                links.loop.execute(() -> cancel(outgoing));
+            }
+        });
+        transmit(outgoing);
+    }
+
+    @Override
+    public void heard() {
+        heardNanos = links.loop.nanoTime();
+        if (silent && credits != null) {
+            silent = false;
+            report(Health.UP);
+        }
+    }
+
+    @Override
+    public void receive(Frame frame) {
+        if (closed) {
+            return;
+        }
+        if (frame instanceof Frame.Answer answer) {
+            Outgoing outgoing = unanswered.remove(answer.id());
+            if (outgoing != null && credits != null) {
+                carriedSincePing |= answer.reply() instanceof Reply.Appended;
+                credits.ended(outgoing);
+                outgoing.reply.complete(answer.reply());
+            }
+        } else if (frame instanceof Frame.Go go) {
+            Outgoing outgoing = unanswered.get(go.id());
+            if (outgoing != null && credits != null) {
+                credits.granted(outgoing);
+            }
+        } else if (frame instanceof Frame.Alive alive && alive.id() != 0) {
+            if (heardNanos - pingNanos < REPLACE_NANOS) {
+                links.patienceNanos.remove(address);
+            }
+            pinging = false;
+            pingNanos = heardNanos;
+        } else if (frame instanceof Frame.News news) {
+            links.tell(watcher -> watcher.learned(null, news.routes()));
+        } else if (frame instanceof Frame.Hello hello && credits == null) {
+            greeted(hello);
+        }
+    }
+
+    @Override
+    public void closed(TidewaterException why) {
+        if (!closed) {
+            closed = true;
+            pipe.close();
+            names.forEach(links::forget);
+            report(credits == null ? Health.UNREACHED : Health.BROKEN);
+            List<Outgoing> lost = List.copyOf(unanswered.values());
+            unanswered.clear();
+            lost.forEach(outgoing -> outgoing.reply.completeExceptionally(why));
+        }
+    }
+
+    /** Returns whether there is more to watch. */
+    boolean tick(long now, long stoodStillNanos) {
+        heardNanos += stoodStillNanos;
+        pingNanos += stoodStillNanos;
+        if (closed || !isOwed()) {
+            return false;
+        }
+        if (!silent && now - heardNanos >= SILENT_NANOS) {
+            silent = true;
+            report(Health.SILENT);
+        }
+        if (pinging) {
+            replaceIfLate(now);
+        } else if (now - unanswered.values().iterator().next().madeNanos >= PING_AFTER_NANOS
+                && now - pingNanos >= PING_AFTER_NANOS) {
+            ping();
+        }
+        return true;
+    }
+
+    /**
+     * A ping waits behind all that was sent, so a late one shows a connection that crawls as well as one that is dead.
+     * Replacing it loses the batch that is on its way, so one batch gets ever longer to arrive on a link that is slow.
+     */
+    private void replaceIfLate(long now) {
+        boolean midBatch = credits != null && !carriedSincePing && now - heardNanos < REPLACE_NANOS;
+        long patience = midBatch ? links.patienceNanos.getOrDefault(address, REPLACE_NANOS) : REPLACE_NANOS;
+        if (now - pingNanos >= patience) {
+            if (midBatch) {
+                links.patienceNanos.put(address, 2 * patience);
+            }
+            closed(new TidewaterException(ErrorCode.UNAVAILABLE, address + " did not answer"));
+        }
+    }
+
+    private boolean isOwed() {
+        return pinging || !unanswered.isEmpty();
+    }
+
+    private void greeted(Frame.Hello hello) {
+        credits = new Credits(hello.allowance(), this::write);
+        pinging = false;
+        silent = false;
+        if (links.alias(hello.node(), this)) {
+            names.add(hello.node());
+        }
+        links.tell(watcher -> watcher.learned(address, hello.routes()));
+        report(Health.UP);
+        List.copyOf(unanswered.values()).forEach(this::transmit);
+    }
+
+    private void transmit(Outgoing outgoing) {
+        if (credits == null || outgoing.reply.isDone()) {
+            return;
+        }
+        if (outgoing.call instanceof Call.Append append) {
+            credits.send(outgoing, append);
+        } else {
+            write(outgoing, new Frame.Request(outgoing.id, outgoing.call));
+        }
+    }
+
+    private void cancel(Outgoing outgoing) {
+        if (unanswered.remove(outgoing.id, outgoing) && credits != null) {
+            write(new Frame.Cancel(outgoing.id));
+            credits.ended(outgoing);
+            // A caller that gives up sooner than this class would must not keep a dead connection in use for ever.
+            if (!pinging) {
+                ping();
+            }
+        }
+    }
+
+    private void ping() {
+        pinging = true;
+        carriedSincePing = false;
+        pingNanos = links.loop.nanoTime();
+        write(new Frame.Ping(1));
+        links.tickSoon();
+    }
+
+    private boolean write(Outgoing outgoing, Frame frame) {
+        try {
+            write(frame);
+            return true;
+        } catch (TidewaterException unencodable) {
+            outgoing.reply.completeExceptionally(unencodable);
+            return false;
+        }
+    }
+
+    /** The frames of one turn of the loop leave together. */
+    private void write(Frame frame) {
+        pipe.write(frame);
+        if (!flushDue) {
+            flushDue = true;
+            links.loop.execute(() -> {
+                flushDue = false;
+                pipe.flush();
+            });
+        }
+    }
+
+    private void report(Health health) {
+        names.forEach(name -> links.tell(watcher -> watcher.changed(name, health)));
+    }
+}

@@ -1,0 +1,29 @@
+package io.tidewater.client.link;
+
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/** A call on one connection that has no reply yet. */
+final class Outgoing {
+    final int id;
+    final Call<?> call;
+    final CompletableFuture<Reply> reply;
+    final long madeNanos;
+
+    /** What it uses of the connection's allowance. */
+    int unaskedBytes;
+
+    /** Where it waits, if it had to ask for credit. */
+    Credits.@Nullable Stream queue;
+
+    boolean granted;
+
+    Outgoing(int id, Call<?> call, CompletableFuture<Reply> reply, long madeNanos) {
+        this.id = id;
+        this.call = call;
+        this.reply = reply;
+        this.madeNanos = madeNanos;
+    }
+}

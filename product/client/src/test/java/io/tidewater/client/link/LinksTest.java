@@ -1,0 +1,165 @@
+package io.tidewater.client.link;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.frame.Frame;
+import io.tidewater.api.frame.Pipe;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
+import io.tidewater.client.fake.FakeClock;
+import io.tidewater.client.fake.FakeNodes;
+import io.tidewater.client.routing.Transport.Health;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+class LinksTest {
+    private static final int ALLOWANCE = 100;
+
+    private final FakeClock clock = new FakeClock(1);
+    private final List<Socket> sockets = new ArrayList<>();
+    private final Links links = new Links(
+            (address, receiver) -> {
+                var socket = new Socket(receiver);
+                sockets.add(socket);
+                clock.execute(() -> socket.say(new Frame.Hello("a", ALLOWANCE, FakeNodes.allOn("a"))));
+                return socket;
+            },
+            clock);
+
+    private static final class Socket implements Pipe {
+        final Dialer.Receiver receiver;
+        final List<Frame> sent = new ArrayList<>();
+
+        Socket(Dialer.Receiver receiver) {
+            this.receiver = receiver;
+        }
+
+        void say(Frame frame) {
+            receiver.heard();
+            receiver.receive(frame);
+        }
+
+        List<Integer> appendsSent() {
+            return sent.stream()
+                    .filter(Frame.Append.class::isInstance)
+                    .map(frame -> ((Frame.Append) frame).id())
+                    .toList();
+        }
+
+        @Override
+        public void write(Frame frame) {
+            sent.add(frame);
+        }
+
+        @Override
+        public void flush() {}
+
+        @Override
+        public void close() {}
+    }
+
+    private CompletableFuture<List<Reply>> append(String stream, int bytes) {
+        var table = TableName.parse("web.clicks");
+        var sent = links.send(
+                "a",
+                List.of(new Call.Append(table, "t", 0, stream, 1, 0, 1, 0, null, RowFormat.NATIVE, new byte[bytes])));
+        clock.runFor(Duration.ZERO);
+        return sent;
+    }
+
+    private Socket socket() {
+        return sockets.get(sockets.size() - 1);
+    }
+
+    /** Sends keep-alives until the call ends, for ten minutes at most, and gives the seconds that passed. */
+    private long keepAlive(CompletableFuture<?> call, boolean answersPings) {
+        long began = clock.wallMillis();
+        for (int beat = 0; beat < 2_000 && !call.isDone(); beat++) {
+            socket().say(new Frame.Alive(answersPings && socket().sent.removeIf(Frame.Ping.class::isInstance) ? 1 : 0));
+            clock.runFor(Duration.ofMillis(300));
+        }
+        return (clock.wallMillis() - began) / 1000;
+    }
+
+    @Test
+    void aStreamThatWaitsForCreditKeepsItsOrderAndHoldsUpNoOther() {
+        append("large", ALLOWANCE + 1);
+        append("large", 1);
+        append("small", 1);
+        socket().say(new Frame.Go(2));
+        assertThat(socket().appendsSent()).containsExactly(3);
+
+        socket().say(new Frame.Go(1));
+
+        assertThat(socket().appendsSent()).containsExactly(3, 1, 2);
+    }
+
+    @Test
+    void moreStreamsThanNumbersShareThem() {
+        for (int i = 0; i <= Frame.STREAM_NUMBERS; i++) {
+            append("job-" + i, 0);
+        }
+        socket().sent.clear();
+
+        append("job-0", 0);
+
+        assertThat(socket().sent)
+                .hasSize(2)
+                .first()
+                .isInstanceOfSatisfying(
+                        Frame.Bind.class, bind -> assertThat(bind.stream()).isOne());
+    }
+
+    @Test
+    void aLateAnswerNeverCostsTheConnection() {
+        var late = append("job", 1);
+
+        assertThat(keepAlive(late, true)).isEqualTo(600);
+        assertThat(sockets).hasSize(1);
+    }
+
+    @Test
+    void aSeedThatIsAnotherNameForANodeSharesItsConnection() {
+        links.send("load-balancer", List.of(new Call.GetStatus()));
+        clock.runFor(Duration.ZERO);
+
+        append("job", 1);
+
+        assertThat(sockets).hasSize(1);
+    }
+
+    @Test
+    void silenceIsToldAtOnceAndCostsTheConnectionLater() {
+        List<Health> told = new ArrayList<>();
+        links.watch((address, health) -> told.add(health));
+        var unheard = append("job", 1);
+
+        clock.runFor(Duration.ofSeconds(1));
+        assertThat(told).containsExactly(Health.UP, Health.SILENT);
+        assertThat(unheard).isNotDone();
+
+        clock.runFor(Duration.ofSeconds(6));
+        assertThat(unheard).isCompletedExceptionally();
+    }
+
+    @Test
+    void oneBatchGetsEverLongerOnASlowLinkButAConnectionThatCrawlsOnAfterItIsReplaced() {
+        List<Long> lives = new ArrayList<>();
+        for (int attempt = 0; attempt < 4; attempt++) {
+            lives.add(keepAlive(append("job", 1), false));
+        }
+        assertThat(lives).containsExactly(7L, 12L, 22L, 42L);
+
+        append("job", 1);
+        var behind = append("job", 1);
+        clock.runFor(Duration.ofSeconds(3));
+        socket().say(new Frame.Answer(1, new Reply.Appended(1)));
+
+        assertThat(keepAlive(behind, false)).isLessThan(5);
+    }
+}

@@ -1,0 +1,28 @@
+package io.tidewater.core.connection;
+
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.client.routing.Transport;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/** A node's two connections to each peer, so that the calls that decide who owns what never queue behind rows. */
+public record PeerLinks(Transport control, Transport data) implements Transport {
+    @Override
+    public CompletableFuture<List<Reply>> send(String address, List<Call<?>> calls) {
+        return (isControl(calls.getFirst()) ? control : data).send(address, calls);
+    }
+
+    /** Tells of the control connections, which are always open. */
+    @Override
+    public void watch(Watcher watcher) {
+        control.watch(watcher);
+    }
+
+    /** The calls between nodes that are not about any one shard's tables. */
+    private static boolean isControl(Call<?> call) {
+        return call instanceof Call.Relay relay
+                ? isControl(relay.call())
+                : call instanceof Call.BetweenNodes && !(call instanceof Call.Routed);
+    }
+}

@@ -1,0 +1,368 @@
+package io.tidewater.core.connection;
+
+import io.tidewater.api.Limits;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.frame.Frame;
+import io.tidewater.api.frame.FrameReader;
+import io.tidewater.api.frame.Pipe;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Deadlines;
+import io.tidewater.api.wire.Reply;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A node's end of one connection, with no I/O of its own: it admits calls, answers each alone and by a deadline, and
+ * shows that the node is alive. It runs on its {@link Sessions}' loop, and throws on a frame that breaks the protocol.
+ */
+public final class Session {
+    private static final long KEEP_ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
+
+    /**
+     * A write to a socket costs more than all the rest of an append, so an acknowledgement waits for those of the
+     * appends that came with it. It waits only until it is this old, which leaves the slow ones as they are.
+     */
+    private static final long COMPANY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
+
+    private static final long DEADLINE_NANOS = Deadlines.CALL.toNanos();
+    private static final long LOOK_AT_DEADLINES_NANOS = TimeUnit.SECONDS.toNanos(1);
+
+    private final Sessions sessions;
+    private final Pipe pipe;
+    private final Service service;
+    private final Map<Integer, Unanswered> unanswered = new LinkedHashMap<>();
+    private final StreamNumbers streams;
+    private @Nullable Company company;
+    private @Nullable Company oldestWaiting;
+    private long heardNanos;
+    private long sentNanos;
+    private long lookedNanos;
+    private boolean midFrame;
+    private boolean watched;
+    private boolean flushDue;
+    private boolean closed;
+
+    private enum Stage {
+        ASKING,
+        /** Its bytes are set aside, and have yet to arrive. */
+        AWAITED,
+        RUNNING
+    }
+
+    private static final class Unanswered {
+        final int id;
+        final Budget.Share share;
+        Stage stage = Stage.AWAITED;
+        long dueNanos;
+        int bytes;
+
+        @Nullable
+        Company company;
+
+        @Nullable
+        CompletableFuture<?> reply;
+
+        Unanswered(int id, Budget.Share share) {
+            this.id = id;
+            this.share = share;
+        }
+    }
+
+    /** Appends that arrived together. */
+    private static final class Company {
+        final long arrivedNanos;
+        int unanswered;
+
+        Company(long arrivedNanos) {
+            this.arrivedNanos = arrivedNanos;
+        }
+    }
+
+    Session(Sessions sessions, Pipe pipe, Service service) {
+        this.sessions = sessions;
+        this.pipe = pipe;
+        this.service = service;
+        this.streams = new StreamNumbers(service);
+    }
+
+    /** Bytes have come, whose frames follow. */
+    public void beginRead() {
+        heardNanos = sessions.loop.nanoTime();
+    }
+
+    /** Those bytes have been taken. With {@code unfinished} they ended within a frame. */
+    public void endRead(boolean unfinished) {
+        midFrame = unfinished;
+        company = null;
+        if (!watched && !isIdle()) {
+            watched = true;
+            sentNanos = heardNanos;
+            lookedNanos = heardNanos;
+            sessions.watch(this);
+        }
+        sessions.flush();
+    }
+
+    /** Sets bytes aside for a large frame that has begun, or refuses its call. */
+    public boolean mayHold(int id, int bytes) {
+        try {
+            Unanswered granted = unanswered.get(id);
+            // The frame has a header and a cursor besides the rows that were asked for.
+            if (granted == null || granted.stage != Stage.AWAITED || bytes > granted.bytes + FrameReader.SMALL_BYTES) {
+                admit(id, sessions.port.clients(), this, bytes);
+            }
+            return true;
+        } catch (TidewaterException refused) {
+            refuse(id, refused);
+            return false;
+        }
+    }
+
+    public void receive(Frame frame) {
+        if (closed) {
+            return;
+        }
+        switch (frame) {
+            case Frame.Append append -> guard(append.id(), () -> append(append));
+            case Frame.Request request -> guard(request.id(), () -> request(request));
+            case Frame.Ask ask -> guard(ask.id(), () -> ask(ask));
+            case Frame.Bind bind -> streams.bind(bind.stream(), bind.shared());
+            case Frame.Invalid invalid when invalid.binding() -> streams.spoil(invalid.id(), invalid.why());
+            case Frame.Invalid invalid -> refuse(invalid.id(), invalid.why().toException());
+            case Frame.Cancel cancel -> drop(unanswered.get(cancel.id()));
+            case Frame.Ping ping -> send(new Frame.Alive(ping.id()));
+            case Frame.Hello _, Frame.Answer _, Frame.Go _, Frame.News _, Frame.Alive _ -> {}
+        }
+    }
+
+    /** Whether closing the connection would cost its client no call. */
+    public boolean isIdle() {
+        return unanswered.isEmpty() && !midFrame;
+    }
+
+    /** The connection has ended, and with it every call. */
+    public void closed() {
+        closed = true;
+        midFrame = false;
+        List.copyOf(unanswered.values()).forEach(this::drop);
+        sessions.forget(this);
+    }
+
+    private void guard(int id, Runnable step) {
+        try {
+            step.run();
+        } catch (RuntimeException e) {
+            refuse(id, e);
+        }
+    }
+
+    private void request(Frame.Request request) {
+        Call<?> call = request.call();
+        Unanswered entry = unanswered.get(request.id());
+        if (entry == null || entry.stage != Stage.AWAITED) {
+            Budget budget = call instanceof Call.BetweenNodes ? sessions.port.peers() : sessions.port.clients();
+            // A ping that was refused would make its sender think that it is cut off.
+            entry = call instanceof Call.Ping
+                    ? register(request.id(), budget.shareOf(this))
+                    : admit(request.id(), budget, this, call instanceof Call.Append append ? append.rows().length : 0);
+        }
+        begin(entry, call);
+        await(entry, call, service.prepare(call).get());
+    }
+
+    private void ask(Frame.Ask ask) {
+        Call.Append shared = streams.get(ask.stream()).shared();
+        if (ask.bytes() < 0 || ask.bytes() > Limits.MAX_REQUEST_BYTES) {
+            throw new TidewaterException(
+                    ErrorCode.LIMIT_EXCEEDED, "a call may have at most " + Limits.MAX_REQUEST_BYTES + " bytes");
+        }
+        Unanswered entry = admit(ask.id(), sessions.port.clients(), shared.table(), 0);
+        entry.stage = Stage.ASKING;
+        entry.bytes = ask.bytes();
+        entry.share.ask(
+                ask.bytes(),
+                () -> sessions.post(() -> {
+                    if (isCurrent(entry)) {
+                        entry.stage = Stage.AWAITED;
+                        entry.dueNanos = sessions.loop.nanoTime() + DEADLINE_NANOS;
+                        send(new Frame.Go(entry.id));
+                    }
+                }));
+    }
+
+    private void append(Frame.Append frame) {
+        StreamNumbers.Bound stream = streams.get(frame.stream());
+        Call.Append call = stream.complete(frame);
+        Unanswered known = unanswered.get(frame.id());
+        int bytes = frame.rows().length;
+        Unanswered entry = known != null && known.stage == Stage.AWAITED && bytes <= known.bytes
+                ? known
+                : admit(frame.id(), sessions.port.clients(), call.table(), bytes);
+        entry.share.passTo(call.table());
+        begin(entry, call);
+        if (bytes > FrameReader.SMALL_BYTES || !stream.lastStart.isDone()) {
+            appendAside(entry, call, stream);
+            return;
+        }
+        if (company == null) {
+            company = new Company(heardNanos);
+        }
+        entry.company = company;
+        company.unanswered++;
+        await(entry, call, service.prepare(call).get());
+    }
+
+    /** Large batches are checked side by side on other threads, and still start in their stream's order. */
+    private void appendAside(Unanswered entry, Call.Append call, StreamNumbers.Bound stream) {
+        CompletableFuture<Supplier<CompletableFuture<? extends Reply>>> prepared =
+                CompletableFuture.supplyAsync(() -> service.prepare(call), sessions.port.bulk());
+        stream.lastStart = CompletableFuture.allOf(stream.lastStart, prepared)
+                .handleAsync(
+                        (_, _) -> {
+                            if (isCurrent(entry)) {
+                                guard(
+                                        entry.id,
+                                        () -> await(entry, call, prepared.join().get()));
+                            }
+                            return null;
+                        },
+                        sessions::post);
+    }
+
+    private Unanswered admit(int id, Budget budget, Object owner, int bytes) {
+        Unanswered entry = register(id, budget.shareOf(owner));
+        entry.share.addCalls(1);
+        entry.share.addBytes(bytes);
+        entry.bytes = bytes;
+        return entry;
+    }
+
+    private Unanswered register(int id, Budget.Share share) {
+        drop(unanswered.get(id));
+        var entry = new Unanswered(id, share);
+        entry.dueNanos = heardNanos + DEADLINE_NANOS;
+        unanswered.put(id, entry);
+        return entry;
+    }
+
+    private void begin(Unanswered entry, Call<?> call) {
+        entry.stage = Stage.RUNNING;
+        entry.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
+    }
+
+    private void await(Unanswered entry, Call<?> call, CompletableFuture<? extends Reply> reply) {
+        entry.reply = reply;
+        reply.whenComplete((value, thrown) -> sessions.post(() -> {
+            Reply outcome = thrown == null ? value : Reply.Failure.of(thrown);
+            if (call instanceof Call.Append append) {
+                boolean refused = outcome instanceof Reply.Failure failure && failure.code() == ErrorCode.BUSY;
+                sessions.port.clients().note(append.table(), entry.bytes, refused);
+            }
+            if (isCurrent(entry)) {
+                answer(entry, outcome);
+            }
+        }));
+    }
+
+    private void refuse(int id, Throwable why) {
+        drop(unanswered.get(id));
+        send(new Frame.Answer(id, Reply.Failure.of(why)));
+    }
+
+    private void answer(Unanswered entry, Reply reply) {
+        drop(entry);
+        Company others = entry.company;
+        if (others != null && others.unanswered > 0 && reply instanceof Reply.Appended && !isOld(others)) {
+            pipe.write(new Frame.Answer(entry.id, reply));
+            if (oldestWaiting == null || others.arrivedNanos - oldestWaiting.arrivedNanos < 0) {
+                oldestWaiting = others;
+            }
+        } else {
+            send(new Frame.Answer(entry.id, reply));
+        }
+    }
+
+    private boolean isOld(Company appends) {
+        return sessions.loop.nanoTime() - appends.arrivedNanos >= COMPANY_NANOS;
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An id may have been used again.
+    private boolean isCurrent(Unanswered entry) {
+        return unanswered.get(entry.id) == entry;
+    }
+
+    private void drop(@Nullable Unanswered entry) {
+        if (entry != null) {
+            unanswered.remove(entry.id);
+            entry.share.release();
+            if (entry.company != null) {
+                entry.company.unanswered--;
+            }
+            if (entry.reply != null && !entry.reply.isDone()) {
+                entry.reply.cancel(false);
+            }
+        }
+    }
+
+    void send(Frame frame) {
+        if (!closed) {
+            pipe.write(frame);
+            flushSoon();
+        }
+    }
+
+    private void flushSoon() {
+        if (!flushDue) {
+            flushDue = true;
+            sessions.flushSoon(this);
+        }
+    }
+
+    void flush() {
+        flushDue = false;
+        oldestWaiting = null;
+        sentNanos = sessions.loop.nanoTime();
+        if (!closed) {
+            pipe.flush();
+        }
+    }
+
+    /** Returns whether there is more to watch. */
+    boolean tick(long now) {
+        if (oldestWaiting != null && (oldestWaiting.unanswered == 0 || isOld(oldestWaiting))) {
+            flushSoon();
+        } else if (!isIdle() && now - sentNanos >= KEEP_ALIVE_NANOS) {
+            send(new Frame.Alive(0));
+        }
+        if (now - lookedNanos >= LOOK_AT_DEADLINES_NANOS) {
+            lookedNanos = now;
+            enforceDeadlines(now);
+        }
+        watched = !isIdle();
+        return watched;
+    }
+
+    private void enforceDeadlines(long now) {
+        boolean stalled = now - heardNanos >= DEADLINE_NANOS;
+        boolean abandoned = stalled && midFrame;
+        for (Unanswered late : unanswered.values().stream()
+                .filter(entry -> now - entry.dueNanos >= 0)
+                .toList()) {
+            switch (late.stage) {
+                case RUNNING -> answer(late, Reply.Failure.of(Deadlines.missed()));
+                case ASKING -> answer(late, Reply.Failure.of(ErrorCode.BUSY, "the node has no room (request-memory)"));
+                case AWAITED -> abandoned |= stalled;
+            }
+        }
+        if (abandoned) {
+            closed();
+            pipe.close();
+        }
+    }
+}

@@ -1,0 +1,130 @@
+package io.tidewater.core.connection;
+
+import io.tidewater.api.cluster.Route;
+import io.tidewater.api.frame.Frame;
+import io.tidewater.api.frame.Pipe;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Reply;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Queue;
+import java.util.Set;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
+
+/** The connections of one of a node's socket threads. They share one timer, and one wake-up for many replies. */
+public final class Sessions {
+    /** More than most jobs send a node between two acknowledgements, so that few appends wait for a round trip. */
+    public static final int ALLOWANCE_BYTES = 256 << 10;
+
+    private static final Duration TICK = Duration.ofMillis(50);
+
+    /**
+     * What all of a node's connections share.
+     *
+     * @param peers bounds the calls that only nodes make, which clients must not be able to crowd out
+     * @param bulk checks the rows of large appends
+     * @param allowanceBytes the rows that a connection may have unanswered without asking
+     */
+    public record Port(
+            String address, RouteFeed routes, Budget clients, Budget peers, Executor bulk, int allowanceBytes) {}
+
+    final Port port;
+    final Scheduler loop;
+    private final Set<Session> open = new LinkedHashSet<>();
+    private final List<Session> watched = new ArrayList<>();
+    private final List<Session> written = new ArrayList<>();
+    private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
+    private final AtomicBoolean drainDue = new AtomicBoolean();
+    private Reply.Routes routes;
+    private boolean ticking;
+
+    /** To be made and used on {@code loop}. */
+    public Sessions(Port port, Scheduler loop) {
+        this.port = port;
+        this.loop = loop;
+        port.routes().subscribe(() -> post(this::announce));
+        this.routes = port.routes().current();
+    }
+
+    /** Greets a client. {@code listens} is false for another node, which has its own view of the routes. */
+    public Session open(Pipe pipe, Service service, boolean listens) {
+        announce();
+        var session = new Session(this, pipe, service);
+        if (listens) {
+            open.add(session);
+        }
+        session.send(new Frame.Hello(port.address(), port.allowanceBytes(), routes));
+        flush();
+        return session;
+    }
+
+    /** Runs the task on the loop, from any thread. What a batch of tasks writes to one connection leaves together. */
+    void post(Runnable task) {
+        posted.add(task);
+        if (!drainDue.get() && drainDue.compareAndSet(false, true)) {
+            loop.execute(this::drain);
+        }
+    }
+
+    void flushSoon(Session session) {
+        written.add(session);
+    }
+
+    void flush() {
+        for (int i = 0; i < written.size(); i++) {
+            written.get(i).flush();
+        }
+        written.clear();
+    }
+
+    /** The session is ticked until it says that it is idle. */
+    void watch(Session session) {
+        watched.add(session);
+        if (!ticking) {
+            ticking = true;
+            loop.schedule(TICK, this::tick);
+        }
+    }
+
+    void forget(Session session) {
+        open.remove(session);
+    }
+
+    private void drain() {
+        drainDue.set(false);
+        for (Runnable task = posted.poll(); task != null; task = posted.poll()) {
+            task.run();
+        }
+        flush();
+    }
+
+    private void tick() {
+        long now = loop.nanoTime();
+        watched.removeIf(session -> !session.tick(now));
+        ticking = !watched.isEmpty();
+        if (ticking) {
+            loop.schedule(TICK, this::tick);
+        }
+        flush();
+    }
+
+    private void announce() {
+        Reply.Routes before = routes;
+        routes = port.routes().current();
+        if (!routes.routes().equals(before.routes())) {
+            Set<Route> known = new HashSet<>(before.routes());
+            List<Route> changed = routes.routes().stream()
+                    .filter(route -> route.address() != null && !known.contains(route))
+                    .toList();
+            if (!changed.isEmpty()) {
+                var news = new Frame.News(new Reply.Routes(changed, routes.nodes()));
+                List.copyOf(open).forEach(session -> session.send(news));
+            }
+        }
+    }
+}

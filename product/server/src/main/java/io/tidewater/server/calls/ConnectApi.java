@@ -1,0 +1,56 @@
+package io.tidewater.server.calls;
+
+import io.netty.channel.EventLoop;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.frame.FrameCodec;
+import io.tidewater.client.http.FramePipe;
+import io.tidewater.client.http.LoopScheduler;
+import io.tidewater.core.connection.Service;
+import io.tidewater.core.connection.Sessions;
+import io.tidewater.server.access.Grant;
+import io.tidewater.server.http.Endpoint;
+import io.tidewater.server.http.Exchange;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** {@code GET /v1/connect}, which becomes a client's or a peer's connection. */
+public final class ConnectApi {
+    private static final Map<String, FrameCodec> CODECS = Map.of(
+            "cbor", FrameCodec.CBOR.readingCallsWith(StrictReader.CBOR::readCall),
+            "json", FrameCodec.json().readingCallsWith(StrictReader.JSON::readCall));
+
+    private final Services services;
+    private final Sessions.Port port;
+    private final Map<EventLoop, Sessions> byLoop = new ConcurrentHashMap<>();
+
+    public interface Services {
+        /** With {@code direct}, a call for another node's shard is answered {@code moved}. */
+        Service serviceFor(Grant grant, boolean direct);
+    }
+
+    public ConnectApi(Services services, Sessions.Port port) {
+        this.services = services;
+        this.port = port;
+    }
+
+    /** A full node still takes connections, since it is on them that it says who may send what. */
+    public Endpoint endpoint() {
+        return Endpoint.of("GET", FramePipe.PATH, this::connect).evenWhenBusy();
+    }
+
+    private void connect(Exchange exchange) {
+        FrameCodec codec = CODECS.get(
+                exchange.parameters().only("encoding").text("encoding").orElse("cbor"));
+        if (codec == null) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "encoding must be cbor or json");
+        }
+        boolean direct = CallsApi.isDirect(exchange);
+        var service = services.serviceFor(exchange.grant(), direct);
+        exchange.upgrade(loop -> new ClientSocket(
+                codec,
+                port,
+                pipe -> byLoop.computeIfAbsent(loop, _ -> new Sessions(port, new LoopScheduler(loop)))
+                        .open(pipe, service, !direct)));
+    }
+}

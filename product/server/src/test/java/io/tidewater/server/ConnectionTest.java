@@ -1,0 +1,209 @@
+package io.tidewater.server;
+
+import static io.tidewater.server.Http.quoted;
+import static io.tidewater.server.TestCluster.eventually;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.frame.Frame;
+import io.tidewater.api.frame.FrameCodec;
+import io.tidewater.api.frame.FrameReader;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.RowFormat;
+import io.tidewater.client.Tidewater;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.WebSocket;
+import java.nio.ByteBuffer;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.BlockingQueue;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Two nodes with a small budget, spoken to by the Java client and by the JDK's own WebSocket. */
+@Timeout(120)
+class ConnectionTest {
+    private static TestCluster cluster;
+    private static Http http;
+
+    @BeforeAll
+    static void start(@TempDir Path dir) throws IOException {
+        cluster = new TestCluster(dir, Map.of("request-memory", "4MiB"));
+        http = new Http(cluster.startNode().address());
+        cluster.startNode();
+        TestCluster.awaitSettled(http, 2);
+    }
+
+    @AfterAll
+    static void stop() throws IOException {
+        cluster.close();
+    }
+
+    @Test
+    void aClientWrittenFromTheDocsAppendsJsonAndIsToldWhatItGetsWrong() throws InterruptedException {
+        try (var job = new Job("web.by_hand")) {
+            job.sendRaw(1, 5, "{\"op\": \"seal\"}");
+            assertThat(job.failure().message()).contains("table");
+            job.send(new Frame.Append(6, 9, 0, 1, null, new byte[0]));
+            assertThat(job.failure().message()).isEqualTo("no stream has the number 9");
+
+            job.send(new Frame.Append(7, 0, 0, 1, "first", Http.rows(0, 3).getBytes(UTF_8)));
+            assertThat(job.next()).isEqualTo(new Frame.Answer(7, new Reply.Appended(3)));
+
+            job.sendRaw(3, 8, "short");
+            job.ended.join();
+        }
+        assertThat(http.count("web.by_hand")).isEqualTo(3);
+    }
+
+    @Test
+    void writersThatHoldAllOfOneTablesCreditStarveNoOtherTable() throws InterruptedException {
+        try (var greedy = new Job("web.greedy");
+                var client = Tidewater.connect(http.address())) {
+            for (int id = 10; id < 110; id++) {
+                greedy.send(new Frame.Ask(id, 0, 512 << 10));
+            }
+            Http owner = new Http(greedy.address);
+            eventually("half the budget is granted", () -> owner.metric("tidewater_request_bytes") == 2 << 20);
+
+            for (int table = 0; table < 8; table++) {
+                http.createTable("web.modest" + table);
+                try (var writer = client.stream("web.modest" + table, "job")) {
+                    writer.append(List.of(Map.of("id", 1, "url", "x".repeat(900_000))), null);
+                }
+                http.append("web.modest" + table, "curl", 0, 20_000);
+            }
+            greedy.abort();
+            eventually("its credit is given back", () -> owner.metric("tidewater_request_bytes") == 0);
+        }
+    }
+
+    @Test
+    void aStreamOfMoreThanTheBudgetIsStoredInOrderWithoutARefusal() {
+        http.createTable("web.large");
+        double refusals = http.metric("tidewater_requests_refused_total");
+        try (var client = Tidewater.connect(http.address());
+                var writer = client.stream("web.large", "job")) {
+            for (int id = 0; id < 60; id++) {
+                writer.append(List.of(Map.of("id", id, "url", "x".repeat(id % 3 == 0 ? 10 : 500_000))), "at " + id);
+            }
+        }
+
+        assertThat(http.count("web.large")).isEqualTo(60);
+        assertThat(http.metric("tidewater_requests_refused_total")).isEqualTo(refusals);
+    }
+
+    @Test
+    void aBurstOfDescribesOfMoreThanTheBudgetIsAnsweredInTurn() {
+        String columns =
+                IntStream.range(0, 2_000).mapToObj(i -> "column_" + i + " long").collect(Collectors.joining(", "));
+        http.post("/v1/tables", quoted("{'table': 'web.wide', 'columns': '" + columns + "'}"))
+                .ok();
+        var describe = new Call.DescribeTable(TableName.parse("web.wide"));
+
+        try (var client = Tidewater.connect(http.address())) {
+            var replies = Futures.all(IntStream.range(0, 200)
+                    .mapToObj(_ -> client.async().router().call(describe))
+                    .toList());
+
+            assertThat(replies.join())
+                    .allMatch(table -> table.definition().schema().fields().size() == 2_000);
+        }
+        eventually("their bytes are given back", () -> http.metric("tidewater_request_bytes") == 0);
+    }
+
+    /** A connection in JSON to the owner of a new table, with a stream of it bound to the number 0. */
+    private static final class Job implements WebSocket.Listener, AutoCloseable {
+        private static final FrameCodec JSON = FrameCodec.json();
+
+        final CompletableFuture<Void> ended = new CompletableFuture<>();
+        final String address;
+        private final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
+        private final FrameReader reader = new FrameReader(JSON, false, frames::add);
+        private final WebSocket socket;
+
+        Job(String name) throws InterruptedException {
+            var table = TableName.parse(name);
+            String id = http.createTable(name);
+            address = http.get("/v1/tables/" + name + "/manifest")
+                    .ok()
+                    .findValue("owner")
+                    .asText();
+            socket = http.client()
+                    .newWebSocketBuilder()
+                    .buildAsync(URI.create(address.replace("http", "ws") + "/v1/connect?encoding=json"), this)
+                    .join();
+            assertThat(((Frame.Hello) next()).node()).isEqualTo(address);
+            send(new Frame.Request(1, new Call.OpenStream(table, id, 0, "job", "writer", 0)));
+            long token =
+                    ((Reply.Opened) ((Frame.Answer) next()).reply()).stream().token();
+            send(new Frame.Bind(
+                    0, new Call.Append(table, id, 0, "job", token, 0, 0, 0, null, RowFormat.JSONL, new byte[0])));
+        }
+
+        void send(Frame frame) {
+            JSON.encode(
+                    frame,
+                    bytes -> socket.sendBinary(ByteBuffer.wrap(bytes), true).join());
+        }
+
+        void sendRaw(int kind, int id, String body) {
+            var frame = ByteBuffer.allocate(9 + body.length())
+                    .putInt(body.length())
+                    .put((byte) kind)
+                    .putInt(id);
+            socket.sendBinary(frame.put(body.getBytes(UTF_8)).flip(), true).join();
+        }
+
+        Frame next() throws InterruptedException {
+            Frame frame = frames.take();
+            return frame instanceof Frame.Alive ? next() : frame;
+        }
+
+        Reply.Failure failure() throws InterruptedException {
+            var failure = (Reply.Failure) ((Frame.Answer) next()).reply();
+            assertThat(failure.code()).isEqualTo(ErrorCode.BAD_REQUEST);
+            return failure;
+        }
+
+        void abort() {
+            socket.abort();
+        }
+
+        @Override
+        public CompletionStage<?> onBinary(WebSocket from, ByteBuffer bytes, boolean last) {
+            reader.feed(bytes);
+            return WebSocket.Listener.super.onBinary(from, bytes, last);
+        }
+
+        @Override
+        public CompletionStage<?> onClose(WebSocket from, int status, String reason) {
+            ended.complete(null);
+            return ended;
+        }
+
+        @Override
+        public void onError(WebSocket from, Throwable error) {
+            ended.complete(null);
+        }
+
+        @Override
+        public void close() {
+            abort();
+        }
+    }
+}

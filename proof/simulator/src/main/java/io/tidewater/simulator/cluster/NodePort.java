@@ -1,0 +1,62 @@
+package io.tidewater.simulator.cluster;
+
+import io.tidewater.api.frame.Pipe;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.connection.Budget;
+import io.tidewater.core.connection.Service;
+import io.tidewater.core.connection.Session;
+import io.tidewater.core.connection.Sessions;
+import io.tidewater.core.node.Node;
+import io.tidewater.simulator.world.Host;
+import io.tidewater.simulator.world.Network;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** What the server puts in front of a node, without its tokens: sessions, their budgets, and relaying. */
+final class NodePort implements Network.Port {
+    private final Network network;
+    private final Host host;
+    private final Node node;
+    private final Sessions.Port port;
+    private @Nullable Sessions sessions;
+
+    NodePort(Cluster cluster, Host host, Node node, Executor bulk) {
+        this.network = cluster.network();
+        this.host = host;
+        this.node = node;
+        this.port = new Sessions.Port(
+                host.name(),
+                node.routes(),
+                new Budget(cluster.budgetBytes(), Machine.WAITING_CALLS),
+                Budget.forPeers(),
+                bulk,
+                cluster.allowanceBytes());
+    }
+
+    /** The node has started. */
+    void serve() {
+        sessions = new Sessions(port, host);
+    }
+
+    @Override
+    public @Nullable Session accept(Pipe pipe, Host sender, boolean direct) {
+        var service = new Service() {
+            @Override
+            public void check(Call<?> call) {}
+
+            @Override
+            public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
+                return () -> {
+                    network.arrived(sender, host, call);
+                    return !direct && node.relaying().isForAnother(call)
+                            ? node.relaying().passOn(call)
+                            : network.answer(host, call, node::handle);
+                };
+            }
+        };
+        return sessions == null ? null : sessions.open(pipe, service, !direct);
+    }
+}

@@ -1,0 +1,130 @@
+package io.tidewater.simulator.run;
+
+import io.tidewater.api.table.TableName;
+import io.tidewater.core.Settings;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardStriping;
+import io.tidewater.core.manifest.Tablet;
+import io.tidewater.simulator.check.Promise;
+import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.simulator.cluster.Ending;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Dice;
+import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.SimulatedStore;
+import io.tidewater.simulator.world.StoreRequest;
+import io.tidewater.simulator.world.World;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
+
+/**
+ * Breaks one table or one bucket of a healed cluster, and leaves it broken until all other work has finished. Faults
+ * that heal cannot show what shares the fate of a call that never ends.
+ */
+final class LastingDamage {
+    private static final int MOST_TABLETS = 4;
+
+    private final Cluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final Workload workload;
+    private final Set<TableName> harmed = new HashSet<>();
+
+    LastingDamage(Cluster cluster, Workload workload) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = world.dice();
+        this.workload = workload;
+    }
+
+    void inflictByChance() {
+        Settings settings = cluster.settings();
+        // A node's own limits are shared by design, and a few stuck batches fill those of some runs.
+        boolean roomy = Math.min(settings.memoryBytes(), settings.backlogBytes()) > 1 << 20;
+        if (!roomy || workload.tables().size() < 2 || !dice.chance(0.3)) {
+            return;
+        }
+        if (dice.chance(0.5)) {
+            breakTable(dice.pick(workload.tables()));
+        } else {
+            breakBucket(dice.between(0, SimulatedStore.STRIPES - 1));
+        }
+        workload.resume();
+        world.runFor(dice.millis(5_000, 40_000));
+        workload.stop();
+
+        var ending = new Ending(cluster);
+        ending.awaitNone(
+                Promise.TheRestFinishes,
+                Ending.PATIENCE,
+                "unfinished beside " + harmed,
+                () -> workload.unfinished(table -> !harmed.contains(table)));
+        if (!workload.unfinished().isEmpty()
+                && harmed.size() < workload.tables().size()) {
+            world.coverage().count("others finished beside stuck calls");
+        }
+        cluster.heal();
+        ending.awaitNone(Promise.EverythingFinishes, Ending.PATIENCE, "unfinished", workload::unfinished);
+    }
+
+    /** Its base table cannot be read, or its rows cannot be encoded. A new owner then starts everything in one turn. */
+    private void breakTable(TableName table) {
+        world.coverage().count("a table broken for good");
+        world.note(() -> "== " + table + " is broken for good");
+        harmed.add(table);
+        if (dice.chance(0.3)) {
+            cluster.breakEncodingOf(table);
+        } else {
+            cluster.store().when(request -> !request.puts() && isFileOf(table, request.key()), Fate.FAILS);
+        }
+        Machine restarted = dice.pick(cluster.machines());
+        world.after(dice.millis(100, 5_000), () -> {
+            restarted.kill();
+            restarted.start();
+        });
+    }
+
+    /** It harms each table that has a log or a file there. */
+    private void breakBucket(int bucket) {
+        world.coverage().count("a bucket broken for good");
+        world.note(() -> "== bucket " + bucket + " is broken for good");
+        // A shard that changes hands or splits just then would need the bucket for more than its own tables.
+        world.runFor(cluster.settings().failureTimeout().multipliedBy(40));
+        for (TableName table : workload.tables()) {
+            if (IntStream.range(0, MOST_TABLETS)
+                    .mapToObj(tablet -> cluster.auditors().history().manifestOf(table, tablet))
+                    .anyMatch(manifest -> bucketOf(Keys.logOf(manifest.shard())) == bucket)) {
+                harmed.add(table);
+            }
+        }
+        cluster.store().observe(new SimulatedStore.Observer() {
+            @Override
+            public void sent(StoreRequest request) {
+                if (bucketOf(request.key()) == bucket) {
+                    workload.tables().stream()
+                            .filter(table -> isFileOf(table, request.key()))
+                            .forEach(harmed::add);
+                }
+            }
+        });
+        cluster.store()
+                .cutBucket(
+                        bucket,
+                        SimulatedStore.Cut.EVERYTHING,
+                        cluster.addresses(),
+                        dice.pick(List.of(Fate.VANISHES, Fate.FAILS)));
+    }
+
+    private boolean isFileOf(TableName table, String key) {
+        Tablet home = cluster.auditors().history().manifestOf(table, 0).named(table, 0);
+        return home != null
+                && (key.contains(home.definition().id())
+                        || key.equals(home.home().base().metadataKey()));
+    }
+
+    private static int bucketOf(String key) {
+        return ShardStriping.INSTANCE.stripeOf(key, SimulatedStore.STRIPES);
+    }
+}

@@ -1,0 +1,89 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.table.TableName;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.StoreRequest;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+/** The promise TheRestFinishes: calls that never end hold up no call for anything else. */
+class SharedFateTest {
+    @Test
+    void aTableWhoseMetadataIsLostStopsNoOtherTablesOffers() {
+        try (var story = new Story(Story.hasty(), 2)) {
+            var healthy = new TableName("shop", "healthy");
+            story.await(story.client.createTable(healthy, 2));
+            story.writeTo(1, 3);
+            String stream = firstOf("job-", name -> HashSpace.tabletOf(name, 2) == 1);
+            Client.Writer writer = story.await(story.client.open(healthy, stream));
+            story.await(writer.append(3));
+            String metadata = story.tablet(0).home().base().metadataKey();
+            story.when(
+                    request -> request.verb() == StoreRequest.Verb.GET
+                            && request.key().equals(metadata),
+                    Fate.FAILS);
+
+            // Both tables have a merge to offer when the new owner starts.
+            var stuck = story.newClient().checkpoint(ORDERS);
+            story.pass(2);
+            var slow = story.hold(Story.uploading(".metadata"));
+            story.newClient().checkpoint(healthy);
+            story.pass(1);
+            slow.stopMatching();
+            story.restartOwner();
+            story.pass(20);
+            story.await(writer.append(3));
+
+            assertEndsWithinSeconds(story, story.newClient().checkpoint(healthy), 5);
+            assertThat(story.await(story.newClient().scan(healthy, true))).isEqualTo(6);
+            assertThat(stuck).isNotDone();
+        }
+    }
+
+    @Test
+    void aSealThatTheStoreNeverTakesHoldsUpNoAppendOfTheSameClientToTheSameNode() {
+        try (var story = new Story(Story.hasty().shards(12), 1)) {
+            ShardId lost = story.manifest().shard();
+            Machine owner = story.owner();
+            var neighbour = new TableName("shop", firstOf("table", name -> {
+                var table = new TableName("shop", name);
+                return !lost.contains(HashSpace.positionOf(table, 0))
+                        && story.cluster.ownerOf(table, 0).orElseThrow().equals(owner);
+            }));
+            story.await(story.client.createTable(neighbour, 1));
+            Client.Writer writer = story.await(story.client.open(neighbour, "job"));
+            story.when(request -> request.key().startsWith(Keys.logOf(lost)), Fate.VANISHES);
+
+            var stuck = story.client.checkpoint(ORDERS);
+            for (int append = 0; append < 1_000; append++) {
+                assertEndsWithinSeconds(story, writer.append(1), 5);
+            }
+
+            assertThat(stuck).isNotDone();
+        }
+    }
+
+    private static String firstOf(String prefix, Predicate<String> wanted) {
+        return IntStream.range(0, 1000)
+                .mapToObj(i -> prefix + i)
+                .filter(wanted)
+                .findFirst()
+                .orElseThrow();
+    }
+
+    private static void assertEndsWithinSeconds(Story story, CompletableFuture<?> operation, int seconds) {
+        story.world.runUntil(operation::isDone, Duration.ofSeconds(seconds));
+        assertThat(operation).isCompleted();
+    }
+}
