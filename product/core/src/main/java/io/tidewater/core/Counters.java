@@ -9,6 +9,7 @@ public final class Counters {
         APPENDS("Batches acknowledged, repeats included"),
         ROWS("Rows stored in the log"),
         APPENDS_REFUSED("Batches told to wait because of the backlog"),
+        LARGE_BATCHES("Batches stored as packs of their own, beside the log"),
         LOG_OBJECTS("Log objects written"),
         SEALS("Seal calls"),
         TRIGGERS("Triggers, repeats included"),

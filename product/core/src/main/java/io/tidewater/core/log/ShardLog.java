@@ -121,9 +121,10 @@ public final class ShardLog {
         CompletableFuture<Reply> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
         waiting.addFirst(waiting.removeLast());
         sending.stream()
-                .filter(entry -> entry.record() instanceof LogRecord.Append append
-                        && append.tablet().index() == tablet.index()
-                        && append.tablet().table().equals(tablet.table()))
+                .filter(entry -> entry.record() instanceof LogRecord.OfTablet rows
+                        && (rows instanceof LogRecord.Append || rows instanceof LogRecord.Uploaded)
+                        && rows.tablet().index() == tablet.index()
+                        && rows.tablet().table().equals(tablet.table()))
                 .findAny()
                 .ifPresentOrElse(rows -> rows.outcome().thenRun(rowsAreFinal), rowsAreFinal);
         return sealed;

@@ -134,15 +134,26 @@ public final class Generations {
     }
 
     void add(LoggedRows batch, int rows, long atMillis) {
+        grow(rows, batch.sizeBytes(), atMillis).logged.add(batch);
+        account(batch.sizeBytes(), batch.sizeBytes());
+    }
+
+    void add(LogRecord.Uploaded batch, long atMillis) {
+        grow(batch.append().rows(), batch.batchBytes(), atMillis)
+                .packed
+                .add(holdings.use(new PackRange(batch.key(), 0, batch.sizeBytes())));
+        account(batch.batchBytes(), 0);
+    }
+
+    private Unmerged grow(int rows, int moreBytes, long atMillis) {
         Unmerged generation = find(open);
         if (generation == null) {
             generation = new Unmerged(atMillis);
             unmerged.add(generation);
         }
-        generation.logged.add(batch);
         generation.rows += rows;
-        generation.bytes += batch.sizeBytes();
-        account(batch.sizeBytes(), batch.sizeBytes());
+        generation.bytes += moreBytes;
+        return generation;
     }
 
     /** An empty generation stays open, so that seals that come together share one. */

@@ -155,7 +155,22 @@ public final class Manifest {
     private Reply apply(LogRecord.OfTablet record, Tablet tablet) {
         switch (record) {
             case LogRecord.Append append -> {
-                return append(append, tablet);
+                return append(
+                        append,
+                        tablet,
+                        () -> tablet.generations()
+                                .add(
+                                        new Generation.LoggedRows(
+                                                position, append.schemaId(), holdings.keep(append.batch())),
+                                        append.rows(),
+                                        writtenAtMillis));
+            }
+            case LogRecord.Uploaded uploaded -> {
+                return append(uploaded.append(), tablet, () -> {
+                    ledger.commit(uploaded.upload());
+                    holdings.add(new Holdings.Pack(uploaded.key(), uploaded.sizeBytes()));
+                    tablet.generations().add(uploaded, writtenAtMillis);
+                });
             }
             case LogRecord.Open open -> {
                 int proper =
@@ -198,7 +213,7 @@ public final class Manifest {
         return DONE;
     }
 
-    private Reply append(LogRecord.Append append, Tablet tablet) {
+    private Reply append(LogRecord.Append append, Tablet tablet, Runnable addRows) {
         switch (tablet.streams().append(append, rationBytes())) {
             case Streams.Refused refused -> {
                 return refused.failure();
@@ -206,12 +221,7 @@ public final class Manifest {
             case Streams.Duplicate _ -> {}
             case Streams.Fresh _ -> {
                 if (append.rows() > 0) {
-                    tablet.generations()
-                            .add(
-                                    new Generation.LoggedRows(
-                                            position, append.schemaId(), holdings.keep(append.batch())),
-                                    append.rows(),
-                                    writtenAtMillis);
+                    addRows.run();
                 }
             }
         }

@@ -4,10 +4,11 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.log.Tenure;
+import io.tidewater.core.merge.WorkerPool;
 import io.tidewater.core.record.LogRecord;
+import io.tidewater.store.Due;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Takes rows all the way into a pack that the log names. */
@@ -21,7 +22,8 @@ public final class PackWriter {
     public static <T> CompletableFuture<T> write(
             Tenure tenure,
             List<PackBuilder.Source> sources,
-            Executor threads,
+            WorkerPool pool,
+            Due due,
             Function<Stored, CompletableFuture<T>> name) {
         Environment env = tenure.env();
         return tenure.uploads().withLot(lot -> {
@@ -31,12 +33,12 @@ public final class PackWriter {
                             _ -> {
                                 PackBuilder.Built pack =
                                         PackBuilder.build(sources, env.lake().blocks());
-                                CompletableFuture<Void> uploaded = env.store().upload(key, pack.bytes());
+                                CompletableFuture<Void> uploaded = env.store().upload(key, pack.bytes(), due);
                                 env.cache().put(key, pack.bytes());
                                 var described = new Stored(key, lot.number(), pack.bytes().length, pack.entries());
                                 return uploaded.thenApply(_ -> described);
                             },
-                            threads);
+                            pool.slices(due));
             return tenure.resume(stored).thenCompose(pack -> {
                 tenure.counters().increment(Counters.Count.PACKS);
                 return name.apply(pack);

@@ -9,14 +9,15 @@ import io.tidewater.core.log.Trimmer;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.merge.WorkerPool;
 import io.tidewater.core.record.LogRecord;
+import io.tidewater.store.Due;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
 
@@ -41,23 +42,23 @@ public final class Packer {
     private final Tenure tenure;
     private final Manifest manifest;
     private final Environment env;
+    private final WorkerPool pool;
     private final Trimmer trimmer;
     private final BooleanSupplier memoryIsShort;
-    private final BooleanSupplier hurried;
     private CompletableFuture<Void> round = Futures.done();
     private long snapshotPosition;
     private long dueNanos;
     private long shortUntilNanos;
     private boolean saving;
 
-    public Packer(Tenure tenure, long snapshotPosition, BooleanSupplier memoryIsShort, BooleanSupplier hurried) {
+    public Packer(Tenure tenure, WorkerPool pool, long snapshotPosition, BooleanSupplier memoryIsShort) {
         this.tenure = tenure;
         this.manifest = tenure.manifest();
         this.env = tenure.env();
         this.trimmer = new Trimmer(env, tenure.counters());
         this.snapshotPosition = snapshotPosition;
         this.memoryIsShort = memoryIsShort;
-        this.hurried = hurried;
+        this.pool = pool;
     }
 
     public void start() {
@@ -89,7 +90,7 @@ public final class Packer {
             dueNanos = env.loop().nanoTime() + tenure.settings().packInterval().toNanos();
             // Every row in this state is about to be packed, so the snapshot need hold none of them.
             CompletableFuture<Snapshot> state =
-                    CompletableFuture.supplyAsync(manifest.snapshot()::withoutRows, threads());
+                    CompletableFuture.supplyAsync(manifest.snapshot()::withoutRows, pool.slices(due()));
             var tablets = new ArrayDeque<>(manifest.tablets());
             round = CompletableFuture.allOf(IntStream.range(0, PACKS_AT_ONCE)
                             .mapToObj(_ -> packNext(tablets))
@@ -103,8 +104,7 @@ public final class Packer {
     private CompletableFuture<Void> packIfDue() {
         long interval = tenure.settings().packInterval().toNanos();
         boolean hasRows = manifest.holdings().loggedBytes() > 0;
-        // A burst of checkpoints or a takeover gets the processors first, but for half an interval at most.
-        boolean due = env.loop().nanoTime() - dueNanos >= (hurried.getAsBoolean() ? interval / 2 : 0);
+        boolean due = env.loop().nanoTime() - dueNanos >= 0;
         if (hasRows
                 ? due || memoryIsShort.getAsBoolean()
                 : due && manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS) {
@@ -129,7 +129,8 @@ public final class Packer {
         return PackWriter.write(
                         tenure,
                         sources,
-                        threads(),
+                        pool,
+                        due(),
                         pack -> tenure.log()
                                 .commit(
                                         new LogRecord.Packed(
@@ -156,9 +157,9 @@ public final class Packer {
         }
     }
 
-    /** Chores yield to appends, which on a node out of CPU would then be read only to be refused for lack of memory. */
-    private Executor threads() {
-        return memoryIsShort.getAsBoolean() ? env.background() : env.chores();
+    /** A burst of checkpoints goes first, unless appends are about to be refused for lack of memory. */
+    private Due due() {
+        return Due.in(memoryIsShort.getAsBoolean() ? Duration.ZERO : Due.UNHURRIED, env.loop());
     }
 
     /** Packing does not wait for a snapshot, which frees no memory. */

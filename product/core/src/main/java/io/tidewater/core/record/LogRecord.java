@@ -31,6 +31,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Open.class, name = "open"),
     @JsonSubTypes.Type(value = LogRecord.Delete.class, name = "delete"),
     @JsonSubTypes.Type(value = LogRecord.Append.class, name = "append"),
+    @JsonSubTypes.Type(value = LogRecord.Uploaded.class, name = "uploaded"),
     @JsonSubTypes.Type(value = LogRecord.Seal.class, name = "seal"),
     @JsonSubTypes.Type(value = LogRecord.Merged.class, name = "merged"),
     @JsonSubTypes.Type(value = LogRecord.Published.class, name = "published"),
@@ -96,7 +97,24 @@ public sealed interface LogRecord {
             @Nullable String cursor,
             int rows,
             byte[] batch)
-            implements OfTablet {}
+            implements OfTablet {
+        public Append withoutBatch() {
+            return new Append(tablet, stream, token, offset, sequence, schemaId, cursor, rows, new byte[0]);
+        }
+    }
+
+    /**
+     * A large batch, which is stored as a pack of its own.
+     *
+     * @param append as it would have been logged, but with an empty batch
+     * @param batchBytes the size of the batch that it stands for
+     */
+    record Uploaded(Append append, int batchBytes, String key, long upload, int sizeBytes) implements OfTablet {
+        @Override
+        public TabletRef tablet() {
+            return append.tablet();
+        }
+    }
 
     record Seal(TabletRef tablet) implements OfTablet {}
 

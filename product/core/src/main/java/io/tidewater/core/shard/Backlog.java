@@ -22,6 +22,7 @@ public final class Backlog {
     private final Settings settings;
     private final Duration logStall;
     private final List<Tenure> tenures = new ArrayList<>();
+    private long waitingBytes;
 
     public Backlog(Settings settings) {
         this.settings = settings;
@@ -31,6 +32,11 @@ public final class Backlog {
     void include(Tenure tenure) {
         tenures.add(tenure);
         tenure.log().onClose(() -> tenures.remove(tenure));
+    }
+
+    /** Counts rows in or out that are on their way to a log, outside it. */
+    void countWaiting(long moreBytes) {
+        waitingBytes += moreBytes;
     }
 
     /** Whether rows should be packed now rather than when they are due. */
@@ -84,7 +90,7 @@ public final class Backlog {
     }
 
     private long memoryBytes() {
-        long bytes = 0;
+        long bytes = waitingBytes;
         for (Tenure tenure : tenures) {
             bytes += tenure.log().heldBytes() + tenure.manifest().holdings().loggedBytes();
         }

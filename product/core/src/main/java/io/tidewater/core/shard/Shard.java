@@ -50,7 +50,7 @@ public final class Shard {
         var publisher = new Publisher(tenure, waiters);
         merger = new Merger(tenure, node.pool(), node.encoder(), waiters, publisher);
         patrol = new Patrol(tenure, node.pool(), merger, publisher);
-        packer = new Packer(tenure, snapshotPosition, node.backlog()::memoryIsShort, node::isHurried);
+        packer = new Packer(tenure, node.pool(), snapshotPosition, node.backlog()::memoryIsShort);
         packer.start();
         new TrashCollector(tenure).start();
         new OrphanSweeper(tenure).start();

@@ -29,6 +29,7 @@ final class StreamCalls {
     private final SlowLane slowLane;
     private final Backlog backlog;
     private final Patrol patrol;
+    private final LargeBatches batches;
     private final OfferedLoad load;
     private boolean provingClaim;
     private @Nullable String lastRefusal;
@@ -41,6 +42,7 @@ final class StreamCalls {
         this.slowLane = node.slowLane();
         this.backlog = node.backlog();
         this.patrol = patrol;
+        this.batches = new LargeBatches(tenure, backlog, node.pool());
         this.load = load;
     }
 
@@ -105,7 +107,7 @@ final class StreamCalls {
     }
 
     private CompletableFuture<Reply> log(LogRecord.Append record, Tablet tablet) {
-        return tenure.log().submit(record, Pace.GATHER).thenApply(outcome -> {
+        return batches.submit(record, tablet).thenApply(outcome -> {
             if (outcome instanceof Reply.Appended) {
                 tenure.counters().increment(Counters.Count.APPENDS);
                 tenure.counters().add(Counters.Count.ROWS, record.rows());

@@ -7,7 +7,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** When packing stops being a chore that can wait. */
+/** When packing cannot wait for its interval. */
 class ShortMemoryTest {
     private static final long MEMORY_BYTES = 1000;
     private static final int PACK_INTERVAL_SECONDS = 16;
@@ -17,25 +17,25 @@ class ShortMemoryTest {
             Story.hasty().memoryBytes(MEMORY_BYTES).packInterval(Duration.ofSeconds(PACK_INTERVAL_SECONDS)), 1);
 
     @Test
-    void belowHalfOfTheMemoryAPackWaitsForIdleProcessors() {
-        var packs = story.when(Story.uploading(".pack"), Fate.SUCCEEDS);
-        story.cluster.starveChores();
-
-        story.write(33);
-        assertThat(story.manifest().holdings().loggedBytes()).isBetween(MEMORY_BYTES / 3, MEMORY_BYTES / 2);
-        story.pass(2 * PACK_INTERVAL_SECONDS);
-        assertThat(packs.hits()).isZero();
-
-        story.cluster.heal();
-        story.until(() -> !story.manifest().holdings().packs().isEmpty());
-    }
-
-    @Test
-    void pastHalfOfItAPackIsMadeEarlyAndHoweverBusyTheyAre() {
+    void belowHalfOfTheMemoryAPackWaitsForItsInterval() {
         story.write(1);
         story.until(() -> !story.manifest().holdings().packs().isEmpty());
         var packs = story.when(Story.uploading(".pack"), Fate.SUCCEEDS);
-        story.cluster.starveChores();
+        story.write(33);
+        assertThat(story.manifest().holdings().loggedBytes()).isBetween(MEMORY_BYTES / 3, MEMORY_BYTES / 2);
+
+        story.pass(PACK_INTERVAL_SECONDS * 3 / 4);
+        assertThat(packs.hits()).isZero();
+
+        story.pass(PACK_INTERVAL_SECONDS / 2);
+        assertThat(packs.hits()).isPositive();
+    }
+
+    @Test
+    void pastHalfOfItAPackIsMadeEarly() {
+        story.write(1);
+        story.until(() -> !story.manifest().holdings().packs().isEmpty());
+        var packs = story.when(Story.uploading(".pack"), Fate.SUCCEEDS);
 
         story.write(45);
         assertThat(story.manifest().holdings().loggedBytes()).isBetween(MEMORY_BYTES / 2 + 1, MEMORY_BYTES * 2 / 3);

@@ -1,0 +1,84 @@
+package io.tidewater.core.shard;
+
+import io.tidewater.api.table.Generation.LoggedRows;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.Counters;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.log.Tenure;
+import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.merge.WorkerPool;
+import io.tidewater.core.pack.PackBuilder;
+import io.tidewater.core.pack.PackWriter;
+import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.record.TabletRef;
+import java.nio.ByteBuffer;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/**
+ * Keeps large batches out of the log, where every other table's appends and seals would wait behind them. Each goes up
+ * as a pack of its own, beside the others, and a small record then names it (rule R5). A stream's records are still
+ * submitted in the order of its batches. Runs on the loop.
+ */
+final class LargeBatches {
+    /** A pack of its own costs a PUT and a trip to the store, which is about what this much adds to a log write. */
+    private static final long LEAST_BYTES = 1 << 20;
+
+    private record StreamKey(TabletRef tablet, String stream) {}
+
+    private final Tenure tenure;
+    private final Backlog backlog;
+    private final WorkerPool pool;
+    private final long leastBytes;
+
+    /** For each stream that has a batch on its way: completes once its latest has been submitted, or has failed. */
+    private final Map<StreamKey, CompletableFuture<Void>> turns = new HashMap<>();
+
+    LargeBatches(Tenure tenure, Backlog backlog, WorkerPool pool) {
+        this.tenure = tenure;
+        this.backlog = backlog;
+        this.pool = pool;
+        this.leastBytes = Math.min(LEAST_BYTES, tenure.settings().mergeBytes() / 2);
+    }
+
+    /** Gives the append's outcome once it is stored, in the log or beside it. */
+    CompletableFuture<Reply> submit(LogRecord.Append append, Tablet tablet) {
+        boolean large = append.rows() > 0 && append.batch().length >= leastBytes;
+        var key = new StreamKey(tablet.ref(), append.stream());
+        if (!large && (turns.isEmpty() || !turns.containsKey(key))) {
+            return tenure.log().submit(append, ShardLog.Pace.GATHER);
+        }
+        var submitted = new CompletableFuture<Void>();
+        CompletableFuture<Void> turn = Objects.requireNonNullElseGet(turns.put(key, submitted), Futures::done);
+        submitted.thenRun(() -> turns.remove(key, submitted));
+        Function<LogRecord, CompletableFuture<Reply>> log = record -> turn.thenCompose(_ -> {
+            CompletableFuture<Reply> outcome = tenure.log().submit(record, ShardLog.Pace.GATHER);
+            // Not at once, or a long queue behind one batch would nest as deep as it is long.
+            tenure.env().loop().execute(() -> submitted.complete(null));
+            return outcome;
+        });
+        int bytes = append.batch().length;
+        backlog.countWaiting(bytes);
+        return (large ? upload(append, tablet, log) : log.apply(append)).whenComplete((_, _) -> {
+            backlog.countWaiting(-bytes);
+            turn.thenRun(() -> submitted.complete(null));
+        });
+    }
+
+    private CompletableFuture<Reply> upload(
+            LogRecord.Append append, Tablet tablet, Function<LogRecord, CompletableFuture<Reply>> log) {
+        var rows = new LoggedRows(0, append.schemaId(), ByteBuffer.wrap(append.batch()));
+        var source = new PackBuilder.Source(tablet.ref(), tablet.definition(), 0, List.of(rows));
+        return PackWriter.write(
+                tenure, List.of(source), pool, tenure.dueNow(tablet.ref().table()), pack -> {
+                    tenure.counters().increment(Counters.Count.LARGE_BATCHES);
+                    return log.apply(new LogRecord.Uploaded(
+                            append.withoutBatch(), rows.sizeBytes(), pack.key(), pack.upload(), pack.sizeBytes()));
+                });
+    }
+}
