@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.HexFormat;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -49,7 +50,7 @@ final class Writes {
     }
 
     private static void checkDigest(S3Request request, Content body) {
-        check(request, "content-md5", HexFormat.of().parseHex(body.md5()));
+        check(request, "Content-MD5", HexFormat.of().parseHex(body.md5()));
     }
 
     private static void checkCrc(S3Request request, Checksum crc) {
@@ -61,7 +62,7 @@ final class Writes {
 
     private static void check(S3Request request, String header, byte[] digest) {
         String actual = Base64.getEncoder().encodeToString(digest);
-        if (!request.header(header).orElse(actual).equals(actual)) {
+        if (!request.header(header.toLowerCase(Locale.ROOT)).orElse(actual).equals(actual)) {
             throw new S3Error(400, "BadDigest", "The body does not have the declared " + header + ".");
         }
     }
