@@ -33,23 +33,25 @@ public final class BlobServer implements AutoCloseable {
     private final BlobService service;
     private final Server jetty;
 
-    /** Serves plain HTTP alone. */
+    /** Serves plain HTTP alone, and syncs every write. */
     public static BlobServer start(
             Path directory, InetSocketAddress listen, Profile profile, @Nullable String secretKey) {
-        return start(directory, listen, null, profile, secretKey);
+        return start(directory, listen, null, profile, secretKey, true);
     }
 
     /**
      * Returns once the service is listening.
      *
      * @param secretKey what requests must be signed with, under any access key id. Only loopback may go without
+     * @param synced whether writes wait for the disk. A bench turns it off, or a burst would measure one disk
      */
     public static BlobServer start(
             Path directory,
             InetSocketAddress listen,
             @Nullable Https https,
             Profile profile,
-            @Nullable String secretKey) {
+            @Nullable String secretKey,
+            boolean synced) {
         requireSafe(listen, secretKey);
         var ports = new ArrayList<>(List.of(new Port(listen, List.of(http()))));
         if (https != null) {
@@ -58,7 +60,7 @@ public final class BlobServer implements AutoCloseable {
         }
         BlobServer server;
         try {
-            server = new BlobServer(new ObjectDisk(directory), ports, profile, secretKey);
+            server = new BlobServer(new ObjectDisk(directory, synced), ports, profile, secretKey);
         } catch (IOException e) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "cannot open " + directory + ": " + e.getMessage(), e);
         }

@@ -73,7 +73,8 @@ public final class Services {
                 socketAddress(setting.apply("listen")),
                 https,
                 Profile.named(setting.apply("profile")),
-                null);
+                null,
+                Boolean.parseBoolean(settings.getOrDefault("sync", "true")));
     }
 
     private static void serve(Runnable close, Runnable announce) {

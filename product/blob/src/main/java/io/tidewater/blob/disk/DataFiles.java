@@ -28,12 +28,16 @@ import org.jspecify.annotations.Nullable;
  */
 final class DataFiles implements AutoCloseable {
     private static final int LARGE_BYTES = 1 << 20;
+    /** With no sync to share, a segment saves only making a file, and one thread has to copy all that goes into it. */
+    private static final int LARGE_BYTES_UNSYNCED = 64 << 10;
+
     private static final long SEGMENT_BYTES = 32 << 20;
     private static final String SUFFIX = ".data";
     /** Most short-lived objects die within this many sweeps, and copying them first would be wasted work. */
     private static final int SWEEPS_BEFORE_COPYING = 3;
 
     private final Path directory;
+    private final boolean synced;
     private final Map<Long, Usage> usage = new ConcurrentHashMap<>();
     private final AtomicLong lastFile = new AtomicLong();
     private @Nullable Segment segment;
@@ -47,7 +51,8 @@ final class DataFiles implements AutoCloseable {
 
     private record Segment(long file, FileChannel channel, Usage usage) {}
 
-    DataFiles(Path directory, Collection<StoredObject> live) throws IOException {
+    DataFiles(Path directory, Collection<StoredObject> live, boolean synced) throws IOException {
+        this.synced = synced;
         this.directory = Directories.create(directory);
         for (long file : Directories.numbered(directory, SUFFIX)) {
             var found = new Usage();
@@ -65,8 +70,9 @@ final class DataFiles implements AutoCloseable {
     /** Reads the stream to its end, on the caller's thread. */
     Content receive(InputStream body) throws IOException {
         var hashed = new DigestInputStream(body, newMd5());
-        byte[] head = hashed.readNBytes(LARGE_BYTES);
-        if (head.length < LARGE_BYTES) {
+        int large = synced ? LARGE_BYTES : LARGE_BYTES_UNSYNCED;
+        byte[] head = hashed.readNBytes(large);
+        if (head.length < large) {
             return new Content.Small(head, hex(hashed));
         }
         long file = lastFile.incrementAndGet();
@@ -75,8 +81,10 @@ final class DataFiles implements AutoCloseable {
             for (int filled = head.length; filled > 0; filled = hashed.readNBytes(head, 0, head.length)) {
                 out.write(head, 0, filled);
             }
-            channel.force(false);
-            Directories.sync(directory);
+            if (synced) {
+                channel.force(false);
+                Directories.sync(directory);
+            }
             return new Content.Large(file, path(file), channel.size(), hex(hashed));
         } catch (IOException | RuntimeException e) {
             Files.deleteIfExists(path(file));
@@ -110,7 +118,7 @@ final class DataFiles implements AutoCloseable {
     }
 
     void sync() throws IOException {
-        if (segment != null) {
+        if (synced && segment != null) {
             segment.channel().force(false);
         }
     }
@@ -169,7 +177,9 @@ final class DataFiles implements AutoCloseable {
             close();
             long file = lastFile.incrementAndGet();
             var channel = FileChannel.open(path(file), CREATE_NEW, WRITE);
-            Directories.sync(directory);
+            if (synced) {
+                Directories.sync(directory);
+            }
             segment = new Segment(file, channel, new Usage());
             usage.put(file, segment.usage());
         }

@@ -29,13 +29,15 @@ final class Index implements AutoCloseable {
     private static final int SPARE_CHANGES = 10_000;
 
     private final Path directory;
+    private final boolean synced;
     private final NavigableMap<String, StoredObject> objects = new ConcurrentSkipListMap<>(KeyOrder::compare);
     private long journalNumber;
     private FileChannel journal;
     private long journalBytes;
     private long changesOnDisk;
 
-    Index(Path directory) throws IOException {
+    Index(Path directory, boolean synced) throws IOException {
+        this.synced = synced;
         this.directory = Directories.create(directory);
         List<Long> snapshots = Directories.numbered(directory, SNAPSHOT);
         if (!snapshots.isEmpty()) {
@@ -64,7 +66,9 @@ final class Index implements AutoCloseable {
         byte[] frame = IndexFrames.encode(changes);
         try {
             Channels.newOutputStream(journal.position(journalBytes)).write(frame);
-            journal.force(false);
+            if (synced) {
+                journal.force(false);
+            }
         } catch (IOException e) {
             journal.truncate(journalBytes).force(false); // A full disk must not leave half a frame before the next.
             throw e;

@@ -40,13 +40,18 @@ public final class ObjectDisk implements AutoCloseable {
             Thread.ofPlatform().daemon().name("blob-clean").factory());
 
     public ObjectDisk(Path directory) throws IOException {
+        this(directory, true);
+    }
+
+    /** @param synced without it, writes return sooner, and a power loss may leave the directory unreadable */
+    public ObjectDisk(Path directory, boolean synced) throws IOException {
         lock = FileChannel.open(Directories.create(directory).resolve("lock"), CREATE, WRITE);
         try {
             if (!tryLock()) {
                 throw new IOException("another blob service is using " + directory);
             }
-            index = new Index(directory.resolve("index"));
-            files = new DataFiles(directory.resolve("data"), index.objects().values());
+            index = new Index(directory.resolve("index"), synced);
+            files = new DataFiles(directory.resolve("data"), index.objects().values(), synced);
         } catch (IOException e) {
             lock.close();
             throw e;

@@ -41,6 +41,11 @@ public final class BlobCommand extends Action {
                     + " Listening anywhere but on loopback needs one.")
     private @Nullable Path secretKeyFile;
 
+    @Option(
+            names = "--no-sync",
+            description = "Do not wait for the disk. For benchmarks: a power loss may ruin every object.")
+    private boolean unsynced;
+
     @ArgGroup(exclusive = false)
     private @Nullable TlsFlags tls;
 
@@ -64,7 +69,7 @@ public final class BlobCommand extends Action {
         Https https = tls == null ? null : new Https(address("--tls-listen", tls.listen), tls.certificate, tls.key);
         String secretKey = Secrets.read(secretKeyFile, "TIDEWATER_BLOB_SECRET_KEY", terminal);
         Services.runBlob(
-                BlobServer.start(dir, address("--listen", listen), https, profile, secretKey),
+                BlobServer.start(dir, address("--listen", listen), https, profile, secretKey, !unsynced),
                 url -> report(terminal, Map.of("ready", true, "url", url), "ready at " + url));
         return Exit.DONE;
     }

@@ -49,6 +49,7 @@ public final class OwnRig implements Rig {
     public OwnRig(Plan plan, ClusterOptions options, BiConsumer<Long, String> narration) {
         this.plan = plan;
         this.cluster = new LocalCluster(options);
+        cluster.blob().set("sync", "false");
         int machine = Runtime.getRuntime().availableProcessors();
         this.blobCores = options.blobCores() == 0 ? machine : Math.min(machine, options.blobCores());
         this.probe = new Probe(cluster.httpOptions());
