@@ -40,7 +40,9 @@ public final class Jvm {
             Optional.ofNullable(System.getProperty("tidewater.nodeCache"))
                     .ifPresent(cache -> own.add("-XX:AOTCache=" + cache));
             own.addAll(flags);
-            return command(own, mainClass, arguments);
+            // The bench has more on its class path than a node does.
+            String classPath = System.getProperty("tidewater.nodeClassPath", classPath());
+            return command(flagsIn("jvm.options"), own, classPath, mainClass, arguments);
         }
         Path lib = Stream.of("target/lib", "lib")
                 .map(build.toAbsolutePath().normalize()::resolve)
