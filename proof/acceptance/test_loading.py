@@ -100,6 +100,12 @@ def test_an_index_that_pandas_keeps_as_a_range(cluster: Cluster, file: Path, col
     assert load(cluster, columns, file) == [{"qty": n, "id": 50 - 3 * n} for n in range(20_000)]
 
 
+def test_such_an_index_in_a_feather_file(cluster: Cluster, tmp_path: Path) -> None:
+    pd.DataFrame({"qty": [5, 1]}, pd.RangeIndex(10, 12, name="id")).to_feather(tmp_path / "rows.feather")
+
+    assert load(cluster, None, tmp_path / "rows.feather") == [{"qty": 5, "id": 10}, {"qty": 1, "id": 11}]
+
+
 def test_a_range_that_does_not_fit_the_rows_is_refused(cluster: Cluster, file: Path) -> None:
     pq.write_table(pa.table(pd.DataFrame({"qty": [5, 1, 7]}, pd.RangeIndex(3, name="id"))).slice(1), file)
 

@@ -60,7 +60,7 @@ public enum FileFormat {
         return switch (this) {
             case CSV -> new CsvBatchReader(unzipped(in), target, csv);
             case JSONL -> new JsonLinesReader(unzipped(in), target);
-            case ARROW -> BatchReader.converting(new ArrowReader(unzipped(in)), target);
+            case ARROW -> BatchReader.converting(new ArrowReader(unzipped(in)).withPandasIndex(), target);
         };
     }
 
@@ -72,7 +72,9 @@ public enum FileFormat {
         return switch (this) {
             case CSV -> CsvInference.infer(unzipped(in), csv, notes);
             case JSONL -> JsonInference.infer(unzipped(in));
-            case ARROW -> Schema.of(new ArrowReader(unzipped(in)).schema().fields());
+            case ARROW ->
+                Schema.of(
+                        new ArrowReader(unzipped(in)).withPandasIndex().schema().fields());
         };
     }
 

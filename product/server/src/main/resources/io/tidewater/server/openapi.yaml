@@ -156,6 +156,9 @@ paths:
     post:
       operationId: scan
       summary: Streams every acknowledged row. A failure midway cuts the connection.
+      parameters:
+        - {name: resume, in: query, description: 'start, or an earlier response''s Tidewater-Resume header', schema: {type: string}}
+        - {name: skip, in: query, description: The base table's rows that have arrived, schema: {type: integer, minimum: 0}}
       requestBody:
         content:
           application/json: {schema: {$ref: '#/components/schemas/ScanRequest'}}

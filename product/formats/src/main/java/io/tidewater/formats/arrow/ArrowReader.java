@@ -10,6 +10,7 @@ import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.Budget;
 import io.tidewater.formats.batch.Conversion;
 import io.tidewater.formats.batch.Rejections;
+import io.tidewater.formats.context.PandasIndex;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PushbackInputStream;
@@ -20,7 +21,10 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.stream.IntStream;
 import org.apache.arrow.flatbuf.DictionaryBatch;
+import org.apache.arrow.flatbuf.KeyValue;
 import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.RecordBatch;
 import org.jspecify.annotations.Nullable;
@@ -40,6 +44,7 @@ public final class ArrowReader implements BatchReader {
     private final List<ArrowField> fields;
     private final Map<Long, ArrowField> dictionaryFields = new HashMap<>();
     private RowBatchBuilder rows;
+    private final Step<Optional<String>> pandasMetadata;
     private final Budget buffers;
     private final Budget copied;
     private final ArrayCopier copier;
@@ -64,7 +69,14 @@ public final class ArrowReader implements BatchReader {
         copied = new Budget(limit);
         copier = new ArrayCopier(copied, dropsNanos);
         this.messages = messages;
-        fields = checked(() -> ArrowSchemaParser.parse(messages.readSchema(buffers)));
+        var stored = checked(() -> messages.readSchema(buffers));
+        fields = checked(() -> ArrowSchemaParser.parse(stored));
+        pandasMetadata =
+                () -> IntStream.range(0, Math.min(stored.customMetadataLength(), ArrowMessages.METADATA_ENTRIES_READ))
+                        .mapToObj(stored::customMetadata)
+                        .filter(pair -> "pandas".equals(pair.key()))
+                        .findFirst()
+                        .map(KeyValue::value);
         rows = RowBatch.builder(
                 new Schema(fields.stream().map(ArrowField::field).toList()));
         findDictionaries(fields);
@@ -88,6 +100,11 @@ public final class ArrowReader implements BatchReader {
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
+    }
+
+    /** These rows, with the index that pandas may have noted in place of a column. */
+    public PandasIndex withPandasIndex() throws IOException {
+        return new PandasIndex(this, schema(), checked(pandasMetadata).orElse(null));
     }
 
     /** The types that hold the input's values. Every column is optional, and none has an id. */

@@ -83,7 +83,7 @@ public final class Options {
             "scans",
             Kind.COUNT,
             "16",
-            "Scans that run at once. Each holds a row group or two in memory; others wait their turn.");
+            "Threads that decode and encode for scans. A scan takes one for a batch at a time.");
     public static final Setting<Duration> DRAIN_TIMEOUT = add(
             "drain-timeout",
             Kind.DURATION,
