@@ -55,7 +55,19 @@ public final class Tidewater implements AutoCloseable {
         transport = new HttpTransport(settings.http);
         waiter = new Waiter(transport);
         Scheduler scheduler = transport.scheduler();
-        var router = new Router(settings.seeds, settings.wrapper.apply(transport), scheduler, settings.routing);
+        Transport wrapped = settings.wrapper.apply(transport);
+        var watched = new Transport() {
+            @Override
+            public CompletableFuture<List<Reply>> send(String address, List<Call<?>> calls) {
+                return wrapped.send(address, calls);
+            }
+
+            @Override
+            public void watch(Watcher watcher) {
+                transport.watch(watcher);
+            }
+        };
+        var router = new Router(settings.seeds, watched, scheduler, settings.routing);
         async = new AsyncTidewater(
                 new Tables(router, scheduler),
                 new Streams(router, scheduler),
@@ -184,7 +196,7 @@ public final class Tidewater implements AutoCloseable {
 
     /** A client's settings. */
     public static final class Builder {
-        /** Long enough for a job to flush all its streams into one request per node, and lost in a 100 ms commit. */
+        /** Long enough for a job to flush all its streams in one write to each node, and lost in a 100 ms commit. */
         private static final Duration APPEND_LINGER = Duration.ofMillis(2);
 
         private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(30);
@@ -219,7 +231,7 @@ public final class Tidewater implements AutoCloseable {
             return this;
         }
 
-        /** Puts tracing or metrics round every request of calls. */
+        /** Puts tracing or metrics round every call. */
         public Builder wrapTransport(UnaryOperator<Transport> wrap) {
             wrapper = wrap;
             return this;
