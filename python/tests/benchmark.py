@@ -1,14 +1,22 @@
-"""Times the client against the cluster at TIDEWATER_URL: PYTHONPATH=python/src python python/tests/benchmark.py"""
+"""Times the client against the cluster at TIDEWATER_URL: PYTHONPATH=python/src python python/tests/benchmark.py
 
+Words on the command line choose the lines whose names hold one of them.
+"""
+
+import random
+import sys
 import time
 import uuid
-from collections.abc import Iterator
-from contextlib import contextmanager
+from collections.abc import Callable
+from typing import Any
 
 import polars as pl
 import pyarrow as pa
 
 import tidewater
+
+# The rows in a batch, and how many batches are appended: from a frame, and from dicts.
+SIZES = [(1, 1000, 1000), (100, 1000, 1000), (100_000, 30, 5)]
 
 
 def rows_of(count: int) -> pa.Table:
@@ -18,35 +26,46 @@ def rows_of(count: int) -> pa.Table:
     return pa.table(numbers | texts)
 
 
-@contextmanager
-def timed(what: str, calls: int, rows: int) -> Iterator[None]:
-    wall, cpu = time.perf_counter(), time.process_time()
-    yield
+def with_bad_rows(rows: pa.Table) -> list[dict[str, Any]]:
+    dicts: list[dict[str, Any]] = rows.to_pylist()
+    for row in random.sample(dicts, len(dicts) // 100):
+        row[f"n{random.randrange(6)}"] = random.choice(["oops", 1.5, 2**70, [1]])
+    return dicts
+
+
+INPUTS: dict[str, Callable[[pa.Table], Any]] = {
+    "dicts": pa.Table.to_pylist,
+    "dicts, 1% bad": with_bad_rows,
+    "dicts to convert": lambda rows: [row | {"n0": str(row["n0"])} for row in rows.to_pylist()],
+    "Arrow": lambda rows: rows,
+    "Arrow to convert": lambda rows: rows.set_column(0, "n0", rows["n0"].cast(pa.string())),
+    "pandas": lambda rows: rows.to_pandas(),
+    "Polars": pl.DataFrame,
+}
+
+
+def measure(tw: tidewater.Client, name: str, rows: Any, schema: pa.Schema, calls: int) -> None:
+    table, rejected = tw.create_table(f"benchmark.t{uuid.uuid4().hex}", schema).name, list[Any]()
+    with tw.stream(table, "job", on_rejected=lambda row, _: rejected.append(row)) as stream:
+        wall, cpu = time.perf_counter(), time.process_time()
+        for _ in range(calls):
+            stream.append(rows)
     wall, cpu = time.perf_counter() - wall, time.process_time() - cpu
-    print(f"{what:32} {1000 * cpu / calls:8.2f} ms of CPU a call {calls * rows / wall:12,.0f} rows/s")
+    assert tw.scan(table).count() + len(rejected) == calls * len(rows)
+    assert len(rejected) == (calls * (len(rows) // 100) if "bad" in name else 0)
+    print(f"{name:36} {1000 * cpu / calls:8.2f} ms of CPU a call {calls * len(rows) / wall:12,.0f} rows/s", flush=True)
+    tw.drop_table(table)
 
 
-def main() -> None:
-    table = f"benchmark.t{uuid.uuid4().hex}"
+def main(words: list[str]) -> None:
     with tidewater.connect() as tw:
-        tw.create_table(table, rows_of(1).schema)
-        for count, calls in [(1, 1000), (100, 1000), (100_000, 5)]:
+        for count, frames, dicts in SIZES:
             arrow = rows_of(count)
-            inputs = {
-                "dicts": arrow.to_pylist(),
-                "Arrow": arrow,
-                "pandas": arrow.to_pandas(),
-                "Polars": pl.DataFrame(arrow),
-            }
-            for kind, rows in inputs.items():
-                with timed(f"append {count:,} rows of {kind}", calls, count), tw.stream(table, kind) as stream:
-                    for _ in range(calls):
-                        stream.append(rows)
-        receipt = tw.checkpoint(table)
-        with timed("read a receipt", 1, tw.scan(table).count()):
-            receipt.to_arrow()
-        tw.drop_table(table)
+            for kind, make in INPUTS.items():
+                name = f"{count:,} rows of {kind}:"
+                if not words or any(word in name for word in words):
+                    measure(tw, name, make(arrow), arrow.schema, dicts if "dicts" in kind else frames)
 
 
 if __name__ == "__main__":
-    main()
+    main(sys.argv[1:])

@@ -1,5 +1,6 @@
 """What a job may append, and what is refused before it gets an offset."""
 
+from collections import namedtuple
 from collections.abc import Callable, Mapping
 from datetime import UTC, date, datetime, timedelta, timezone
 from decimal import Decimal
@@ -20,7 +21,7 @@ from tidewater._fitting import Fitter, OnRejected, schema_of
 
 TABLE = pa.Table.from_pylist(ROWS, SCHEMA)
 
-
+Place = namedtuple("Place", ["floor", "city"])
 Fit = Callable[[Any, pa.Schema, OnRejected | None], pa.Table]
 
 
@@ -91,6 +92,12 @@ def test_each_record_batch_may_bring_its_own_dictionary(fit: Fit, dictionaries: 
         ("local", [np.datetime64("2027-01-05T10:00:00.000000999"), pd.NaT], [datetime(2027, 1, 5, 10), None]),
         ("day", [np.datetime64("2027-01-05"), pd.Timestamp(2027, 1, 5)], [date(2027, 1, 5)] * 2),
         ("tags", [np.array(["a"]), ("a",), {"a"}, pd.Series(["a"])], [["a"]] * 4),
+        ("place", [Place(2, "Oslo"), pd.Series({"floor": 2, "city": "Oslo"})], [{"city": "Oslo", "floor": 2}] * 2),
+        (
+            "at",
+            [pd.Timestamp("1800-01-01 00:00:00.000000001Z").tz_convert("Europe/Oslo")],
+            [datetime(1800, 1, 1, tzinfo=UTC)],
+        ),
         ("place", [{"city": "Oslo", "floor": pd.NA}], [{"city": "Oslo", "floor": None}]),
     ],
 )

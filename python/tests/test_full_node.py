@@ -11,38 +11,32 @@ from fake_clock import FakeClockLoop
 
 from tidewater import TidewaterError
 from tidewater._pipeline import Pipeline
-from tidewater._protocol import Message
+from tidewater._protocol import Message, Watcher
 from tidewater._router import Router
 
 FIXTURES = json.loads((Path(__file__).parents[2] / "proof/protocol-scenarios/fixtures.json").read_text())
 
 
 class Node:
-    """Takes batches of one row, also from requests that the client has given up."""
+    """Takes batches of one row, also those that the client has given up."""
+
+    watcher: Watcher
 
     def __init__(self, is_full: Callable[[], bool], delay: Callable[[], float]) -> None:
         self.is_full = is_full
         self.delay = delay
         self.next_offset = 100
-        self.request_sizes: list[int] = []
 
-    async def send(self, address: str, calls: list[Message]) -> list[Message]:
-        match calls[0]:
-            case {"op": "routes", "doubted": []}:
-                route = {"shard": "all", "start": 0, "end": 2**32, "address": address}
-                return [{"result": "routes", "routes": [route], "nodes": [address]}]
-            case {"op": "routes"}:
-                await asyncio.Event().wait()
-            case {"op": "describe_table"}:
-                return [FIXTURES["table"]]
-            case {"op": "open_stream"}:
-                return [FIXTURES["opened_at_100"]]
-        self.request_sizes.append(len(calls))
-        return await asyncio.shield(self.store(calls))
+    def send(self, address: str, call: Message) -> asyncio.Future[Message]:
+        return asyncio.shield(self.reply_to(call))
 
-    async def store(self, calls: list[Message]) -> list[Message]:
-        await asyncio.sleep(self.delay())
-        return [self.answer(call["offset"]) for call in calls]
+    async def reply_to(self, call: Message) -> Message:
+        if call["op"] == "append":
+            await asyncio.sleep(self.delay())
+            return self.answer(call["offset"])
+        return dict(
+            FIXTURES[{"routes": "all_on_a", "describe_table": "table", "open_stream": "opened_at_100"}[call["op"]]]
+        )
 
     def answer(self, offset: int) -> Message:
         if self.is_full():
@@ -61,7 +55,7 @@ def write(node: Node, sizes: list[int], pause: float) -> list[int | TidewaterErr
         return lambda outcome: outcomes.put_nowait(number if isinstance(outcome, int) else outcome)
 
     async def run() -> list[int | TidewaterError]:
-        pipeline = await Pipeline.open(Router(["http://a"], node, Random(1), None), "web.clicks", "job", 0)
+        pipeline = await Pipeline.open(Router(["a"], node, Random(1), None), "web.clicks", "job", 0)
         for number, size in enumerate(sizes):
             pipeline.submit(memoryview(bytes(size)), 1, None, reporter(number))
             await asyncio.sleep(pause)
@@ -70,14 +64,6 @@ def write(node: Node, sizes: list[int], pause: float) -> list[int | TidewaterErr
 
     with asyncio.Runner(loop_factory=FakeClockLoop) as runner:
         return runner.run(run())
-
-
-def test_a_full_node_is_sent_one_large_batch_and_then_as_much_more_as_it_has_taken() -> None:
-    refusals = iter([True] * 8)
-    node = Node(lambda: next(refusals, False), lambda: 0.01)
-
-    assert write(node, [900_000] * 8, pause=0) == list(range(8))
-    assert node.request_sizes == [8, 1, 2, 4, 1]
 
 
 @pytest.mark.parametrize("seed", range(20))

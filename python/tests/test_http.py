@@ -1,87 +1,123 @@
 """The blocking client against a handwritten node that misbehaves."""
 
+import asyncio
 import json
+import socket
 import threading
 from collections.abc import Iterator
 from concurrent.futures import ThreadPoolExecutor
-from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
 from pathlib import Path
-from typing import Any
 
 import pyarrow as pa
 import pytest
+from aiohttp import web
 
 import tidewater
-from tidewater import ErrorCode, TidewaterError
+from tidewater import ErrorCode, TidewaterError, _wire
+from tidewater._protocol import Message
+from tidewater._wire import Kind
 
 FIXTURES = json.loads((Path(__file__).parents[2] / "proof/protocol-scenarios/fixtures.json").read_text())
 
 
-class Node(ThreadingHTTPServer):
+class Node:
     """Opens streams and seals, but never answers an append or a watch."""
 
-    def __init__(self) -> None:
-        super().__init__(("127.0.0.1", 0), Handler)
-        self.url = f"http://127.0.0.1:{self.server_port}"
+    def __init__(self, port: int) -> None:
+        self.url = f"http://127.0.0.1:{port}"
         self.scans: list[tuple[int, bytes]] = []
-        self.tokens: set[str] = set()
-        self.stopping = threading.Event()
+        self.scan_queries: list[str] = []
+        self.tokens: set[str | None] = set()
+        route = {"shard": "all", "start": 0, "end": 2**32, "address": self.url}
+        self.routes = {"result": "routes", "routes": [route], "nodes": [self.url]}
 
-    def reply_to(self, call: dict[str, Any]) -> Any:
-        if call["op"] == "routes" and not call["doubted"]:
-            route = {"shard": "all", "start": 0, "end": 2**32, "address": self.url}
-            return {"result": "routes", "routes": [route], "nodes": [self.url]}
-        fixture = {"describe_table": "table", "open_stream": "opened_at_100", "seal": "sealed_7"}.get(call["op"])
-        return FIXTURES[fixture] if fixture else self.stopping.wait()
+    async def connect(self, request: web.Request) -> web.StreamResponse:
+        self.tokens.add(request.headers.get("Authorization"))
+        if "Bearer wrong" in self.tokens:
+            refusal = {"result": "error", "code": "unauthenticated", "message": "the token is unknown"}
+            return web.json_response(refusal, status=401)
+        opened, reader = web.WebSocketResponse(), _wire.Reader()
+        await opened.prepare(request)
 
+        async def say(kind: Kind, number: int, body: Message) -> None:
+            await opened.send_bytes(b"".join(_wire.frame(kind, number, json.dumps(body).encode())))
 
-class Handler(BaseHTTPRequestHandler):
-    server: Node
+        await say(Kind.HELLO, 0, {"node": self.url, "allowance": 1 << 20, "routes": self.routes})
+        fixtures = {"describe_table": "table", "open_stream": "opened_at_100", "seal": "sealed_7"}
+        replies = {op: FIXTURES[name] for op, name in fixtures.items()} | {"routes": self.routes}
+        async for message in opened:
+            for kind, number, body in reader.feed(message.data):
+                if kind == Kind.CALL and (op := json.loads(body)["op"]) in replies:
+                    await say(Kind.REPLY, number, replies[op])
+        return opened
 
-    def do_POST(self) -> None:
-        self.server.tokens.add(self.headers["Authorization"])
-        request = json.loads(self.rfile.read(int(self.headers["Content-Length"])))
-        if self.path == "/v1/calls":
-            status, body = 200, json.dumps({"replies": list(map(self.server.reply_to, request["calls"]))}).encode()
-        else:
-            status, body = self.server.scans.pop(0)
-        if not self.server.stopping.is_set():
-            self.send_response(status)
-            self.end_headers()
-            self.wfile.write(body)
+    async def scan(self, request: web.Request) -> web.Response:
+        self.tokens.add(request.headers.get("Authorization"))
+        self.scan_queries.append(request.query_string)
+        status, body = self.scans.pop(0)
+        return web.Response(status=status, body=body, headers={"Tidewater-Resume": "T"})
 
 
 @pytest.fixture
 def node() -> Iterator[Node]:
-    with Node() as server:
-        threading.Thread(target=server.serve_forever, args=[0.01]).start()
-        yield server
-        server.stopping.set()
-        server.shutdown()
+    with socket.create_server(("127.0.0.1", 0)) as listening, asyncio.Runner() as runner:
+        served, loop = Node(listening.getsockname()[1]), runner.get_loop()
+        application = web.Application()
+        application.add_routes([web.get("/v1/connect", served.connect), web.post("/v1/tables/{_}/scan", served.scan)])
+        server = web.AppRunner(application)
+        runner.run(server.setup())
+        runner.run(web.SockSite(server, listening).start())
+        thread = threading.Thread(target=loop.run_forever)
+        thread.start()
+        yield served
+        loop.call_soon_threadsafe(loop.stop)
+        thread.join()
+        runner.run(server.cleanup())
 
 
-def arrow_stream() -> bytes:
-    batch = pa.record_batch({"id": [1, 2]})
-    sink = pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, batch.schema) as writer:
-        writer.write_batch(batch)
+def arrow_stream(*batches: list[int]) -> bytes:
+    schema, sink = pa.schema({"id": "int64"}), pa.BufferOutputStream()
+    with pa.ipc.new_stream(sink, schema) as writer:
+        for ids in batches:
+            writer.write_batch(pa.record_batch({"id": ids}, schema))
     return bytes(sink.getvalue())
 
 
+def test_a_refused_connection_gives_the_nodes_own_reason(node: Node) -> None:
+    with tidewater.connect(node.url, token="wrong") as tw, pytest.raises(TidewaterError, match="token is unknown"):
+        tw.describe_table("web.clicks")
+
+
 def test_a_scan_outlasts_a_proxys_error(node: Node) -> None:
-    node.scans = [(502, b"<html>Bad Gateway</html>"), (200, arrow_stream())]
+    node.scans = [(502, b"<html>Bad Gateway</html>"), (200, arrow_stream([], [1, 2]))]
     with tidewater.connect(node.url, token="secret") as tw:
         assert tw.scan("web.clicks").to_polars()["id"].to_list() == [1, 2]
     assert node.tokens == {"Bearer secret"}
 
 
-def test_a_scan_that_is_cut_anywhere_raises(node: Node) -> None:
-    whole = arrow_stream()
+def test_a_scan_that_is_cut_anywhere_carries_on(node: Node) -> None:
+    unmerged, base = [1], [[2, 3], [4]]
+    whole = arrow_stream(unmerged, [], *base)
     with tidewater.connect(node.url) as tw:
         for length in range(0, len(whole), 4):
-            node.scans = [(200, whole[:length])]
-            with pytest.raises(TidewaterError, match="cut off"):
-                tw.scan("web.clicks").to_arrow()
+            # How many of the base table's batches have arrived whole, if the marker has. 8 bytes end a stream.
+            done = [count for count in range(3) if len(arrow_stream(unmerged, [], *base[:count])) - 8 <= length]
+            node.scans = [(200, whole[:length]), (200, arrow_stream(*base[done[-1] :]) if done else whole)]
+
+            assert tw.scan("web.clicks").to_arrow()["id"].to_pylist() == [2, 3, 4, 1]
+            assert node.scan_queries[-1] == (f"resume=T&skip={[0, 2, 3][done[-1]]}" if done else "resume=start")
+
+
+def test_a_scan_that_is_always_cut_raises(node: Node) -> None:
+    node.scans = [(200, arrow_stream([1], [], [2])[:-8])] + [(200, arrow_stream()[:-8])] * 5
+    with tidewater.connect(node.url) as tw, pytest.raises(TidewaterError, match="cut off"):
+        tw.scan("web.clicks").to_arrow()
+
+
+def test_a_limit_covers_both_parts_of_a_scan(node: Node) -> None:
+    node.scans = [(200, arrow_stream([1, 2], [], [3, 4]))]
+    with tidewater.connect(node.url) as tw:
+        assert tw.scan("web.clicks", limit=3).to_arrow()["id"].to_pylist() == [3, 4, 1]
 
 
 def test_a_full_buffer_blocks_until_closing_the_client_fails_the_stream(node: Node) -> None:
@@ -105,8 +141,8 @@ def test_a_checkpoint_stops_waiting_only_when_given_a_timeout(node: Node) -> Non
 
 
 def test_a_stopped_node_is_named_when_the_connect_timeout_ends() -> None:
-    with Node() as stopped:
-        url = stopped.url
+    with socket.create_server(("127.0.0.1", 0)) as stopped:
+        url = f"http://127.0.0.1:{stopped.getsockname()[1]}"
     with tidewater.connect(url, connect_timeout=0.3) as tw, pytest.raises(TidewaterError) as raised:
         tw.describe_table("web.clicks")
 

@@ -3,7 +3,7 @@
 import asyncio
 import json
 import math
-from collections import Counter
+from collections import defaultdict
 from collections.abc import Callable
 from pathlib import Path
 from random import Random
@@ -19,7 +19,7 @@ from tidewater._checkpoint import Checkpoints
 from tidewater._fitting import Fitter
 from tidewater._outbox import Outbox
 from tidewater._pipeline import Pipeline
-from tidewater._protocol import Message
+from tidewater._protocol import Health, Message, Watcher
 from tidewater._router import Router
 from tidewater._tables import Tables
 from tidewater._timing import now, together
@@ -38,47 +38,66 @@ def matches(expected: Any, actual: Any) -> bool:
 
 
 class ScriptedNodes:
-    def __init__(self, script: list[Message]) -> None:
-        self.script = script
-        self.taken: Counter[int] = Counter()
-        self.abandoned: set[int] = set()
-        self.unexpected: list[str] = []
+    watcher: Watcher
 
-    async def send(self, address: str, calls: list[Message]) -> list[Message]:
-        millis = round(now() * 1000)
+    def __init__(self, scenario: Message) -> None:
+        self.loop = asyncio.get_running_loop()
+        self.script: list[Message] = scenario["script"]
+        self.greetings: Message = dict(scenario["hello"])
+        self.dialled: set[str] = set()
+        self.taken: defaultdict[int, list[asyncio.Future[Message]]] = defaultdict(list)
+        self.unexpected: list[str] = []
+        for event in scenario.get("events", []):
+            self.loop.call_at(event["at_ms"] / 1000, self.happen, event)
+
+    def happen(self, event: Message) -> None:
+        if "routes" in event:
+            self.greetings[event["node"]] = event["routes"]
+        if event["node"] in self.dialled and "routes" in event:
+            self.watcher.learned(None, event["routes"])
+        elif event["node"] in self.dialled:
+            self.watcher.changed(event["node"], Health[event["health"].upper()])
+
+    def send(self, address: str, call: Message) -> asyncio.Future[Message]:
+        millis, reply = round(now() * 1000), self.loop.create_future()
         for index, step in enumerate(self.script):
             if (
                 step["to"] == address
-                and self.taken[index] < step.get("up_to", 1)
+                and len(self.taken[index]) < step.get("up_to", 1)
                 and step.get("from_ms", 0) <= millis <= step.get("by_ms", math.inf)
-                and matches(step["calls"], calls)
+                and matches(step["call"], call)
             ):
-                self.taken[index] += 1
-                try:
-                    return await self.answer(step)
-                except asyncio.CancelledError:
-                    self.abandoned.add(index)
-                    raise
-        self.unexpected.append(f"{millis} ms, to {address}: {calls}")
-        return await self.answer({"fault": "silence"})
+                self.taken[index].append(reply)
+                if step.get("fault") not in ("refused", "unauthenticated") and address not in self.dialled:
+                    self.dialled.add(address)
+                    self.loop.call_soon(self.greet, address)
+                due = step["at_ms"] / 1000 if "at_ms" in step else now() + step.get("after_ms", 0) / 1000
+                self.loop.call_at(due, self.answer, address, step, reply)
+                return reply
+        self.unexpected.append(f"{millis} ms, to {address}: {call}")
+        return reply
 
-    @staticmethod
-    async def answer(step: Message) -> list[Message]:
-        await asyncio.sleep(step["at_ms"] / 1000 - now() if "at_ms" in step else step.get("after_ms", 0) / 1000)
-        match step.get("fault"):
-            case "silence":
-                await asyncio.Event().wait()
-            case "refused" | "broken":
-                raise TidewaterError(ErrorCode.UNAVAILABLE, step["fault"])
-            case "unauthenticated":
-                raise TidewaterError(ErrorCode.UNAUTHENTICATED, "unknown token")
-        return list(step["replies"])
+    def greet(self, address: str) -> None:
+        if address in self.greetings:
+            self.watcher.learned(address, self.greetings[address])
+            self.watcher.changed(address, Health.UP)
+
+    def answer(self, address: str, step: Message, reply: asyncio.Future[Message]) -> None:
+        fault = step.get("fault")
+        if fault == "broken":
+            self.dialled.discard(address)
+            self.watcher.changed(address, Health.CLOSED)
+        if fault is None and not reply.done():
+            reply.set_result(step["reply"])
+        elif fault not in (None, "silence") and not reply.done():
+            code = ErrorCode.UNAUTHENTICATED if fault == "unauthenticated" else ErrorCode.UNAVAILABLE
+            reply.set_exception(TidewaterError(code, str(fault)))
 
     def assert_followed(self) -> None:
         assert self.unexpected == []
         for index, step in enumerate(self.script):
-            assert "up_to" in step or self.taken[index] == 1, step
-            assert "abandoned" not in step or index in self.abandoned, step
+            assert "up_to" in step or len(self.taken[index]) == 1, step
+            assert "abandoned" not in step or self.taken[index][0].cancelled(), step
 
 
 class ThisLoop:
@@ -127,7 +146,7 @@ async def perform(router: Router, action: Message) -> object:
 
 
 async def play(scenario: Message, seed: int) -> None:
-    nodes = ScriptedNodes(scenario["script"])
+    nodes = ScriptedNodes(scenario)
     connect_timeout = scenario["connect_timeout_ms"] / 1000 if "connect_timeout_ms" in scenario else None
     outcome = asyncio.create_task(
         perform(Router(scenario["seeds"], nodes, Random(seed), connect_timeout), scenario["do"])
@@ -148,7 +167,7 @@ async def play(scenario: Message, seed: int) -> None:
 
 
 @pytest.mark.parametrize("seed", range(SEEDS))
-@pytest.mark.parametrize("file", sorted((DIRECTORY / "scripts").iterdir()), ids=lambda file: file.stem)
+@pytest.mark.parametrize("file", sorted((DIRECTORY / "calls").iterdir()), ids=lambda file: file.stem)
 def test_follows_the_script(file: Path, seed: int) -> None:
     text = file.read_text()
     for name, fixture in json.loads((DIRECTORY / "fixtures.json").read_text()).items():

@@ -57,7 +57,14 @@ def _has_few_values(rows: pa.Table) -> bool:
 
 
 def stream_of(rows: pa.Table) -> memoryview:
-    sink = pa.BufferOutputStream()
+    """It is measured first, because a buffer that grows takes several times as long to fill."""
+    whole, measure = rows.combine_chunks(), pa.MockOutputStream()
+    _write(whole, measure)
+    buffer = pa.allocate_buffer(measure.size())
+    _write(whole, pa.FixedSizeBufferWriter(buffer))
+    return memoryview(buffer).cast("B")
+
+
+def _write(rows: pa.Table, sink: pa.NativeFile) -> None:
     with pa.ipc.new_stream(sink, rows.schema) as writer:
-        writer.write_table(rows.combine_chunks())
-    return memoryview(sink.getvalue()).cast("B")
+        writer.write_table(rows)

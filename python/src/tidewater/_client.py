@@ -180,7 +180,7 @@ class Client:
         return Scan.of(self._session, table, columns, where, limit, base_only)
 
     def status(self) -> dict[str, Any]:
-        return self._run(lambda router: router.ask({"op": "status"}))
+        return self._run(lambda router: router.call({"op": "status"}))
 
     def close(self) -> None:
         """Waits for the batches of streams that are still open, or raises, and then drops every connection."""

@@ -105,6 +105,8 @@ class Fitter:
         ]
 
     def _from_arrow(self, given: pa.Table, rejected: dict[int, str]) -> list[pa.Table]:
+        if not given.num_rows:
+            return []
         table = _frames.sliceable(given)
         if table is None:
             self._check_columns(pa.Table.from_arrays([pa.nulls(0)] * given.num_columns, given.column_names))
@@ -119,13 +121,13 @@ class Fitter:
                     yield part, range(start, start + part.num_rows)
                 start += part.num_rows
 
-        if not table.num_rows and not table.num_columns:
-            return []
         converted = iter(self._converted(inexact(), rejected))
         return [next(converted) if part is None else part for part in parts]
 
     def _from_pandas(self, frame: Any, rejected: dict[int, str]) -> list[pa.Table]:
-        if len(frame) and not len(frame.columns):
+        if not len(frame):
+            return []
+        if not len(frame.columns):
             raise TidewaterError(ErrorCode.BAD_ROWS, "the input has rows but no columns")
         names, series = [str(name) for name in frame.columns], [column for _, column in frame.items()]
         columns = list(map(self._from_series, names, series))
@@ -173,7 +175,7 @@ class Fitter:
         encoded = _tagged.dumps(rows) if tagged else stream_of(rows)
         if len(encoded) > 2 * PART_BYTES and len(numbers) > 1:
             return in_halves
-        check_size(len(encoded) // 2 if tagged else len(encoded), 1)
+        check_size(len(encoded), 1)
         wait = self._convert({"tagged": tagged, "set_aside": self._on_rejected is not None, "rows": encoded})
 
         def finish() -> pa.Table:

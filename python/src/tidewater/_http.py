@@ -1,6 +1,5 @@
-"""Carries calls as JSON over HTTP/1.1."""
+"""Opens the WebSockets that carry calls, and the requests that carry scans."""
 
-import base64
 import io
 import json
 import socket
@@ -12,7 +11,6 @@ from urllib.parse import urlsplit
 import aiohttp
 
 from ._errors import ErrorCode, TidewaterError
-from ._protocol import Message
 
 READ_BYTES = 1 << 20
 
@@ -59,27 +57,53 @@ def _probing_socket(address: aiohttp.AddrInfoType) -> socket.socket:
     return opened
 
 
-class HttpTransport:
+class WebSocket:
+    def __init__(self, address: str, opened: aiohttp.ClientWebSocketResponse) -> None:
+        self._address = address
+        self._opened = opened
+
+    async def send(self, message: bytes) -> None:
+        with connection_faults(self._address):
+            await self._opened.send_bytes(message)
+
+    async def receive(self) -> bytes:
+        with connection_faults(self._address):
+            message = await self._opened.receive()
+            if message.type is not aiohttp.WSMsgType.BINARY:
+                raise ConnectionResetError(self._opened.exception() or "it was closed")
+            return bytes(message.data)
+
+    async def abort(self) -> None:
+        """A polite close would first send whatever is queued, however slowly."""
+        with suppress(OSError):
+            if (raw := self._opened.get_extra_info("socket")) is not None:
+                raw.shutdown(socket.SHUT_RDWR)
+        await self._opened.close()
+
+
+class Http:
     def __init__(self, token: str | None, ca_file: str | None) -> None:
-        headers = {"Content-Type": "application/json", "Tidewater-Routing": "direct"}
+        headers = {"Content-Type": "application/json"}
         if token:
             headers["Authorization"] = f"Bearer {token}"
-        # A request must never queue for a connection, because the one ahead of it may be a long poll.
+        # A request must never queue for a connection, because those ahead of it may stay open for good.
         tls = ssl.create_default_context(cafile=ca_file) if ca_file else True
         connector = aiohttp.TCPConnector(limit=0, ssl=tls, socket_factory=_probing_socket)
         self._session = aiohttp.ClientSession(
             connector=connector, headers=headers, timeout=aiohttp.ClientTimeout(), read_bufsize=READ_BYTES
         )
 
-    async def send(self, address: str, calls: list[Message]) -> list[Message]:
-        response = await self.post(address, "/v1/calls", b"".join(_envelope(calls)))
-        async with response:
-            with connection_faults(address):
-                body = await response.read()
-        try:
-            return [_with_rows(dict(reply)) for reply in json.loads(body)["replies"]]
-        except (KeyError, TypeError, ValueError):
-            raise TidewaterError(ErrorCode.UNAVAILABLE, f"{address} sent a response that is not Tidewater's") from None
+    async def dial(self, address: str) -> WebSocket:
+        url = f"{address}/v1/connect?encoding=json"
+        with connection_faults(address):
+            try:
+                return WebSocket(address, await self._session.ws_connect(url, max_msg_size=0))
+            except aiohttp.WSServerHandshakeError as refused:
+                if refused.status not in (401, 403):
+                    raise _refusal(address, refused.status, b"") from None
+            # The library drops the body of a refused upgrade, which says what is wrong with the token.
+            async with self._session.get(url, allow_redirects=False) as response:
+                raise _refusal(address, response.status, await response.read())
 
     async def post(self, address: str, path: str, body: bytes) -> aiohttp.ClientResponse:
         """Returns a successful response as soon as it begins. The caller closes it."""
@@ -88,34 +112,18 @@ class HttpTransport:
             if response.status == 200:
                 return response
             async with response:
-                raise _refusal(address, response, await response.read())
+                raise _refusal(address, response.status, await response.read())
 
     async def close(self) -> None:
         await self._session.close()
 
 
-def _with_rows(reply: Message) -> Message:
-    return reply | {"rows": base64.b64decode(reply["rows"])} if "rows" in reply else reply
-
-
-def _envelope(calls: list[Message]) -> Iterator[bytes]:
-    """Rows go around the JSON encoder, which would take three times as long over them as Base64 does."""
-    yield b'{"calls":['
-    for index, call in enumerate(calls):
-        fields = json.dumps({key: value for key, value in call.items() if key != "rows"}).encode()
-        yield (b"," if index else b"") + fields.removesuffix(b"}")
-        if "rows" in call:
-            yield from (b',"rows":"', base64.b64encode(call["rows"]), b'"')
-        yield b"}"
-    yield b"]}"
-
-
-def _refusal(address: str, response: aiohttp.ClientResponse, body: bytes) -> TidewaterError:
+def _refusal(address: str, status: int, body: bytes) -> TidewaterError:
     """A node explains a refusal in the body. Anything else comes from a proxy, or from some other server."""
     with suppress(KeyError, TypeError, ValueError):
         reply = json.loads(body)
         if reply["result"] == "error":
             return TidewaterError.from_reply(reply)
-    usual = ErrorCode.UNAVAILABLE if response.status >= 500 else ErrorCode.BAD_REQUEST
-    message = f"{address} answered HTTP {response.status} {response.reason}, not as a Tidewater node"
-    return TidewaterError(_CODE_OF_STATUS.get(response.status, usual), message)
+    usual = ErrorCode.UNAVAILABLE if status >= 500 else ErrorCode.BAD_REQUEST
+    message = f"{address} answered HTTP {status}, not as a Tidewater node of this version"
+    return TidewaterError(_CODE_OF_STATUS.get(status, usual), message)

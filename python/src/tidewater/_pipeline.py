@@ -6,20 +6,17 @@ import uuid
 from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
+from functools import partial
 from typing import Self
 
 from . import _schema
 from ._errors import ErrorCode, TidewaterError
 from ._protocol import Message, tablet_of
-from ._requests import MAX_STREAM_BYTES
 from ._router import Router
 from ._tables import Table, Tables
-from ._timing import DOUBT_AFTER, now
 
-_WINDOW_BYTES = 8 << 20
-_WINDOW_BYTES_AFTER_BUSY = 1 << 20
-_LARGE_BATCH_BYTES = 1 << 20
-_WINDOW_BATCHES = 5000
+# A node bounds its unanswered calls, of which one stream should not have all. Credits bound their bytes.
+_MOST_UNDER_WAY = 5000
 
 
 @dataclass(eq=False)
@@ -28,14 +25,8 @@ class _Slot:
     next_offset: int
     on_outcome: Callable[[int | TidewaterError], None]
     attempt: asyncio.Future[Message] | None = None
-    sent_at: float = 0.0
     stored: bool = False
-    overtook: bool = False
     refusal: TidewaterError | None = None
-
-    @property
-    def late(self) -> bool:
-        return now() - self.sent_at > DOUBT_AFTER
 
 
 class Pipeline:
@@ -58,11 +49,9 @@ class Pipeline:
         self._next_offset: int = opened["next_offset"]
         self._sequence = itertools.count(1)
         self._unsent: deque[_Slot] = deque()
-        self._window: deque[_Slot] = deque()
-        self._window_bytes = 0
-        self._earned_bytes = MAX_STREAM_BYTES
-        self._reordered = False
-        self._last_was_late = False
+        self._under_way: deque[_Slot] = deque()
+        # A batch has been taken back, and nothing is sent until all before it are acknowledged.
+        self._draining = False
         self._failure: TidewaterError | None = None
 
     @classmethod
@@ -73,7 +62,6 @@ class Pipeline:
         return cls(router, table, tablet, (await router.call(call))["stream"])
 
     async def convert(self, fields: Message) -> Message:
-        """Any node would do, and the stream's owner is the one with a connection."""
         place = {"table": self.table.name, "tablet": self._append["tablet"], "schema": self._schema}
         return await self._router.call({"op": "convert_rows", **place, **fields})
 
@@ -83,103 +71,65 @@ class Pipeline:
         if self._failure is not None:
             on_outcome(self._failure)
             return
-        earlier = self._unsent or self._window
+        earlier = self._unsent or self._under_way
         if cursor is None and earlier and earlier[-1].next_offset == earlier[-1].call["offset"]:
             # An empty batch leaves no gap when it is overtaken, and may never arrive, so this one repeats its cursor.
             cursor = earlier[-1].call["cursor"]
         batch = {"offset": self._next_offset, "sequence": next(self._sequence), "cursor": cursor, "rows": rows}
         self._next_offset += count
         self._unsent.append(_Slot(self._append | batch, self._next_offset, on_outcome))
-        self._fill_window()
+        self._send_what_may()
 
     def fail(self, cause: TidewaterError) -> None:
         self._failure = self._failure or cause
-        slots = [*self._window, *self._unsent]
-        self._window.clear()
-        self._unsent.clear()
-        for slot in slots:
-            if slot.attempt is not None:
-                slot.attempt.cancel()
-            slot.on_outcome(self._failure)
+        self._take_back_from(0)
+        while self._unsent:
+            self._unsent.popleft().on_outcome(self._failure)
 
-    def _fill_window(self) -> None:
-        # Small batches wait behind a late one, rather than each open another connection to a node that is slow already.
-        # So does a backlog, which then goes as one request and cannot overtake itself.
-        late = self._last_was_late or (bool(self._window) and self._window[0].late)
-        slow = late and bool(self._window)
-        most_bytes = min(self._earned_bytes, MAX_STREAM_BYTES if late else _WINDOW_BYTES)
-        while self._unsent and not self._reordered and len(self._window) < _WINDOW_BATCHES:
-            size = len(self._unsent[0].call["rows"])
-            held = slow and (size < _LARGE_BATCH_BYTES or len(self._unsent) > 1)
-            if held or (self._window and self._window_bytes + size > most_bytes):
-                return
+    def _send_what_may(self) -> None:
+        self._draining &= bool(self._under_way)
+        while self._unsent and not self._draining and len(self._under_way) < _MOST_UNDER_WAY:
             slot = self._unsent.popleft()
-            self._window.append(slot)
-            self._window_bytes += size
-            self._send(slot)
+            slot.attempt = self._router.call(slot.call, partial(self._retried, slot))
+            slot.attempt.add_done_callback(partial(self._answered, slot, not self._under_way))
+            self._under_way.append(slot)
 
     def _retried(self, refused: _Slot, cause: TidewaterError) -> None:
-        """A full node reads every retry only to refuse it, so the window shrinks, and grows by what is acknowledged.
+        """What follows a refused batch would be read only to be refused too. The router sends that one again itself."""
+        if cause.code is ErrorCode.BUSY and refused.attempt is not None:
+            self._take_back_from(refused.call["sequence"] + 1)
 
-        Batches before the refused one stay under way, since the node may be storing them.
-        """
-        if cause.code is not ErrorCode.BUSY:
-            return
-        self._earned_bytes = _WINDOW_BYTES_AFTER_BUSY
-        while (
-            self._window_bytes > self._earned_bytes
-            and len(self._window) > 1
-            and self._window[-1].call["sequence"] >= refused.call["sequence"]
-            and not self._window[-1].stored
-        ):
-            self._take_back(self._window.pop())
-
-    def _take_back(self, slot: _Slot) -> None:
-        if slot.attempt is not None:
-            slot.attempt.cancel()
-            slot.attempt = None
-        self._reordered = any(other.overtook for other in self._window) if slot.overtook else self._reordered
-        self._window_bytes -= len(slot.call["rows"])
-        self._unsent.appendleft(_Slot(slot.call, slot.next_offset, slot.on_outcome))
-
-    def _send(self, slot: _Slot) -> None:
-        sent_first = self._window[0] is slot
-        slot.overtook = False
-        slot.sent_at = now()
-        slot.attempt = self._router.call(slot.call, lambda cause: self._retried(slot, cause))
-        slot.attempt.add_done_callback(lambda attempt: self._answered(slot, sent_first, attempt))
+    def _take_back_from(self, sequence: int) -> None:
+        self._draining = True
+        while self._under_way and self._under_way[-1].call["sequence"] >= sequence:
+            slot = self._under_way.pop()
+            if slot.attempt is not None:
+                slot.attempt.cancel()
+                slot.attempt = None
+            self._unsent.appendleft(_Slot(slot.call, slot.next_offset, slot.on_outcome))
 
     def _answered(self, slot: _Slot, sent_first: bool, attempt: asyncio.Future[Message]) -> None:
         """A gap is a reordering unless every earlier batch had been acknowledged when this one was sent."""
-        if attempt.cancelled():
-            return
+        refusal = None if attempt.cancelled() else attempt.exception()
         if attempt is not slot.attempt:
-            attempt.exception()  # Unread, it would be logged as lost.
             return
-        try:
-            if (acknowledged := attempt.result().get("next_offset")) != slot.next_offset:
+        if not isinstance(refusal, TidewaterError):
+            slot.stored = (acknowledged := attempt.result().get("next_offset")) == slot.next_offset
+            if not slot.stored:
                 message = f"a batch that ends at {slot.next_offset} was acknowledged as ending at {acknowledged}"
-                raise TidewaterError(ErrorCode.INTERNAL, message)
-            slot.stored = True
-        except TidewaterError as refusal:
-            if refusal.code == ErrorCode.OFFSET_GAP and not sent_first:
-                slot.overtook = self._reordered = True
-            else:
-                slot.refusal = refusal
+                slot.refusal = TidewaterError(ErrorCode.INTERNAL, message)
+        elif refusal.code is ErrorCode.OFFSET_GAP and not sent_first:
+            self._take_back_from(slot.call["sequence"])
+        else:
+            slot.refusal = refusal
         self._advance()
 
     def _advance(self) -> None:
-        while self._window and self._window[0].stored:
-            slot = self._window.popleft()
-            self._window_bytes -= len(slot.call["rows"])
-            self._earned_bytes += len(slot.call["rows"])
-            self._last_was_late = slot.late
+        """Outcomes take effect in order, so a batch that was stored before a fence is not reported as failed."""
+        while self._under_way and self._under_way[0].stored:
+            slot = self._under_way.popleft()
+            slot.attempt = None
             slot.on_outcome(slot.next_offset)
-        if self._window and self._window[0].refusal is not None:
-            self.fail(self._window[0].refusal)
-        elif self._window and self._window[0].overtook:
-            self._reordered = False
-            for slot in self._window:
-                if slot.overtook:
-                    self._send(slot)
-        self._fill_window()
+        if self._under_way and self._under_way[0].refusal is not None:
+            self.fail(self._under_way[0].refusal)
+        self._send_what_may()

@@ -1,14 +1,17 @@
 """Calls and replies as plain dictionaries, and where each call belongs."""
 
+import asyncio
 import zlib
+from enum import Enum, auto
 from typing import Any, Protocol, TypeAlias
-
-from ._errors import ErrorCode, TidewaterError
 
 Message: TypeAlias = dict[str, Any]
 
 RING_SIZE = 2**32
+ROUTES: Message = {"op": "routes", "doubted": [], "wait_millis": 0}
+NEVER_RELAYED = ("open_stream", "append")
 
+_FOR_ANY_NODE = ("routes", "status", "convert_rows")
 _RESULT_OF = {
     "create_table": "table",
     "describe_table": "table",
@@ -28,9 +31,27 @@ _RESULT_OF = {
 }
 
 
+class Health(Enum):
+    """The state of the connection to one node. A silent one is open and owes replies, but nothing comes."""
+
+    UP = auto()
+    SILENT = auto()
+    CLOSED = auto()
+
+
+class Watcher(Protocol):
+    def changed(self, address: str, health: Health) -> None: ...
+
+    def learned(self, greeter: str | None, routes: Message) -> None:
+        """Some or all of the routes. `greeter` is the address dialled, if they are its first words."""
+        ...
+
+
 class Transport(Protocol):
-    async def send(self, address: str, calls: list[Message]) -> list[Message]:
-        """Carries calls to one node, once. It may never return: the caller keeps the time, and cancels."""
+    watcher: Watcher
+
+    def send(self, address: str, call: Message) -> asyncio.Future[Message]:
+        """Carries a call to one node, once. It fails only with a `TidewaterError`, and cancelling abandons it."""
         ...
 
 
@@ -49,19 +70,14 @@ def tablet_of(stream: str, tablets: int) -> int:
     return _hash(stream) % tablets
 
 
-async def exchange(transport: Transport, address: str, calls: list[Message]) -> list[Message]:
-    """One request. Each reply that comes back is of its call's kind, or is an error."""
-    replies = await transport.send(address, calls)
-    if len(replies) != len(calls):
-        raise TidewaterError(ErrorCode.UNAVAILABLE, f"{address} sent an incomplete response")
-    return [
-        reply
-        if reply.get("result") in ("error", _RESULT_OF[call["op"]])
-        else {"result": "error", "code": "internal", "message": f"{address} answered {call['op']} with {reply}"}
-        for call, reply in zip(calls, replies, strict=True)
-    ]
+def position_of_call(call: Message) -> int | None:
+    if call["op"] in _FOR_ANY_NODE:
+        return None
+    return int(call["position"]) if "position" in call else position_of(call["table"], call.get("tablet", 0))
 
 
-def wait_of(call: Message) -> float:
-    """How many seconds the call asks the node to hold it."""
-    return float(call.get("wait_millis", 0)) / 1000
+def reply_of(call: Message, reply: Message) -> Message:
+    """A reply of the call's kind, or an error."""
+    if reply.get("result") in ("error", _RESULT_OF[call["op"]]):
+        return reply
+    return {"result": "error", "code": "internal", "message": f"a node answered {call['op']} with {reply}"}

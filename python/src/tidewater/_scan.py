@@ -1,10 +1,12 @@
-"""Streams a scan's response. One that has not begun is retried on another node; one that breaks midway raises."""
+"""Streams a scan's response. One that is refused or breaks midway carries on at another node."""
 
 import asyncio
 import io
 import json
+from collections import deque
 from collections.abc import Coroutine, Iterator
-from contextlib import closing, suppress
+from contextlib import suppress
+from functools import partial
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
 
@@ -14,14 +16,17 @@ import pyarrow as pa
 from ._cluster import RouteTable
 from ._errors import ErrorCode, TidewaterError
 from ._http import READ_BYTES, connection_faults
-from ._protocol import Message, position_of
+from ._protocol import ROUTES, Message, position_of
 from ._session import Session
 from ._timing import RETRY
 
 T = TypeVar("T")
 
-_ROUTES = {"op": "routes", "doubted": [], "wait_millis": 0}
 _LIFE_CHECK = 2.0
+_MOST_HELD_BYTES = 64 << 20
+
+# A file that cannot be read breaks every response at the same place.
+_MOST_FRUITLESS_BREAKS = 5
 
 
 class _Download(io.RawIOBase):
@@ -29,16 +34,16 @@ class _Download(io.RawIOBase):
         self._session = session
         self._address = address
         self._response = response
+        self.token = response.headers.get("Tidewater-Resume", "")
 
     @classmethod
-    async def begin(cls, session: Session, table: str, request: Message) -> Self:
-        path = f"/v1/tables/{quote(table, safe='')}/scan"
-        failures = 0
+    async def begin(cls, session: Session, table: str, request: Message, query: str = "", failures: int = 0) -> Self:
+        path = f"/v1/tables/{quote(table, safe='')}/scan{query}"
         while True:
-            address = _choose(table, await session.router.ask(_ROUTES), failures)
+            address = _choose(table, await session.router.call(ROUTES), failures)
             try:
                 if address is not None:
-                    post = session.transport.post(address, path, json.dumps(request).encode())
+                    post = session.http.post(address, path, json.dumps(request).encode())
                     return cls(session, address, await _while_alive(session, address, post))
             except TidewaterError as refusal:
                 if not refusal.code.retryable:
@@ -92,23 +97,98 @@ async def _while_alive(session: Session, address: str, step: Coroutine[Any, Any,
             await asyncio.wait([task], timeout=_LIFE_CHECK)
             if task.done():
                 return task.result()
-            if address not in (await session.router.ask(_ROUTES))["nodes"]:
+            if address not in (await session.router.call(ROUTES))["nodes"]:
                 raise TidewaterError(ErrorCode.UNAVAILABLE, f"{address} stopped during the scan")
     finally:
         task.cancel()
 
 
+class _Reading:
+    """A response has the rows that are not in the base table, an empty batch, and then the base table's rows.
+
+    Only those can be asked for again from the middle. So the first are held back, and a break among them starts afresh.
+    """
+
+    def __init__(self, session: Session, table: str, request: Message) -> None:
+        self._session = session
+        self._table = table
+        self._request = request | {"format": "arrow"}
+        self._breaks = self._fruitless_breaks = self._base_rows = 0
+        self._token: str | None = None
+        self._may_start_afresh = True
+        self._open()
+        self.schema = self._reader.schema
+
+    def __iter__(self) -> Iterator[pa.RecordBatch]:
+        held: deque[pa.RecordBatch] = deque()
+        held_bytes = 0
+        try:
+            while True:
+                try:
+                    batch = self._reader.read_next_batch()
+                except StopIteration:
+                    break
+                except TidewaterError as fault:
+                    self._reopen(fault)
+                    if self._token is None:
+                        held, held_bytes = deque(), 0
+                    continue
+                if self._token is not None:
+                    self._base_rows += batch.num_rows
+                    self._fruitless_breaks = 0
+                    yield batch
+                elif not batch.num_rows:
+                    self._token = self._download.token
+                else:
+                    held.append(batch)
+                    held_bytes += batch.get_total_buffer_size()
+                    while held_bytes > _MOST_HELD_BYTES:
+                        self._may_start_afresh = False
+                        held_bytes -= held[0].get_total_buffer_size()
+                        yield held.popleft()
+        finally:
+            self._download.close()
+        yield from held
+
+    def _open(self) -> None:
+        query = "?resume=start" if self._token is None else f"?resume={self._token}&skip={self._base_rows}"
+        begin = partial(_Download.begin, self._session, self._table, self._request, query, self._breaks)
+        self._download = self._session.run(begin)
+        try:
+            # Kept, because a reader that is dropped closes its download.
+            self._source = _UntilEndMarker(self._download, READ_BYTES)
+            self._reader = pa.ipc.open_stream(self._source)
+        except TidewaterError as fault:
+            self._note_break(fault)
+            self._open()
+
+    def _reopen(self, fault: TidewaterError) -> None:
+        self._note_break(fault)
+        self._open()
+        if self._reader.schema != self.schema:
+            raise fault
+
+    def _note_break(self, fault: TidewaterError) -> None:
+        self._download.close()
+        self._breaks += 1
+        self._fruitless_breaks += 1
+        can_carry_on = self._token is not None or self._may_start_afresh
+        if not (fault.code.retryable and can_carry_on) or self._fruitless_breaks > _MOST_FRUITLESS_BREAKS:
+            raise fault
+
+
 def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchReader:
-    source = _UntilEndMarker(
-        session.run(lambda: _Download.begin(session, table, request | {"format": "arrow"})), READ_BYTES
-    )
-    reader = pa.ipc.open_stream(source)
+    reading = _Reading(session, table, request)
 
-    def batches() -> Iterator[pa.RecordBatch]:
-        with closing(source):
-            yield from reader
+    def up_to_the_limit(left: int) -> Iterator[pa.RecordBatch]:
+        """A node holds each part of its response to the limit, but not the two together."""
+        for batch in reading:
+            yield batch[:left]
+            if (left := left - batch.num_rows) <= 0:
+                return
 
-    return pa.RecordBatchReader.from_batches(reader.schema, batches())
+    limit = request["limit"]
+    return pa.RecordBatchReader.from_batches(reading.schema, iter(reading) if limit is None else up_to_the_limit(limit))
 
 
 def count_rows(session: Session, table: str, request: Message) -> int:

@@ -15,7 +15,8 @@ from typing import Any, TypeVar
 from weakref import WeakSet
 
 from ._errors import ErrorCode, TidewaterError
-from ._http import HttpTransport
+from ._http import Http
+from ._links import Links
 from ._outbox import Outbox
 from ._pipeline import Pipeline
 from ._router import Router
@@ -87,10 +88,11 @@ class Session:
         self._stop = asyncio.Event()
         settings = self.settings
         try:
-            self.transport = HttpTransport(settings.token, settings.ca_file)
+            self.http = Http(settings.token, settings.ca_file)
         except OSError as unusable:
             raise TidewaterError(ErrorCode.BAD_REQUEST, f"cannot read {settings.ca_file}: {unusable}") from None
-        self.router = Router(settings.seeds, self.transport, Random(), settings.connect_timeout)
+        links = Links(self.http.dial)
+        self.router = Router(settings.seeds, links, Random(), settings.connect_timeout)
         started.set_result(None)
         try:
             await self._stop.wait()
@@ -101,9 +103,12 @@ class Session:
             await asyncio.sleep(0)
             for pipeline in list(self._pipelines):
                 pipeline.fail(_closed())
-            for task in asyncio.all_tasks() - {asyncio.current_task()}:
+            tasks = asyncio.all_tasks() - {asyncio.current_task()}
+            for task in tasks:
                 task.cancel()
-            await self.transport.close()
+            links.close(_closed())
+            await asyncio.gather(*tasks, return_exceptions=True)
+            await self.http.close()
 
     async def open_stream(self, table: str, name: str, epoch: int) -> Pipeline:
         pipeline = await Pipeline.open(self.router, table, name, epoch)

@@ -20,7 +20,11 @@ _LONGEST_NAME = 10_000
 
 
 def dumps(rows: Iterable[Any]) -> bytes:
-    return json.dumps([_tagged(row, 0) for row in rows], separators=(",", ":"), check_circular=False).encode()
+    text = json.dumps(
+        [_tagged(row, 0) for row in rows], separators=(",", ":"), ensure_ascii=False, check_circular=False
+    )
+    # Half a surrogate pair becomes JSON's own escape, so that a node can refuse its row.
+    return text.encode(errors="backslashreplace")
 
 
 def _tagged(value: Any, depth: int) -> Any:
@@ -43,6 +47,9 @@ def _tagged(value: Any, depth: int) -> Any:
 def _other(value: Any, depth: int) -> Any:
     if (pandas := sys.modules.get("pandas")) and (value is pandas.NaT or value is pandas.NA):
         return None
+    if pandas and isinstance(value, pandas.Timestamp) and value.tzinfo is not None:
+        # pandas garbles the text of a time that has nanoseconds and an offset with seconds.
+        value = value.tz_convert("UTC")
     if isinstance(value, datetime):
         return ["timestamp" if value.utcoffset() is None else "timestamptz", value.isoformat()]
     if isinstance(value, date):
@@ -60,6 +67,10 @@ def _other(value: Any, depth: int) -> Any:
         return None if value is numpy.ma.masked else _from_numpy(numpy, value[()], depth)
     if isinstance(value, pa.Scalar):
         return _tagged(value.as_py(), depth + 1)
+    if isinstance(value, tuple) and hasattr(value, "_asdict"):
+        return _tagged(value._asdict(), depth + 1)
+    if pandas and isinstance(value, pandas.Series) and value.index.inferred_type == "string":
+        return ["map", *(_tagged(part, depth + 1) for pair in value.items() for part in pair)]
     if isinstance(value, Iterable):
         return _tagged(list(value), depth + 1)
     return [f"Python {type(value).__name__}", str(value)[:100]]

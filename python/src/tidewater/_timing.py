@@ -1,17 +1,12 @@
-"""When the client acts, in seconds. The values are the Java client's, and docs/java-client.md gives their reasons."""
+"""When the client acts, in seconds. The values are the Java client's, and docs/connection.md gives their reasons."""
 
 import asyncio
-import math
 from collections.abc import Awaitable, Iterable
 from dataclasses import dataclass
 from random import Random
 from typing import TypeVar
 
 T = TypeVar("T")
-
-DOUBT_AFTER = 0.7
-REQUEST_TIMEOUT = 10.0
-APPEND_LINGER = 0.002
 
 
 @dataclass(frozen=True)
@@ -30,31 +25,6 @@ RETRY = Backoff(0.1, 2.0)
 
 # Keeps a node that answers long polls at once from being asked in a tight loop.
 AFTER_EARLY_REPLY = Backoff(0.02, 1.0)
-
-
-class Patience:
-    """Stretches a client's waits while answers are slow.
-
-    Silence is a sign of a frozen node only if answers have been quick. In an overloaded cluster, every client that
-    acted on it would add requests and connections, and keep it overloaded.
-    """
-
-    _HALF_LIFE = 5.0
-    _MOST_STRETCH = 8.0
-
-    def __init__(self) -> None:
-        self._slowest = 0.0
-        self._noted_at = now()
-
-    def answered(self, delay: float) -> None:
-        self._slowest, self._noted_at = max(self._faded(), delay), now()
-
-    def stretch(self, usual: float) -> float:
-        """Longer by the factor that puts doubt at twice the slowest recent answer."""
-        return usual * min(max(1.0, 2 * self._faded() / DOUBT_AFTER), self._MOST_STRETCH)
-
-    def _faded(self) -> float:
-        return self._slowest * math.pow(0.5, (now() - self._noted_at) / self._HALF_LIFE)
 
 
 def now() -> float:

@@ -16,6 +16,8 @@ import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+import java.util.Objects;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -37,12 +39,14 @@ public final class FrameCodec {
     static final int ASK = 4;
     static final int CANCEL = 5;
     static final int PING = 6;
+    static final int CALL_WITH_ROWS = 7;
     static final int HELLO = 16;
     static final int REPLY = 17;
     static final int APPENDED = 18;
     static final int GO = 19;
     static final int ROUTES = 20;
     static final int ALIVE = 21;
+    static final int REPLY_WITH_ROWS = 22;
 
     private static final byte[] NOTHING = {};
 
@@ -73,6 +77,13 @@ public final class FrameCodec {
             out.accept(start(APPENDED, answer.id(), Long.BYTES, 0)
                     .putLong(appended.nextOffset())
                     .array());
+        } else if (frame instanceof Frame.Answer answer && answer.reply() instanceof Reply.Converted converted) {
+            byte[] reply = encode(new Reply.Converted(converted.rejected(), NOTHING));
+            out.accept(start(REPLY_WITH_ROWS, answer.id(), Integer.BYTES + reply.length, converted.rows().length)
+                    .putInt(reply.length)
+                    .put(reply)
+                    .array());
+            out.accept(converted.rows());
         } else if (frame instanceof Frame.Answer answer) {
             encodeAnswer(answer.id(), encode(answer.reply()), out);
         } else if (frame instanceof Frame.Request request) {
@@ -115,11 +126,17 @@ public final class FrameCodec {
         try {
             return switch (kind) {
                 case CALL, BIND -> decodeCall(id, kind == BIND, body);
+                case CALL_WITH_ROWS -> withRows(decodeCall(id, false, headOf(body)), rowsOf(body));
                 case ASK -> new Frame.Ask(id, fields.getChar(), fields.getInt());
                 case CANCEL -> new Frame.Cancel(id);
                 case PING -> new Frame.Ping(id);
                 case HELLO -> read(body, Frame.Hello.class);
                 case REPLY -> new Frame.Answer(id, read(body, Reply.class));
+                case REPLY_WITH_ROWS ->
+                    new Frame.Answer(
+                            id,
+                            new Reply.Converted(
+                                    read(headOf(body), Reply.Converted.class).rejected(), rowsOf(body)));
                 case APPENDED -> new Frame.Answer(id, new Reply.Appended(fields.getLong()));
                 case GO -> new Frame.Go(id);
                 case ROUTES -> new Frame.News(read(body, Reply.Routes.class));
@@ -139,6 +156,35 @@ public final class FrameCodec {
         } catch (TidewaterException wrong) {
             return new Frame.Invalid(id, binding, Reply.Failure.of(wrong));
         }
+    }
+
+    private static Frame withRows(Frame frame, byte[] rows) {
+        if (!(frame instanceof Frame.Request request)) {
+            return frame;
+        }
+        if (request.call() instanceof Call.ConvertRows call) {
+            return new Frame.Request(
+                    request.id(),
+                    new Call.ConvertRows(
+                            call.table(), call.tablet(), call.schema(), call.tagged(), call.setAside(), rows));
+        }
+        return new Frame.Invalid(
+                request.id(),
+                false,
+                Reply.Failure.of(ErrorCode.BAD_REQUEST, "only convert_rows may be followed by rows"));
+    }
+
+    private static byte[] headOf(byte[] body) {
+        return Arrays.copyOfRange(body, Integer.BYTES, startOfRows(body));
+    }
+
+    private static byte[] rowsOf(byte[] body) {
+        return Arrays.copyOfRange(body, startOfRows(body), body.length);
+    }
+
+    private static int startOfRows(byte[] body) {
+        int length = ByteBuffer.wrap(body).getInt();
+        return Objects.checkFromIndexSize(Integer.BYTES, length, body.length) + length;
     }
 
     private <T> T read(byte[] body, Class<T> type) {

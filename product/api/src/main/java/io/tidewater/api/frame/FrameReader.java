@@ -118,7 +118,7 @@ public final class FrameReader {
         id = fields.getInt(Integer.BYTES + 1);
         require(length >= 0 && (!atNode || length <= Limits.MAX_REQUEST_BYTES), "it is too long");
         require(kind != FrameCodec.APPEND || length >= APPEND_BYTES, "it is too short for an append");
-        boolean carriesACall = kind == FrameCodec.CALL || kind == FrameCodec.APPEND;
+        boolean carriesACall = isCall(kind) || kind == FrameCodec.APPEND;
         require(!atNode || carriesACall || length <= SMALL_BYTES, "it is too long for its kind");
         if (atNode == (kind >= FrameCodec.HELLO) || (length > SMALL_BYTES && !sink.mayHold(id, length))) {
             expect(Part.SKIPPED, length);
@@ -137,7 +137,7 @@ public final class FrameReader {
     }
 
     private void deliver(int ofKind, int ofId, byte[] body) {
-        if (ofKind == FrameCodec.CALL && body.length > SMALL_BYTES) {
+        if (isCall(ofKind) && body.length > SMALL_BYTES) {
             sink.receiveLarge(() -> Objects.requireNonNull(codec.decode(ofKind, ofId, body)));
             return;
         }
@@ -145,6 +145,10 @@ public final class FrameReader {
         if (frame != null) {
             sink.receive(frame);
         }
+    }
+
+    private static boolean isCall(int kind) {
+        return kind == FrameCodec.CALL || kind == FrameCodec.CALL_WITH_ROWS;
     }
 
     private Frame appendOf(byte[] rows) {

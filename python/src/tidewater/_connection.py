@@ -1,0 +1,263 @@
+"""One connection to one node: a reply for each call, credits, and the watch that is kept on it."""
+
+import asyncio
+import itertools
+from collections import OrderedDict, defaultdict, deque
+from collections.abc import Awaitable, Callable
+from dataclasses import dataclass
+from typing import Any, Protocol
+
+from . import _wire
+from ._errors import ErrorCode, TidewaterError
+from ._protocol import Health, Message
+from ._wire import Frame, Kind
+
+# Time is counted in ticks, so that a stall of this process, as while another thread holds the interpreter, is not held
+# against the node.
+_TICK = 0.1
+_SILENT_AFTER = 10
+_SILENT_BEFORE_HELLO = 20
+_PING_AFTER = 20
+PING_LIMIT = 50
+
+_PING_ID = 1
+
+
+class Socket(Protocol):
+    """A WebSocket. Each method fails with a `TidewaterError` once it is broken."""
+
+    async def send(self, message: bytes) -> None: ...
+
+    async def receive(self) -> bytes: ...
+
+    async def abort(self) -> None: ...
+
+
+class Listener(Protocol):
+    def greeted(self, connection: "Connection", node: str, routes: Message) -> None: ...
+
+    def pushed(self, routes: Message) -> None: ...
+
+    def changed(self, connection: "Connection", health: Health) -> None: ...
+
+
+@dataclass(eq=False)
+class _Call:
+    number: int
+    fields: Message
+    reply: asyncio.Future[Message]
+    began: int
+    known_to_node: bool = False
+    granted: bool = False
+    unasked_bytes: int = 0
+
+    @property
+    def stream(self) -> tuple[Any, ...]:
+        return tuple(self.fields[key] for key in ("table_id", "tablet", "stream", "token", "schema_id"))
+
+
+class Connection:
+    """It lives on one event loop, and once closed it stays closed."""
+
+    def __init__(
+        self, address: str, open_socket: Callable[[], Awaitable[Socket]], listener: Listener, ping_limit: int
+    ) -> None:
+        self.closed = False
+        self.ping_limit = ping_limit
+        self.address = address
+        self._listener = listener
+        self._numbers = itertools.count()
+        self._calls: dict[int, _Call] = {}
+        self._allowance: int | None = None
+        self._streams: OrderedDict[tuple[Any, ...], int] = OrderedDict()
+        self._asking: defaultdict[tuple[Any, ...], deque[_Call]] = defaultdict(deque)
+        self._unwritten: deque[Frame] = deque()
+        self._has_unwritten = asyncio.Event()
+        self._ticks = self._heard_at = self._ping_answered_at = 0
+        self._pinged_at: int | None = 0
+        self._stored_since_ping = False
+        self._silent = False
+        self._timer: asyncio.TimerHandle | None = None
+        self._task = asyncio.create_task(self._serve(open_socket))
+        self._keep_watch()
+
+    @property
+    def greeted(self) -> bool:
+        return self._allowance is not None and not self.closed
+
+    def send(self, fields: Message) -> asyncio.Future[Message]:
+        """Cancelling the future tells the node to stop waiting."""
+        number = next(self._numbers) % (2**31 - 1) + 1
+        call = _Call(number, fields, asyncio.get_running_loop().create_future(), self._ticks)
+        if not self._calls and self._pinged_at is None:
+            self._heard_at = self._ticks
+        self._calls[number] = call
+        call.reply.add_done_callback(lambda _: self._withdraw(call))
+        self._keep_watch()
+        if self.greeted:
+            self._begin(call)
+        return call.reply
+
+    def close(self, cause: TidewaterError) -> None:
+        if self.closed:
+            return
+        self.closed = True
+        self._task.cancel()
+        if self._timer is not None:
+            self._timer.cancel()
+        self._listener.changed(self, Health.CLOSED)
+        calls, self._calls = self._calls, {}
+        self._unwritten.clear()
+        self._asking.clear()
+        for call in calls.values():
+            if not call.reply.done():
+                call.reply.set_exception(cause)
+
+    async def _serve(self, open_socket: Callable[[], Awaitable[Socket]]) -> None:
+        try:
+            socket = await open_socket()
+            try:
+                async with asyncio.TaskGroup() as tasks:
+                    tasks.create_task(self._write(socket))
+                    tasks.create_task(self._read(socket))
+            finally:
+                await socket.abort()
+        except Exception as failure:
+            cause = failure.exceptions[0] if isinstance(failure, ExceptionGroup) else failure
+            garbled = TidewaterError(ErrorCode.UNAVAILABLE, f"{self.address} sent what is not Tidewater's: {cause!r}")
+            self.close(cause if isinstance(cause, TidewaterError) else garbled)
+
+    async def _write(self, socket: Socket) -> None:
+        while await self._has_unwritten.wait():
+            frames, size = [], 0
+            while self._unwritten and size < _wire.MESSAGE_BYTES:
+                frames.append(self._unwritten.popleft())
+                size += sum(map(len, frames[-1]))
+            if not self._unwritten:
+                self._has_unwritten.clear()
+            for message in _wire.messages(frames):
+                await socket.send(message)
+            # A fast link never makes this wait, and replies must be read too.
+            await asyncio.sleep(0)
+
+    async def _read(self, socket: Socket) -> None:
+        reader = _wire.Reader()
+        while True:
+            frames = reader.feed(await socket.receive())
+            self._heard_at = self._ticks
+            if self._silent and self.greeted:
+                self._silent = False
+                self._listener.changed(self, Health.UP)
+            for kind, number, body in frames:
+                self._received(kind, number, body)
+
+    def _received(self, kind: int, number: int, body: bytes) -> None:
+        if kind == Kind.HELLO:
+            hello = _wire.reply_in(kind, body)
+            self._allowance, self._pinged_at, self._silent = hello["allowance"], None, False
+            for waiting in list(self._calls.values()):
+                self._begin(waiting)
+            self._listener.greeted(self, hello["node"], hello["routes"])
+        elif kind == Kind.ROUTES:
+            self._listener.pushed(_wire.reply_in(kind, body))
+        elif kind == Kind.ALIVE:
+            if number == _PING_ID and self._pinged_at is not None:
+                self.ping_limit = PING_LIMIT if self._ticks - self._pinged_at < PING_LIMIT else self.ping_limit
+                self._pinged_at, self._ping_answered_at = None, self._ticks
+        elif (call := self._calls.get(number)) is None:
+            return
+        elif kind == Kind.GO:
+            call.granted = True
+            self._send_granted(call.stream)
+        elif kind in (Kind.REPLY, Kind.APPENDED, Kind.REPLY_WITH_ROWS):
+            reply = _wire.reply_in(kind, body)
+            self._stored_since_ping |= kind == Kind.APPENDED
+            self._forget(call)
+            if not call.reply.done():
+                call.reply.set_result(reply)
+
+    def _begin(self, call: _Call) -> None:
+        if call.reply.done():
+            return
+        call.known_to_node = True
+        if call.fields["op"] != "append":
+            self._queue(_wire.call(call.number, call.fields))
+            return
+        assert self._allowance is not None
+        size = len(call.fields["rows"])
+        if size <= self._allowance and call.stream not in self._asking:
+            call.unasked_bytes = size
+            self._allowance -= size
+            self._queue(_wire.append(call.number, self._number_of(call), call.fields))
+        else:
+            self._asking[call.stream].append(call)
+            self._queue(_wire.ask(call.number, self._number_of(call), size))
+
+    def _send_granted(self, stream: tuple[Any, ...]) -> None:
+        """A stream's appends leave in order, whatever the order of their grants."""
+        asking = self._asking[stream]
+        while asking and (asking[0].granted or asking[0].number not in self._calls):
+            call = asking.popleft()
+            if call.number in self._calls and not call.reply.done():
+                self._queue(_wire.append(call.number, self._number_of(call), call.fields))
+        if not asking:
+            del self._asking[stream]
+
+    def _number_of(self, append: _Call) -> int:
+        stream = append.stream
+        if stream not in self._streams:
+            full = len(self._streams) == _wire.STREAM_NUMBERS
+            self._streams[stream] = self._streams.popitem(last=False)[1] if full else len(self._streams)
+            self._queue(_wire.bind(self._streams[stream], append.fields))
+        self._streams.move_to_end(stream)
+        return self._streams[stream]
+
+    def _withdraw(self, call: _Call) -> None:
+        if call.number in self._calls:
+            if call.known_to_node:
+                self._queue(_wire.frame(Kind.CANCEL, call.number))
+                # A caller that gives up sooner than this class would must not keep a dead connection in use for ever.
+                self._ping()
+            self._forget(call)
+
+    def _forget(self, call: _Call) -> None:
+        del self._calls[call.number]
+        if self._allowance is not None:
+            self._allowance += call.unasked_bytes
+        if call.fields["op"] == "append" and self._asking:
+            self._send_granted(call.stream)
+
+    def _queue(self, frame: Frame) -> None:
+        self._unwritten.append(frame)
+        self._has_unwritten.set()
+
+    def _ping(self) -> None:
+        """It waits behind all that the socket holds, so a late one shows a crawling connection or a dead one."""
+        if self._pinged_at is None:
+            self._pinged_at, self._stored_since_ping = self._ticks, False
+            self._unwritten.appendleft(_wire.frame(Kind.PING, _PING_ID))
+            self._has_unwritten.set()
+            self._keep_watch()
+
+    def _keep_watch(self) -> None:
+        if self._timer is None and not self.closed and (self._calls or self._pinged_at is not None):
+            self._timer = asyncio.get_running_loop().call_later(_TICK, self._tick)
+
+    def _tick(self) -> None:
+        self._timer = None
+        self._ticks += 1
+        if not self._silent and self._ticks - self._heard_at >= (
+            _SILENT_AFTER if self.greeted else _SILENT_BEFORE_HELLO
+        ):
+            self._silent = True
+            self._listener.changed(self, Health.SILENT)
+        if self._pinged_at is None:
+            oldest = next(iter(self._calls.values()), None)
+            if oldest is not None and self._ticks - max(oldest.began, self._ping_answered_at) >= _PING_AFTER:
+                self._ping()
+        elif self._ticks - self._pinged_at >= self.ping_limit:
+            if self.greeted and not self._silent and not self._stored_since_ping:
+                # One large batch may be all that holds the ping up, and it must get through in the end.
+                self.ping_limit *= 2
+            self.close(TidewaterError(ErrorCode.UNAVAILABLE, f"{self.address} did not answer"))
+        self._keep_watch()

@@ -1,0 +1,158 @@
+"""One connection's credits and the watch on it, against a handwritten socket and on a clock that skips every wait."""
+
+import asyncio
+import json
+from collections.abc import Callable, Coroutine
+from typing import Any
+
+import pytest
+from fake_clock import FakeClockLoop
+
+from tidewater import TidewaterError, _wire
+from tidewater._links import Links
+from tidewater._protocol import Health, Message
+from tidewater._timing import now
+from tidewater._wire import Kind
+
+ALLOWANCE = 1000
+
+
+class Node:
+    """Both the socket and the watcher."""
+
+    def __init__(self) -> None:
+        self.links = Links(self.dial)
+        self.links.watcher = self
+        self.dials = 0
+        self.frames: list[tuple[int, int, bytes]] = []
+        self.health: list[tuple[str, Health]] = []
+
+    async def dial(self, address: str) -> "Node":
+        self.dials += 1
+        self.reader, self.outgoing = _wire.Reader(), asyncio.Queue[bytes]()
+        self.say(Kind.HELLO, 0, json.dumps({"node": "a", "allowance": ALLOWANCE, "routes": {}}).encode())
+        return self
+
+    async def send(self, message: bytes) -> None:
+        assert len(message) <= _wire.MESSAGE_BYTES
+        self.frames += self.reader.feed(message)
+
+    async def receive(self) -> bytes:
+        return await self.outgoing.get()
+
+    async def abort(self) -> None:
+        pass
+
+    def changed(self, address: str, health: Health) -> None:
+        self.health.append((address, health))
+
+    def learned(self, greeter: str | None, routes: Message) -> None:
+        pass
+
+    def say(self, kind: Kind, number: int, body: bytes = b"") -> None:
+        whole = b"".join(_wire.frame(kind, number, body))
+        self.outgoing.put_nowait(whole[:5])
+        self.outgoing.put_nowait(whole[5:])
+
+    def append(self, stream: str, size: int) -> asyncio.Future[Message]:
+        place = {"table": "web.clicks", "table_id": "t1", "tablet": 0, "stream": stream, "token": 1, "schema_id": 0}
+        return self.links.send(
+            "a", {"op": "append", **place, "offset": 0, "sequence": 1, "cursor": None, "rows": bytes(size)}
+        )
+
+    async def heard(self) -> list[tuple[int, int]]:
+        """The kind and id of each frame since the last look, but for bindings and pings."""
+        await asyncio.sleep(0.01)
+        frames, self.frames = self.frames, []
+        return [(kind, number) for kind, number, _ in frames if kind not in (Kind.BIND, Kind.PING)]
+
+    async def keep_alive_until(self, reply: asyncio.Future[Message], *, pings: bool) -> None:
+        while not reply.done() and now() < 100:
+            await asyncio.sleep(0.3)
+            self.say(Kind.ALIVE, int(pings and any(kind == Kind.PING for kind, _, _ in self.frames)))
+            self.frames.clear()
+
+
+def on_a_fake_clock(story: Callable[[Node], Coroutine[Any, Any, None]]) -> Callable[[], None]:
+    def test() -> None:
+        with asyncio.Runner(loop_factory=FakeClockLoop) as runner:
+            runner.run(story(Node()))
+
+    return test
+
+
+@on_a_fake_clock
+async def test_a_stream_waits_for_credit_in_order_and_holds_up_no_other(node: Node) -> None:
+    large, _ = node.append("slow", 600_000), node.append("slow", 1)
+    node.append("other", ALLOWANCE)
+    assert await node.heard() == [(Kind.ASK, 1), (Kind.ASK, 2), (Kind.APPEND, 3)]
+
+    node.say(Kind.GO, 2)
+    assert await node.heard() == []
+    node.say(Kind.GO, 1)
+    assert await node.heard() == [(Kind.APPEND, 1), (Kind.APPEND, 2)]
+    node.say(Kind.APPENDED, 1, (7).to_bytes(8))
+    assert (await large)["next_offset"] == 7
+
+
+@on_a_fake_clock
+async def test_the_allowance_comes_back_with_a_reply_or_a_cancel(node: Node) -> None:
+    first = node.append("job", ALLOWANCE)
+    assert await node.heard() == [(Kind.APPEND, 1)]
+    first.cancel()
+    assert await node.heard() == [(Kind.CANCEL, 1)]
+    second = node.append("job", ALLOWANCE)
+    node.say(Kind.APPENDED, 2, bytes(8))
+    await second
+    node.append("job", ALLOWANCE)
+    node.append("job", 1)
+
+    assert await node.heard() == [(Kind.APPEND, 2), (Kind.APPEND, 3), (Kind.ASK, 4)]
+
+
+@on_a_fake_clock
+async def test_more_streams_than_numbers_each_use_their_own_binding(node: Node) -> None:
+    names = [str(number) for number in range(_wire.STREAM_NUMBERS + 5)] * 2
+    for name in names:
+        node.append(name, 0)
+    await asyncio.sleep(0.01)
+
+    bound, used = {}, []
+    for kind, number, body in node.frames:
+        if kind == Kind.BIND:
+            bound[number] = json.loads(body)["stream"]
+        else:
+            used.append(bound[int.from_bytes(body[:2])])
+    assert used == names and max(bound) < _wire.STREAM_NUMBERS
+
+
+@on_a_fake_clock
+async def test_a_late_answer_opens_no_other_connection_even_under_another_name(node: Node) -> None:
+    late = node.links.send("seed", {"op": "status"})
+    await node.heard()
+    await node.keep_alive_until(late, pings=True)
+    node.links.send("a", {"op": "status"})
+
+    assert await node.heard() == [(Kind.CALL, 2)]
+    assert (node.dials, node.health) == (1, [("seed", Health.UP), ("a", Health.UP)])
+
+
+@on_a_fake_clock
+async def test_a_frozen_node_is_silent_and_then_dropped(node: Node) -> None:
+    with pytest.raises(TidewaterError, match="did not answer"):
+        await node.append("job", 1)
+
+    assert [health for _, health in node.health] == [Health.UP, Health.SILENT, Health.CLOSED]
+    assert round(now()) == 7
+
+
+@on_a_fake_clock
+async def test_a_connection_that_crawls_is_replaced_by_one_with_more_time(node: Node) -> None:
+    lifetimes = []
+    for _ in range(3):
+        began, reply = now(), node.append("job", 1)
+        await node.keep_alive_until(reply, pings=False)
+        assert isinstance(reply.exception(), TidewaterError)
+        lifetimes.append(round(now() - began))
+
+    assert lifetimes == [7, 12, 22]
