@@ -15,6 +15,8 @@ import io.tidewater.lake.audit.Auditor;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
 import io.tidewater.lake.commit.VersionCache.Contents;
+import io.tidewater.lake.history.History;
+import io.tidewater.lake.history.WholeHistory;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.Metadata;
@@ -29,6 +31,7 @@ import io.tidewater.lake.merge.PartitionedBlocks;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.scan.TableScan;
 import io.tidewater.store.ObjectStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
@@ -54,7 +57,14 @@ public final class IcebergLake implements Lake {
     private final VersionCache versions;
     private final Manifests manifests;
     private final Commit.Factory commits;
+    private final History history;
+    private final WholeHistory wholeHistory;
     private final Rewriter rewriter;
+
+    public IcebergLake(
+            ObjectStore objects, Executor executor, Executor maintenance, Executor decoding, long cacheBytes) {
+        this(objects, executor, maintenance, decoding, cacheBytes, History.DEFAULT_KEEP);
+    }
 
     /**
      * No executor is ever made to wait for the store.
@@ -64,15 +74,22 @@ public final class IcebergLake implements Lake {
      * @param decoding decodes columns for scans, a millisecond or two at a time
      */
     public IcebergLake(
-            ObjectStore objects, Executor executor, Executor maintenance, Executor decoding, long cacheBytes) {
+            ObjectStore objects,
+            Executor executor,
+            Executor maintenance,
+            Executor decoding,
+            long cacheBytes,
+            Duration keepHistory) {
         this.store = new LakeStore(objects);
         this.executor = executor;
         this.maintenance = maintenance;
         this.decoding = decoding;
         this.versions = new VersionCache(store, executor, cacheBytes);
         this.manifests = new Manifests(store);
-        this.commits = new Commit.Factory(store, versions, executor);
-        this.rewriter = new Rewriter(store, manifests, commits, maintenance);
+        this.commits = new Commit.Factory(store, versions, specs, executor);
+        this.history = new History(store, keepHistory, maintenance);
+        this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
+        this.rewriter = new Rewriter(store, manifests, commits, history, maintenance);
     }
 
     @Override
@@ -89,7 +106,7 @@ public final class IcebergLake implements Lake {
     public CompletableFuture<Version> create(TableDefinition table, String keyPrefix, long nowMillis) {
         return CompletableFuture.supplyAsync(
                 () -> {
-                    var blank = Metadata.blank(table.id(), store.locationOf("tables/" + table.id()), specs.of(table));
+                    var blank = Metadata.blank(table.id(), specs.of(table));
                     return commits.first(table, blank, keyPrefix, nowMillis).finish(false);
                 },
                 executor);
@@ -108,7 +125,9 @@ public final class IcebergLake implements Lake {
                 added.add(written.manifest());
             }
             commit.addSnapshot(SnapshotIds.ofAppendTo(commit.parent()), commit.manifests(), added, summary);
-            return commit.finish(parent.wantsMaintenance() || Policy.isDue(table.id(), commit.manifests()));
+            return commit.finish(parent.wantsMaintenance()
+                    || Policy.isDue(table, commit.manifests(), commit.mergesSinceRewrite())
+                    || history.isOverdue(commit.parent(), nowMillis));
         });
     }
 
@@ -144,7 +163,7 @@ public final class IcebergLake implements Lake {
         contents.manifests().forEach(manifest -> keys.add(store.keyOf(manifest.path())));
         // A few manifests at a time, since a large table's would not all fit in memory.
         PartitionSpec spec = metadata.parseSpec();
-        CompletableFuture<?> listed = CompletableFuture.completedFuture(null);
+        CompletableFuture<?> listed = history.keysOf(metadata).thenAccept(keys::addAll);
         for (List<Manifest> some : contents.manifests().stream()
                 .gather(Gatherers.windowFixed(MANIFESTS_AT_ONCE))
                 .toList()) {
@@ -157,14 +176,19 @@ public final class IcebergLake implements Lake {
 
     @Override
     public void prefetch(BaseTable base) {
-        if (!versions.holds(base)) {
-            executor.execute(() -> versions.fetch(base));
+        if (base.manifestListKey() != null && !versions.keep(base)) {
+            executor.execute(() -> versions.fetch(base).thenRun(() -> versions.keep(base)));
         }
     }
 
     /** The metadata file under this key, as stored. */
     public CompletableFuture<byte[]> metadataJson(String metadataKey) {
         return versions.fetchJson(metadataKey);
+    }
+
+    /** The same with every snapshot that is kept, of which the file holds only the newest. */
+    public CompletableFuture<byte[]> metadataWithHistory(String metadataKey) {
+        return metadataJson(metadataKey).thenComposeAsync(stored -> wholeHistory.of(metadataKey, stored), decoding);
     }
 
     /**
@@ -186,6 +210,6 @@ public final class IcebergLake implements Lake {
 
     /** Checks every object that this version reaches, and its record of generations. It blocks. */
     public Audit audit(String metadataKey) {
-        return Auditor.audit(store, metadataKey);
+        return Auditor.audit(store, history, metadataKey);
     }
 }

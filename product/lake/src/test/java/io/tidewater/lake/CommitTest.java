@@ -42,6 +42,18 @@ class CommitTest {
     }
 
     @Test
+    void aTablesFirstCommitReadsNothingEvenOnANewOwner() {
+        table.alter(table.schema().addColumn("later", Type.STRING));
+        table.changeOwner();
+
+        table.append(row(1).project(table.schema()));
+
+        assertThat(table.store.reads).isEmpty();
+        assertThat(table.stock().table.schemas()).hasSize(2);
+        assertThat(table.stock().rows()).hasSize(1);
+    }
+
+    @Test
     void aColdCommitAsksForBothObjectsAtOnceAndDoesNotBlock() {
         table.append(row(1));
         table.changeOwner();
@@ -86,22 +98,6 @@ class CommitTest {
         table.commit(merge);
 
         assertThatThrownBy(() -> table.commit(merge)).hasMessageContaining("generations 1 to 1 of tablet 0");
-    }
-
-    @Test
-    void aSnapshotStaysForAnHourAfterItWasReplaced() {
-        table.append(row(1));
-        long first = table.base.snapshotId();
-        table.advance(Duration.ofDays(3));
-        table.append(row(2));
-        table.advance(Duration.ofMinutes(59));
-        table.append(row(3));
-        assertThat(table.stock().recordsAt(first)).hasSize(1);
-
-        table.advance(Duration.ofMinutes(1));
-        table.append(row(4));
-
-        assertThat(table.stock().table.snapshot(first)).isNull();
     }
 
     @Test
@@ -168,7 +164,7 @@ class CommitTest {
             }
             assertThat(table.lake.keysOf(table.base).join())
                     .containsExactlyInAnyOrderElementsOf(table.store.objects.keySet());
-            assertThat(table.stock().reachableKeys()).isEqualTo(table.store.objects.keySet());
+            assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
         }
         assertThat(table.stock().recordsAt(table.base.snapshotId()))
                 .extracting(record -> record.getField("id"))

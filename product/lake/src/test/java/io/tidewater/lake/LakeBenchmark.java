@@ -36,6 +36,8 @@ final class LakeBenchmark {
             case "merge" -> benchmark.merge();
             case "burst" -> benchmark.burst();
             case "history" -> benchmark.history();
+            case "commits" -> benchmark.commits();
+            case "busy" -> benchmark.busy();
             default -> readFile(Path.of(args[0]));
         }
     }
@@ -62,6 +64,47 @@ final class LakeBenchmark {
         var merges = List.of(aged.merge(0, 1, events(10)));
         Runnable commit = () -> aged.lake.append(aged.definition, aged.base, merges, "k", aged.nowMillis);
         System.out.printf("commit: %.0f us%n", bestCpuMicros(() -> repeat(10_000, commit)) / 10_000);
+    }
+
+    /** The warm cost of a commit's metadata, with and without partitions, at the first commit and at a later one. */
+    private void commits() {
+        for (int earlier : new int[] {0, 0, 200}) {
+            for (String[] partitionBy : new String[][] {{}, {"day(due_at)"}}) {
+                var table = new TestTable(EVENTS, partitionBy);
+                repeat(earlier, () -> commitAndMaintain(table, events(10)));
+                var merges = List.of(table.merge(0, 1, events(10)));
+                Runnable commit = () -> table.lake.append(table.definition, table.base, merges, "k", table.nowMillis);
+                System.out.printf(
+                        "partitioned by %s, after %d commits: %.0f us%n",
+                        List.of(partitionBy), earlier, bestCpuMicros(() -> repeat(10_000, commit)) / 10_000);
+            }
+        }
+    }
+
+    /** A commit each second for nine hours. Each line averages the hour before it. */
+    private void busy() {
+        var table = new TestTable(EVENTS);
+        for (int hour = 1; hour <= 9; hour++) {
+            long[] sums = new long[2];
+            repeat(3600, () -> {
+                table.advance(Duration.ofSeconds(1));
+                Merge merge = table.merge(0, 1, events(1));
+                long start = cpuNanos();
+                table.commit(merge);
+                sums[0] += cpuNanos() - start;
+                sums[1] += table.store.objects.get(table.base.metadataKey()).length;
+                table.maintain();
+            });
+            String key = table.base.metadataKey();
+            System.out.printf(
+                    "hour %d: commit %d us, metadata file %,d B; from the catalog %,d B in %.0f ms; %,d objects%n",
+                    hour,
+                    sums[0] / 3_600_000,
+                    sums[1] / 3600,
+                    table.lake.metadataWithHistory(key).join().length,
+                    bestCpuMicros(() -> table.lake.metadataWithHistory(key).join()) / 1000,
+                    table.store.objects.size());
+        }
     }
 
     /** 2,000 first merges of 100 to 40,000 rows, log-uniform, beginning in a fresh JVM. */

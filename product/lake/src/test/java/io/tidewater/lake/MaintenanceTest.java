@@ -24,6 +24,7 @@ class MaintenanceTest {
     @ValueSource(ints = {600, 1})
     void nothingGrowsButTheData(int secondsApart) {
         var table = new TestTable("id long not null, part int not null");
+        table.keepHistoryFor(Duration.ofSeconds(42L * secondsApart));
         int commits = 2000;
         var metadataBytes = new ArrayList<Integer>();
         var files = new ArrayList<Integer>();
@@ -150,7 +151,7 @@ class MaintenanceTest {
         table.finish(table.startRewrite());
 
         assertThat(table.stock().reachableKeys())
-                .isEqualTo(table.store.objects.keySet())
+                .isEqualTo(table.icebergKeys())
                 .anyMatch(key -> key.endsWith(".settled.avro"));
         assertThat(table.store.reads).noneMatch(key -> key.endsWith(".settled.avro"));
         assertThat(table.rows()).hasSize(nextId);

@@ -31,9 +31,10 @@ final class StockReader {
 
     record Entry(String status, long snapshotId, long fileSequenceNumber, long rows) {}
 
-    StockReader(FakeStore store, String metadataKey) {
+    StockReader(FakeStore store, String metadataKey, byte[] served) {
         this.metadataKey = metadataKey;
-        store.objects.forEach((key, bytes) -> io.addFile(store.locationOf(key), bytes));
+        store.objects.forEach(
+                (key, bytes) -> io.addFile(store.locationOf(key), key.equals(metadataKey) ? served : bytes));
         table = new BaseTable(new StaticTableOperations(store.locationOf(metadataKey), io), "test");
     }
 
@@ -53,6 +54,10 @@ final class StockReader {
 
     List<Record> recordsAt(long snapshotId) {
         return toList(IcebergGenerics.read(table).useSnapshot(snapshotId).build());
+    }
+
+    List<Record> appendedAfter(long snapshotId) {
+        return toList(IcebergGenerics.read(table).appendsAfter(snapshotId).build());
     }
 
     List<DataFile> files(Expression filter) {

@@ -16,6 +16,7 @@ import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
+import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.scan.Allowance;
@@ -27,7 +28,9 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.Executor;
+import java.util.stream.Collectors;
 
 /** One table, with the core's part played in the simplest way: upload, move the pointer, delete what is obsolete. */
 final class TestTable {
@@ -38,6 +41,7 @@ final class TestTable {
     BaseTable base;
     long nowMillis = 1_800_000_000_000L;
     long rewrittenRows;
+    private Duration history = History.DEFAULT_KEEP;
 
     private final Map<Integer, Long> merged = new HashMap<>();
     private int prefixes;
@@ -59,7 +63,12 @@ final class TestTable {
 
     /** Forgets all that is cached. */
     void changeOwner() {
-        lake = new IcebergLake(store, Runnable::run, Runnable::run, decoding, IcebergLake.DEFAULT_CACHE_BYTES);
+        lake = new IcebergLake(store, Runnable::run, Runnable::run, decoding, IcebergLake.DEFAULT_CACHE_BYTES, history);
+    }
+
+    void keepHistoryFor(Duration time) {
+        history = time;
+        changeOwner();
     }
 
     void decodeOn(Executor threads) {
@@ -208,6 +217,13 @@ final class TestTable {
     }
 
     StockReader stock() {
-        return new StockReader(store, base.metadataKey());
+        return new StockReader(store, base.metadataKey(), Futures.await(lake.metadataWithHistory(base.metadataKey())));
+    }
+
+    /** The stored keys that a stock reader can be led to. */
+    Set<String> icebergKeys() {
+        return store.objects.keySet().stream()
+                .filter(key -> !key.endsWith(".history.json"))
+                .collect(Collectors.toSet());
     }
 }

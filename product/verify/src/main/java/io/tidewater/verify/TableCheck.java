@@ -15,6 +15,7 @@ import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.audit.Audit;
+import io.tidewater.lake.history.History;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.ParquetReader;
 import io.tidewater.store.ObjectStore;
@@ -47,7 +48,12 @@ final class TableCheck {
     TableCheck(ObjectStore store, List<Manifest> manifests, Inventory inventory, Faults faults) {
         this.store = new LakeStore(store);
         this.lake = new IcebergLake(
-                store, ForkJoinPool.commonPool(), ForkJoinPool.commonPool(), Runnable::run, CACHE_BYTES);
+                store,
+                ForkJoinPool.commonPool(),
+                ForkJoinPool.commonPool(),
+                Runnable::run,
+                CACHE_BYTES,
+                History.DEFAULT_KEEP);
         this.manifests = manifests;
         this.inventory = inventory;
         this.faults = faults;

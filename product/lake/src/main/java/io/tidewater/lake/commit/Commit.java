@@ -5,26 +5,26 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.commit.VersionCache.Contents;
+import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestLists;
 import io.tidewater.lake.iceberg.Metadata;
+import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Builds one version on top of its parent, in memory. Used once, by one thread. */
 public final class Commit {
-    private static final Duration SNAPSHOT_RETENTION = Duration.ofHours(1);
-    private static final int MAX_SNAPSHOTS = 20;
-
     private final LakeStore store;
     private final VersionCache cache;
     private final TableDefinition table;
@@ -35,6 +35,7 @@ public final class Commit {
     private final List<Upload> uploads = new ArrayList<>();
     private final List<String> obsolete = new ArrayList<>();
     private List<Manifest> manifests;
+    private Map<String, String> properties;
 
     private Commit(
             LakeStore store,
@@ -49,6 +50,7 @@ public final class Commit {
         this.table = table;
         this.parent = parent;
         this.manifests = manifests;
+        this.properties = parent.properties();
         this.keyPrefix = keyPrefix;
         // Readers refuse a history that runs backwards, and clocks do, or differ between owners.
         this.timestampMillis = Math.max(nowMillis, parent.lastUpdatedMs() + 1);
@@ -56,7 +58,7 @@ public final class Commit {
     }
 
     /** Begins commits. */
-    public record Factory(LakeStore store, VersionCache cache, Executor executor) {
+    public record Factory(LakeStore store, VersionCache cache, PartitionSpecs specs, Executor executor) {
         public Commit first(TableDefinition table, Metadata blank, String keyPrefix, long nowMillis) {
             return new Commit(store, cache, table, blank, List.of(), keyPrefix, nowMillis);
         }
@@ -68,15 +70,16 @@ public final class Commit {
                 String keyPrefix,
                 long nowMillis,
                 Function<Commit, Version> build) {
-            return cache.fetch(parent)
+            return contentsOf(parent)
                     .thenApplyAsync(
                             contents -> {
                                 var commit = new Commit(
                                         store,
                                         cache,
                                         table,
-                                        contents.parseMetadata(),
-                                        contents.manifests(),
+                                        contents.map(Contents::parseMetadata)
+                                                .orElseGet(() -> Metadata.blank(table.id(), specs.of(table))),
+                                        contents.map(Contents::manifests).orElse(List.of()),
                                         keyPrefix,
                                         nowMillis);
                                 commit.obsolete.add(parent.metadataKey());
@@ -86,6 +89,20 @@ public final class Commit {
                             },
                             executor);
         }
+
+        /** A version without rows says nothing that the table's definition does not, so it is not worth a read. */
+        private CompletableFuture<Optional<Contents>> contentsOf(BaseTable parent) {
+            return parent.manifestListKey() == null && !cache.holds(parent)
+                    ? CompletableFuture.completedFuture(Optional.empty())
+                    : cache.fetch(parent).thenApply(Optional::of);
+        }
+    }
+
+    public int mergesSinceRewrite() {
+        return snapshots.reversed().stream()
+                .mapToInt(snapshot -> Summary.of(snapshot).addedMerges())
+                .takeWhile(merges -> merges > 0)
+                .sum();
     }
 
     public Metadata parent() {
@@ -123,12 +140,22 @@ public final class Commit {
                 sequence, id, parentId, timestampMillis, summary.entries(), store.locationOf(list.key()), schemaId));
     }
 
+    public void apply(History.Change change) {
+        snapshots.removeIf(snapshot -> snapshot.sequenceNumber() < change.firstSequence());
+        properties = change.properties();
+        obsolete.addAll(change.obsolete());
+    }
+
+    /** The table's location is the folder that its new files go to, which changes if it moves to an added bucket. */
     public Version finish(boolean wantsMaintenance) {
-        expireSnapshots();
+        String folder = store.locationOf(keyPrefix);
+        String location = folder.substring(0, folder.lastIndexOf('/'));
         Upload metadata = CheckedKeys.name(
                 keyPrefix + "v",
                 ".metadata.json",
-                parent.next(table, snapshots, manifests, timestampMillis).toJson());
+                parent.next(table, snapshots, manifests, timestampMillis)
+                        .with(location, properties)
+                        .toJson());
         uploads.add(metadata);
         cache.add(new Contents(metadata.key(), metadata.bytes(), List.copyOf(manifests)));
         BaseTable base = snapshots.isEmpty()
@@ -139,18 +166,5 @@ public final class Commit {
                         snapshots.getLast().snapshotId(),
                         wantsMaintenance);
         return new Version(base, List.copyOf(uploads), List.copyOf(obsolete));
-    }
-
-    /**
-     * A snapshot's age runs from when its child replaced it, because until then a receipt could name it. History is a
-     * line, so what goes with the oldest snapshot is its list and whatever its child replaced.
-     */
-    private void expireSnapshots() {
-        long horizon = timestampMillis - SNAPSHOT_RETENTION.toMillis();
-        while (snapshots.size() > MAX_SNAPSHOTS
-                || (snapshots.size() > 1 && snapshots.get(1).timestampMs() <= horizon)) {
-            obsolete.add(store.keyOf(snapshots.removeFirst().manifestList()));
-            obsolete.addAll(Summary.of(snapshots.getFirst()).replacedKeys());
-        }
     }
 }

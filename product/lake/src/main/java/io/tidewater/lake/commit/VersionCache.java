@@ -62,8 +62,14 @@ public final class VersionCache {
                 .build();
     }
 
-    public boolean holds(BaseTable base) {
+    boolean holds(BaseTable base) {
         return cache.policy().getIfPresentQuietly(base.metadataKey()) != null;
+    }
+
+    /** Keeps a version that a commit is expected to follow, and says whether it is here to keep. */
+    public boolean keep(BaseTable base) {
+        cache.policy().expireVariably().ifPresent(policy -> policy.setExpiresAfter(base.metadataKey(), KEEP));
+        return holds(base);
     }
 
     /** Callers that miss at the same time, such as a prefetch and its commit, share one read. */

@@ -16,11 +16,8 @@ import org.apache.avro.io.Decoder;
 import org.apache.avro.io.DecoderFactory;
 import org.apache.avro.io.Encoder;
 import org.apache.avro.io.EncoderFactory;
-import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.Metrics;
 import org.apache.iceberg.PartitionSpec;
-import org.apache.iceberg.data.GenericRecord;
 import org.apache.iceberg.types.Conversions;
 import org.jspecify.annotations.Nullable;
 
@@ -106,18 +103,12 @@ public final class FileDetails {
         PartitionSpec spec = version(in, file) == DISPUTED
                 ? DisputedPartitions.specOf(tableSpec, DisputedPartitions.SPEC_ID)
                 : tableSpec;
-        var entry = DataFiles.builder(spec)
-                .withPath(location)
-                .withFormat(FileFormat.PARQUET)
-                .withFileSizeInBytes(file.sizeBytes());
         try {
-            if (spec.isPartitioned()) {
-                var partition = GenericRecord.create(spec.partitionType());
-                var fields = spec.partitionType().fields();
-                for (int i = 0; i < fields.size(); i++) {
-                    partition.set(i, Conversions.fromByteBuffer(fields.get(i).type(), readValue(in)));
-                }
-                entry.withPartition(partition);
+            var fields = spec.partitionType().fields();
+            var partition = new AvroFormat.Row(new Object[fields.size()]);
+            for (int i = 0; i < fields.size(); i++) {
+                Object value = Conversions.fromByteBuffer(fields.get(i).type(), readValue(in));
+                partition.set(i, value instanceof CharSequence text ? text.toString() : value);
             }
             var offsets = new ArrayList<Long>();
             for (int left = in.readInt(); left > 0; left--) {
@@ -134,9 +125,8 @@ public final class FileDetails {
                         readValue(in),
                         readValue(in)));
             }
-            return entry.withSplitOffsets(offsets)
-                    .withMetrics(metrics(file.rows(), columns))
-                    .build();
+            return new MergedFile(
+                    spec.specId(), location, partition, file.sizeBytes(), offsets, metrics(file.rows(), columns));
         } catch (IOException e) {
             throw damaged(file, e);
         }

@@ -58,12 +58,12 @@ public record Metadata(
 
     public record LogEntry(long timestampMs, long snapshotId) {}
 
-    /** Metadata without schemas or snapshots, to be given its schemas by {@link #next}. */
-    public static Metadata blank(String tableId, String location, PartitionSpec spec) {
+    /** Metadata without a location, schemas or snapshots, to be given its schemas by {@link #next}. */
+    public static Metadata blank(String tableId, PartitionSpec spec) {
         return new Metadata(
                 FORMAT_VERSION,
                 tableId,
-                location,
+                "",
                 0,
                 0,
                 0,
@@ -95,9 +95,7 @@ public record Metadata(
             allSchemas.add(tree(SchemaParser.toJson(schema)));
             highestColumnId = Math.max(highestColumnId, schema.highestFieldId());
         }
-        var log = retained.stream()
-                .map(snapshot -> new LogEntry(snapshot.timestampMs(), snapshot.snapshotId()))
-                .toList();
+        var log = logOf(retained);
         var specs = new ArrayList<>(partitionSpecs);
         if (manifests.stream().anyMatch(manifest -> manifest.partitionSpecId() == specs.size())) {
             specs.add(tree(PartitionSpecParser.toJson(DisputedPartitions.specOf(parseSpec(), specs.size()))));
@@ -109,6 +107,40 @@ public record Metadata(
     public Metadata withOnlyCurrentSnapshot() {
         List<Snapshot> current = snapshots.isEmpty() ? snapshots : List.of(snapshots.getLast());
         return with(schemas, partitionSpecs, lastColumnId, current, snapshotLog, lastUpdatedMs);
+    }
+
+    /** The same version with snapshots that end in its current one. */
+    public Metadata withSnapshots(List<Snapshot> all) {
+        return with(schemas, partitionSpecs, lastColumnId, all, logOf(all), lastUpdatedMs);
+    }
+
+    public Metadata with(String otherLocation, Map<String, String> otherProperties) {
+        return new Metadata(
+                formatVersion,
+                tableUuid,
+                otherLocation,
+                lastSequenceNumber,
+                lastUpdatedMs,
+                lastColumnId,
+                currentSchemaId,
+                schemas,
+                defaultSpecId,
+                partitionSpecs,
+                lastPartitionId,
+                defaultSortOrderId,
+                sortOrders,
+                otherProperties,
+                currentSnapshotId,
+                refs,
+                snapshots,
+                snapshotLog,
+                metadataLog);
+    }
+
+    private static List<LogEntry> logOf(List<Snapshot> snapshots) {
+        return snapshots.stream()
+                .map(snapshot -> new LogEntry(snapshot.timestampMs(), snapshot.snapshotId()))
+                .toList();
     }
 
     private Metadata with(
@@ -151,20 +183,28 @@ public record Metadata(
     }
 
     public byte[] toJson() {
+        return toJson(this);
+    }
+
+    /** Any record, spelt as Iceberg spells its metadata. */
+    public static byte[] toJson(Record value) {
         try {
-            return JSON.writeValueAsBytes(this);
+            return JSON.writeValueAsBytes(value);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    public static Metadata parse(String key, byte[] json) {
-        Metadata metadata;
+    public static <T extends Record> T parse(String key, byte[] json, Class<T> type) {
         try {
-            metadata = JSON.readValue(json, Metadata.class);
+            return JSON.readValue(json, type);
         } catch (IOException e) {
             throw new TidewaterException(ErrorCode.CORRUPT, key + " is not metadata that this version wrote", e);
         }
+    }
+
+    public static Metadata parse(String key, byte[] json) {
+        Metadata metadata = parse(key, json, Metadata.class);
         if (metadata.formatVersion != FORMAT_VERSION) {
             throw new TidewaterException(
                     ErrorCode.CORRUPT, key + " is in Iceberg format " + metadata.formatVersion + ", which is too new");

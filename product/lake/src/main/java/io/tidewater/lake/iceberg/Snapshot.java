@@ -11,4 +11,9 @@ public record Snapshot(
         long timestampMs,
         Map<String, String> summary,
         String manifestList,
-        int schemaId) {}
+        int schemaId) {
+    public Snapshot with(Summary other) {
+        return new Snapshot(
+                sequenceNumber, snapshotId, parentSnapshotId, timestampMs, other.entries(), manifestList, schemaId);
+    }
+}

@@ -9,6 +9,7 @@ import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import org.apache.iceberg.DataFile;
@@ -103,12 +104,30 @@ public record Summary(Map<String, String> entries) {
         return child;
     }
 
+    /** What streaming readers need, and how far the snapshot reaches, for one that is kept only as history. */
+    public Summary shortened() {
+        var kept = new LinkedHashMap<>(entries);
+        kept.keySet().retainAll(Set.of("operation", "added-data-files", "added-records", TOTAL_GENERATIONS));
+        return new Summary(kept);
+    }
+
+    /** Any change of files may be called an overwrite. It only promises less. */
+    public Summary asOverwrite() {
+        var changed = new LinkedHashMap<>(entries);
+        changed.put("operation", "overwrite");
+        return new Summary(changed);
+    }
+
     public Amount total() {
         return new Amount(number("total-data-files"), number("total-records"), number("total-files-size"));
     }
 
     public long netAddedRows() {
         return number("added-records") - number("deleted-records");
+    }
+
+    public int addedMerges() {
+        return list(GENERATIONS).size();
     }
 
     public List<GenerationRange> addedGenerations() {

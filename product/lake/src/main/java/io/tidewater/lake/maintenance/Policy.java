@@ -1,5 +1,6 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
 import java.util.ArrayList;
@@ -12,7 +13,7 @@ import org.jspecify.annotations.Nullable;
 
 /** When a round of maintenance is due, and what it takes on. Pure. */
 public final class Policy {
-    /** A round costs about four PUTs, as one commit does, so this adds 6 to 10% to a table's requests. */
+    /** A round costs about five PUTs, so this adds 8 to 12% to a table's requests. */
     private static final int MIN_COMMITS_PER_ROUND = 10;
 
     private static final int MAX_COMMITS_PER_ROUND = 16;
@@ -39,11 +40,11 @@ public final class Policy {
 
     private Policy() {}
 
-    /** The period differs by table, so that tables created together do not fall due together. */
-    public static boolean isDue(String tableId, List<Manifest> manifests) {
+    /** The period differs by table, so that tables created together do not fall due together. Merges count as well as commits, since each leaves its own files however many share a version. */
+    public static boolean isDue(TableDefinition table, List<Manifest> manifests, int merges) {
         int period = MIN_COMMITS_PER_ROUND
-                + Math.floorMod(tableId.hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
-        return countFresh(ofBusiestSpec(manifests)) >= period;
+                + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
+        return merges >= period * table.tablets() || countFresh(ofBusiestSpec(manifests)) >= period;
     }
 
     /** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */

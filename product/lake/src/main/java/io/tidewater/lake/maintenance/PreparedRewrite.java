@@ -10,6 +10,7 @@ import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.commit.Commit;
+import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Summary.Amount;
 import java.util.List;
@@ -31,6 +32,7 @@ record PreparedRewrite(
         Amount removed,
         Amount added,
         List<String> replacedKeys,
+        History.Change history,
         boolean more)
         implements Rewrite {
     @Override
@@ -52,7 +54,8 @@ record PreparedRewrite(
                         newManifests,
                         commit.parentSummary().afterRewrite(added, removed, replacedKeys));
             }
-            return commit.finish(more || Policy.isDue(table.id(), kept));
+            commit.apply(history);
+            return commit.finish(more || Policy.isDue(table, kept, 0));
         });
     }
 }

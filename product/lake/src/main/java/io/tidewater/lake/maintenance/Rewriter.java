@@ -11,6 +11,7 @@ import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache.Contents;
+import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.DisputedPartitions;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
@@ -40,12 +41,14 @@ public final class Rewriter {
     private final LakeStore store;
     private final Manifests manifests;
     private final Commit.Factory commits;
+    private final History history;
     private final Executor executor;
 
-    public Rewriter(LakeStore store, Manifests manifests, Commit.Factory commits, Executor executor) {
+    public Rewriter(LakeStore store, Manifests manifests, Commit.Factory commits, History history, Executor executor) {
         this.store = store;
         this.manifests = manifests;
         this.commits = commits;
+        this.history = history;
         this.executor = executor;
     }
 
@@ -81,8 +84,11 @@ public final class Rewriter {
             List<DataFile> files = entries.withoutStatistics();
             Plan plan = Policy.plan(files);
             return store.fetchAll(keysOf(plan.inputs()))
-                    .thenApplyAsync(
-                            contents -> fold(entries, files, plan, compact(plan, contents.iterator())), executor);
+                    .thenCombineAsync(
+                            history.tidy(metadata, keyPrefix),
+                            (contents, tidied) ->
+                                    fold(entries, files, plan, compact(plan, contents.iterator()), tidied),
+                            executor);
         }
 
         private Encoded compact(Plan plan, Iterator<byte[]> contents) {
@@ -100,7 +106,8 @@ public final class Rewriter {
             return Iterators.flatMap(reader.batches(schema, bytes), batch -> Projections.inSlices(batch, schema));
         }
 
-        private Rewrite fold(Entries entries, List<DataFile> files, Plan plan, Encoded compacted) {
+        private Rewrite fold(
+                Entries entries, List<DataFile> files, Plan plan, Encoded compacted, History.Change tidied) {
             List<DataFile> removed = plan.inputs();
             Entries compactedEntries = manifests.describe(spec, compacted.files());
             List<DataFile> added = compactedEntries.withoutStatistics();
@@ -124,6 +131,7 @@ public final class Rewriter {
             }
             var uploads = new ArrayList<>(compacted.uploads());
             written.forEach(manifest -> uploads.add(manifest.upload()));
+            uploads.addAll(tidied.uploads());
             var replaced = new ArrayList<>(keysOf(removed));
             folded.forEach(manifest -> replaced.add(store.keyOf(manifest.path())));
             return new PreparedRewrite(
@@ -135,6 +143,7 @@ public final class Rewriter {
                     Amount.of(removed),
                     Amount.of(added),
                     replaced,
+                    tidied,
                     plan.more());
         }
 

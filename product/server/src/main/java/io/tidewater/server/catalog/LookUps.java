@@ -49,9 +49,7 @@ final class LookUps {
                             .receipt();
             String key = PinnedName.metadataKey(receipt);
             try {
-                // A copy, because other readers may share the cached future, and this one's leaving cancels it.
-                return loaded(
-                        exchange, key, exchange.await(lake.metadataJson(key).copy()));
+                return loaded(exchange, key, exchange.await(lake.metadataWithHistory(key)));
             } catch (TidewaterException e) {
                 // A version may expire while a node stands still. It is lost only if the table still names it.
                 Optional<String> missed = MissingObjectException.keyBehind(e);

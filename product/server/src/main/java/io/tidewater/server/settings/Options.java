@@ -1,5 +1,6 @@
 package io.tidewater.server.settings;
 
+import io.tidewater.lake.history.History;
 import io.vertx.core.net.HostAndPort;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -64,6 +65,11 @@ public final class Options {
             Kind.SIZE,
             "",
             "Cached Iceberg metadata, which saves a commit a read of the store. Unset, a 32nd of the heap.");
+    public static final Setting<Duration> HISTORY = add(
+            "history",
+            Kind.DURATION,
+            Kind.DURATION.printer().apply(History.DEFAULT_KEEP),
+            "How long a replaced snapshot is kept, and so how long a stock consumer may be away.");
     public static final Setting<Long> REQUEST_MEMORY = add(
             "request-memory",
             Kind.SIZE,

@@ -51,6 +51,12 @@ final class ProtocolOptions {
                     Settings.Builder::mergeAge,
                     "The longest that a row waits for a background pass. Shorter makes more Iceberg commits and smaller files."),
             tunable(
+                    "merges-per-version",
+                    Kind.COUNT_OR_ZERO,
+                    Settings::mergesPerVersion,
+                    Settings.Builder::mergesPerVersion,
+                    "A base table that nobody looks up or checkpoints gets a new version after this many merges, or merge ages. 1 costs three more PUTs a merge, and keeps tables newer for when every node is down."),
+            tunable(
                     "merge-size",
                     Kind.SIZE,
                     Settings::mergeBytes,

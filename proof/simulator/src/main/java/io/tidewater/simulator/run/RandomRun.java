@@ -99,6 +99,7 @@ public final class RandomRun {
                 .packInterval(dice.millis(100, 8_000))
                 .packFanIn(dice.between(2, 4))
                 .mergeAge(dice.millis(500, 30_000))
+                .mergesPerVersion(dice.pick(List.of(1, 3, 6)))
                 .mergeBytes(mergeBytes)
                 .passBytes(dice.pick(List.of(1L, 200L, 1L << 20)))
                 .overlapCommits(dice.chance(0.7))

@@ -1,0 +1,151 @@
+package io.tidewater.lake.history;
+
+import io.tidewater.core.port.Lake.Upload;
+import io.tidewater.lake.iceberg.Metadata;
+import io.tidewater.lake.iceberg.Snapshot;
+import io.tidewater.lake.object.LakeStore;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+
+/**
+ * Keeps a table's snapshots for a time, at no cost to its commits. A round of maintenance moves all but the newest out
+ * of the metadata file into segments, and expires the oldest. {@link WholeHistory} puts them back for readers.
+ *
+ * <p>A snapshot's age runs from when its child replaced it, because until then a consumer could have stopped at it. One
+ * more is kept than that needs, since a stream cannot go on from the oldest. Thread-safe.
+ */
+public final class History {
+    /** A consumer that is away for six hours has one more in which to catch up. */
+    public static final Duration DEFAULT_KEEP = Duration.ofHours(7);
+
+    /** The default time at a commit a second. It bounds a load from the catalog at about 14 MB. */
+    private static final int MOST_SNAPSHOTS = 30_000;
+
+    private static final int LEFT_IN_FILE = 2;
+    private static final int SMALLEST_SEGMENT = 8;
+    private static final int LARGEST_SEGMENT = 2048;
+
+    /** A segment expires whole, so it spans no more than this fraction of the time, unless one round filled it. */
+    private static final int SPAN_DIVISOR = 8;
+
+    /**
+     * What one round does to the history.
+     *
+     * @param firstSequence that of the oldest snapshot that stays in the metadata file
+     */
+    public record Change(
+            long firstSequence, Map<String, String> properties, List<Upload> uploads, List<String> obsolete) {}
+
+    private final LakeStore store;
+    private final long keepMillis;
+    private final Executor executor;
+
+    public History(LakeStore store, Duration keep, Executor executor) {
+        this.store = store;
+        this.keepMillis = keep.toMillis();
+        this.executor = executor;
+    }
+
+    /** Whether rounds are so rare that one is worth having only to expire snapshots. */
+    public boolean isOverdue(Metadata table, long nowMillis) {
+        return secondReplacedAt(SegmentRef.allIn(table), table.snapshots()) <= nowMillis - 2 * keepMillis;
+    }
+
+    /** It can be applied to any later version that only appends and schema changes have led to. */
+    public CompletableFuture<Change> tidy(Metadata table, String keyPrefix) {
+        long horizon = table.lastUpdatedMs() - keepMillis;
+        var segments = new ArrayList<>(SegmentRef.allIn(table));
+        var line = new ArrayList<>(table.snapshots());
+        var expired = new ArrayList<SegmentRef>();
+        while (!segments.isEmpty()
+                && (secondReplacedAt(segments, line) <= horizon
+                        || count(segments) - segments.getFirst().snapshots() >= MOST_SNAPSHOTS)) {
+            expired.add(segments.removeFirst());
+        }
+        var obsolete = new ArrayList<String>();
+        while (segments.isEmpty() && secondReplacedAt(segments, line) <= horizon) {
+            Segment.before(line.subList(0, 2)).keys(store).forEach(obsolete::add);
+            line.removeFirst();
+        }
+        int moved = line.size() - LEFT_IN_FILE < SMALLEST_SEGMENT ? 0 : line.size() - LEFT_IN_FILE;
+        List<SegmentRef> joined = moved == 0 ? List.of() : takeJoinable(segments, moved, table.lastUpdatedMs());
+        joined.forEach(segment -> obsolete.add(segment.key()));
+        return keysOf(expired)
+                .thenCombineAsync(
+                        fetch(joined),
+                        (expiredKeys, parts) -> {
+                            obsolete.addAll(expiredKeys);
+                            var uploads = new ArrayList<Upload>();
+                            if (moved > 0) {
+                                var all = new ArrayList<>(parts);
+                                all.add(Segment.before(line.subList(0, moved + 1)));
+                                uploads.add(Segment.joining(all).named(keyPrefix));
+                                segments.add(new SegmentRef(
+                                        uploads.getFirst().key(),
+                                        count(joined) + moved,
+                                        joined.isEmpty()
+                                                ? line.get(1).timestampMs()
+                                                : joined.getFirst().replacedAtMillis()));
+                            }
+                            long first = line.isEmpty() ? 0 : line.get(moved).sequenceNumber();
+                            return new Change(first, SegmentRef.listedIn(table, segments), uploads, obsolete);
+                        },
+                        executor);
+    }
+
+    /** The table's segments, and every key that only their snapshots reach. */
+    public CompletableFuture<List<String>> keysOf(Metadata table) {
+        return keysOf(SegmentRef.allIn(table));
+    }
+
+    private CompletableFuture<List<String>> keysOf(List<SegmentRef> segments) {
+        return fetch(segments).thenApply(contents -> {
+            var keys = new ArrayList<String>();
+            segments.forEach(segment -> keys.add(segment.key()));
+            contents.forEach(segment -> segment.keys(store).forEach(keys::add));
+            return keys;
+        });
+    }
+
+    /** A snapshot is written again only into a segment of twice the size, so a logarithmic number of times. */
+    private List<SegmentRef> takeJoinable(List<SegmentRef> segments, int added, long nowMillis) {
+        var joined = new ArrayList<SegmentRef>();
+        int size = added;
+        while (!segments.isEmpty()
+                && segments.getLast().snapshots() < 2 * size
+                && segments.getLast().snapshots() + size <= LARGEST_SEGMENT
+                && nowMillis - segments.getLast().replacedAtMillis() <= keepMillis / SPAN_DIVISOR) {
+            size += segments.getLast().snapshots();
+            joined.addFirst(segments.removeLast());
+        }
+        return joined;
+    }
+
+    /** When the snapshot that would be the oldest, if the oldest segment or else snapshot went, was replaced. */
+    private static long secondReplacedAt(List<SegmentRef> segments, List<Snapshot> line) {
+        if (segments.size() > 1) {
+            return segments.get(1).replacedAtMillis();
+        }
+        int child = segments.isEmpty() ? 2 : 1;
+        return child < line.size() ? line.get(child).timestampMs() : Long.MAX_VALUE;
+    }
+
+    private static int count(List<SegmentRef> segments) {
+        return segments.stream().mapToInt(SegmentRef::snapshots).sum();
+    }
+
+    private CompletableFuture<List<Segment>> fetch(List<SegmentRef> segments) {
+        List<String> keys = segments.stream().map(SegmentRef::key).toList();
+        return store.fetchAll(keys)
+                .thenApplyAsync(
+                        contents -> IntStream.range(0, keys.size())
+                                .mapToObj(i -> Segment.parse(keys.get(i), contents.get(i)))
+                                .toList(),
+                        executor);
+    }
+}

@@ -1,0 +1,43 @@
+package io.tidewater.lake.history;
+
+import static java.util.stream.Collectors.joining;
+
+import io.tidewater.lake.iceberg.Metadata;
+import java.util.Arrays;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * What a metadata file says of one {@link Segment}, which is enough to plan expiry without reading it.
+ *
+ * @param replacedAtMillis when its first snapshot stopped being current
+ */
+record SegmentRef(String key, int snapshots, long replacedAtMillis) {
+    private static final String PROPERTY = "tidewater.history";
+
+    /** Oldest first. */
+    static List<SegmentRef> allIn(Metadata metadata) {
+        String listed = metadata.properties().get(PROPERTY);
+        return listed == null
+                ? List.of()
+                : Arrays.stream(listed.split(",", -1))
+                        .map(entry -> entry.split(":", -1))
+                        .map(parts -> new SegmentRef(parts[0], Integer.parseInt(parts[1]), Long.parseLong(parts[2])))
+                        .toList();
+    }
+
+    /** The table's properties, with these segments in place of its own. */
+    static Map<String, String> listedIn(Metadata metadata, List<SegmentRef> segments) {
+        var properties = new LinkedHashMap<>(metadata.properties());
+        properties.remove(PROPERTY);
+        if (!segments.isEmpty()) {
+            properties.put(
+                    PROPERTY,
+                    segments.stream()
+                            .map(segment -> segment.key + ":" + segment.snapshots + ":" + segment.replacedAtMillis)
+                            .collect(joining(",")));
+        }
+        return properties;
+    }
+}

@@ -1,0 +1,84 @@
+package io.tidewater.lake.iceberg;
+
+import java.nio.ByteBuffer;
+import java.util.List;
+import java.util.Map;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.FileFormat;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.StructLike;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A data file that no manifest lists yet. Iceberg's own builder derives and prints an Avro schema of the partition for
+ * every file, which takes longer than the rest of a commit.
+ */
+record MergedFile(
+        int specId, String path, StructLike partition, long fileSizeInBytes, List<Long> splitOffsets, Metrics metrics)
+        implements DataFile {
+    @Override
+    public @Nullable Long pos() {
+        return null;
+    }
+
+    @Override
+    public FileFormat format() {
+        return FileFormat.PARQUET;
+    }
+
+    @Override
+    public long recordCount() {
+        return metrics.recordCount();
+    }
+
+    @Override
+    public Map<Integer, Long> columnSizes() {
+        return metrics.columnSizes();
+    }
+
+    @Override
+    public Map<Integer, Long> valueCounts() {
+        return metrics.valueCounts();
+    }
+
+    @Override
+    public Map<Integer, Long> nullValueCounts() {
+        return metrics.nullValueCounts();
+    }
+
+    @Override
+    public Map<Integer, Long> nanValueCounts() {
+        return metrics.nanValueCounts();
+    }
+
+    @Override
+    public Map<Integer, ByteBuffer> lowerBounds() {
+        return metrics.lowerBounds();
+    }
+
+    @Override
+    public Map<Integer, ByteBuffer> upperBounds() {
+        return metrics.upperBounds();
+    }
+
+    @Override
+    public @Nullable ByteBuffer keyMetadata() {
+        return null;
+    }
+
+    @Override
+    public DataFile copy() {
+        return this;
+    }
+
+    @Override
+    public DataFile copyWithoutStats() {
+        return new MergedFile(
+                specId,
+                path,
+                partition,
+                fileSizeInBytes,
+                splitOffsets,
+                new Metrics(recordCount(), null, null, null, null));
+    }
+}

@@ -1,0 +1,124 @@
+"""Stock consumers that follow a table: they resume after many commits, and never miss rows in silence."""
+
+import os
+import time
+from collections.abc import Iterator
+from pathlib import Path
+
+import pytest
+import read_with_spark
+import tidewater
+from follow_with_pyiceberg import rows_since
+from follow_with_spark import follow
+from pyiceberg.catalog.rest import RestCatalog
+from pyspark.errors import StreamingQueryException
+from pyspark.sql import SparkSession
+
+from conftest import running
+from harness import SPARK_ENV, Cluster, DevCluster, iceberg_jars, wait_until
+
+HISTORY_S = 1
+
+
+@pytest.fixture(scope="module")
+def usual(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    yield from running(DevCluster(tmp_path_factory.mktemp("usual")))
+
+
+@pytest.fixture(scope="module")
+def forgetful(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    yield from running(DevCluster(tmp_path_factory.mktemp("forgetful"), f"history={HISTORY_S}s"))
+
+
+@pytest.fixture(scope="module")
+def spark(usual: Cluster, forgetful: Cluster) -> Iterator[SparkSession]:
+    with pytest.MonkeyPatch.context() as patch:
+        for name in [name for name in os.environ if name.startswith(("TIDEWATER_", "AWS_"))]:
+            patch.delenv(name)
+        for name, value in (usual.env | SPARK_ENV).items():
+            patch.setenv(name, value)
+        patch.setenv("PYSPARK_SUBMIT_ARGS", f"--master local[2] --jars {iceberg_jars()} pyspark-shell")
+        with read_with_spark.start_spark() as session:
+            for name, cluster in {"usual": usual, "forgetful": forgetful}.items():
+                session.conf.set(f"spark.sql.catalog.{name}", "org.apache.iceberg.spark.SparkCatalog")
+                for key, value in (properties_of(cluster) | {"type": "rest", "cache-enabled": "false"}).items():
+                    session.conf.set(f"spark.sql.catalog.{name}.{key}", value)
+            yield session
+
+
+def properties_of(cluster: Cluster) -> dict[str, str]:
+    return {
+        "uri": cluster.env["TIDEWATER_URL"].split(",")[0] + "/iceberg",
+        "s3.access-key-id": cluster.env["AWS_ACCESS_KEY_ID"],
+        "s3.secret-access-key": cluster.env["AWS_SECRET_ACCESS_KEY"],
+    }
+
+
+def commit(cluster: Cluster, table: str, numbers: range) -> None:
+    """One snapshot for each."""
+    with tidewater.connect(cluster.env["TIDEWATER_URL"]) as client:
+        if numbers.start == 0:
+            client.create_table(table, {"n": "int64"})
+        for number in numbers:
+            with client.stream(table, "writer") as stream:
+                stream.append([{"n": number}])
+            client.checkpoint(table)
+
+
+def copied(spark: SparkSession, folder: Path) -> list[int]:
+    rows = spark.read.option("recursiveFileLookup", "true").parquet(str(folder / "rows"))
+    return sorted(row.n for row in rows.collect())
+
+
+def test_spark_resumes_after_sixty_commits_and_a_new_stream_gets_every_row(
+    usual: Cluster, spark: SparkSession, tmp_path: Path
+) -> None:
+    def stream(folder: Path) -> list[int]:
+        rows = spark.readStream.format("iceberg").load("usual.history.spark")
+        sink = rows.writeStream.trigger(availableNow=True).option("checkpointLocation", str(folder / "state"))
+        sink.start(str(folder / "rows"), "parquet").awaitTermination()
+        return sorted(row.n for row in spark.read.parquet(str(folder / "rows")).collect())
+
+    commit(usual, "history.spark", range(3))
+    assert stream(tmp_path / "old") == [*range(3)]
+    commit(usual, "history.spark", range(3, 63))
+
+    assert stream(tmp_path / "old") == [*range(63)]
+    assert stream(tmp_path / "new") == [*range(63)]
+
+
+def test_pyiceberg_resumes_after_sixty_commits(usual: Cluster) -> None:
+    catalog = RestCatalog("usual", **properties_of(usual))
+    commit(usual, "history.python", range(3))
+    first, position = rows_since(catalog.load_table("history.python"), None)
+    commit(usual, "history.python", range(3, 63))
+    rest, position = rows_since(catalog.load_table("history.python"), position)
+
+    assert sorted(first["n"].to_pylist()) == [*range(3)]
+    assert sorted(rest["n"].to_pylist()) == [*range(3, 63)]
+    assert rows_since(catalog.load_table("history.python"), position)[0].num_rows == 0
+
+
+def test_past_the_history_a_plain_stream_fails_and_the_recipes_get_every_row(
+    forgetful: Cluster, spark: SparkSession, tmp_path: Path
+) -> None:
+    catalog = RestCatalog("forgetful", **properties_of(forgetful))
+    commit(forgetful, "history.old", range(1))
+    _, expired = rows_since(catalog.load_table("history.old"), None)
+    commit(forgetful, "history.old", range(1, 5))
+    time.sleep(2 * HISTORY_S)
+    commit(forgetful, "history.old", range(5, 6))
+    wait_until(lambda: catalog.load_table("history.old").snapshot_by_id(expired or 0) is None, "expiry")
+
+    plain = spark.readStream.format("iceberg").load("forgetful.history.old").writeStream.trigger(availableNow=True)
+    with pytest.raises(StreamingQueryException, match="overwrite"):
+        plain.start(format="noop", checkpointLocation=str(tmp_path / "plain")).awaitTermination()
+    with pytest.raises(LookupError):
+        rows_since(catalog.load_table("history.old"), expired)
+
+    assert rows_since(catalog.load_table("history.old"), None)[0].num_rows == 6
+    follow(spark, "forgetful.history.old", tmp_path)
+    assert copied(spark, tmp_path) == [*range(6)]
+    commit(forgetful, "history.old", range(6, 7))
+    follow(spark, "forgetful.history.old", tmp_path)
+    assert copied(spark, tmp_path) == [*range(7)]
