@@ -126,11 +126,24 @@ public final class CallsApi {
                     .max()
                     .orElse(0);
             Runnable giveUp = () -> submitted.forEach(reply -> reply.completeExceptionally(Deadlines.missed()));
+            if (isOneTabletsAppends(calls)) {
+                exchange.unlessAnsweredIn(Deadlines.CALL, giveUp);
+                return;
+            }
             exchange.unlessAnsweredIn(COMPANY.plusMillis(waitMillis), () -> {
                 CompletableFuture.anyOf(submitted.toArray(CompletableFuture[]::new))
                         .whenCompleteAsync((_, _) -> giveUp.run(), exchange.eventLoop());
                 exchange.unlessAnsweredIn(Deadlines.CALL.minus(COMPANY), giveUp);
             });
+        }
+
+        /** They wait in one queue, so cutting the later ones short would only send them to its end. */
+        private static boolean isOneTabletsAppends(List<Parsed> calls) {
+            return calls.stream()
+                    .allMatch(parsed -> parsed instanceof Parsed.Valid(Call.Append append)
+                            && calls.getFirst() instanceof Parsed.Valid(Call.Append first)
+                            && append.table().equals(first.table())
+                            && append.tablet() == first.tablet());
         }
 
         private CompletableFuture<? extends Reply> submit(
