@@ -129,7 +129,8 @@ def test_every_type_across_a_change_of_schema(
 ) -> None:
     receipt, rows = two_schemas
 
-    assert comparable(read(receipt)) == comparable(as_read_by(engine, rows))
+    # The first file lacks the nested columns, and there every engine gives the nulls that were written.
+    assert comparable(read(receipt)) == comparable(rows[:100] + as_read_by(engine, rows[100:]))
 
 
 def test_a_receipt_stays_pinned_through_later_commits_and_compaction(tw: Client, read: Reader) -> None:
