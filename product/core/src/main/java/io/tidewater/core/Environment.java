@@ -8,7 +8,6 @@ import io.tidewater.core.port.RowDecoder;
 import io.tidewater.store.ObjectStore;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -18,14 +17,14 @@ import java.util.function.Supplier;
  * @param background encodes and decodes log objects, replays, and reads packs
  * @param chores makes packs and snapshots, which nobody waits for
  * @param workers encodes Parquet for passes
- * @param busyNanos how long the average core has been busy, other than with scans
+ * @param cores how many processors the node may use
  */
 public record Environment(
         Scheduler loop,
         Executor background,
         Executor chores,
         Executor workers,
-        LongSupplier busyNanos,
+        int cores,
         ObjectStore store,
         Transport transport,
         Lake lake,

@@ -105,7 +105,7 @@ public final class NodeServer implements AutoCloseable {
                         threads.background(),
                         threads.chores(),
                         threads.workers(),
-                        () -> threads.occupancy().busyNanos((double) connections.open() / connections.limit()),
+                        Runtime.getRuntime().availableProcessors(),
                         store,
                         peers,
                         lake,
@@ -137,6 +137,8 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new MonitoringApi(address, gateway::status, metrics, threads.store()).endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
+        // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.
+        node.recovered().join();
         listener.serve(new Dispatch(endpoints, exposure.gate(address), budget));
         threads.hurryLoops();
 

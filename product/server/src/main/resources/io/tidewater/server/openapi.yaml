@@ -673,7 +673,7 @@ components:
         address: {type: string}
     NodeStatus:
       type: object
-      required: [address, run, started_at_millis, beat, steady, draining, store_reachable, shards, pool]
+      required: [address, run, started_at_millis, beat, steady, draining, store_reachable, shards, pool, stalled, format]
       properties:
         address: {type: string}
         run: {type: string}
@@ -685,6 +685,21 @@ components:
         capacity: {type: integer, format: int64}
         shards: {type: array, items: {$ref: '#/components/schemas/ShardStatus'}}
         pool: {$ref: '#/components/schemas/PoolStatus'}
+        stalled: {$ref: '#/components/schemas/Stalled'}
+        format: {type: integer, format: int32}
+    Stalled:
+      type: object
+      required: [count, oldest]
+      properties:
+        count: {type: integer, format: int32}
+        oldest: {type: array, items: {$ref: '#/components/schemas/Stall'}}
+    Stall:
+      type: object
+      required: [what, since_millis, cause]
+      properties:
+        what: {type: string}
+        since_millis: {type: integer, format: int64}
+        cause: {type: string}
     ShardStatus:
       type: object
       required: [id, epoch, serving, position, snapshot_position, tablets, load, rows_per_second, unmerged_bytes, oldest_unmerged_millis]

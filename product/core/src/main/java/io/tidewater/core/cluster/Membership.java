@@ -53,6 +53,7 @@ public final class Membership {
     private long lastHeartbeatNanos;
     private long nextDiscoveryNanos;
     private long connectedNanos;
+    private long joinedNanos;
     private boolean joined;
     private boolean left;
 
@@ -92,6 +93,7 @@ public final class Membership {
                     lastTickNanos = loop.nanoTime();
                     connectedNanos = lastTickNanos;
                     joined = true;
+                    joinedNanos = lastTickNanos;
                     return restarts;
                 });
     }
@@ -243,7 +245,10 @@ public final class Membership {
 
     /** Whether this node has long been cut from most live nodes, so that its tablets cannot reach their homes. */
     public boolean isIsolated() {
-        return lastTickNanos - connectedNanos > timing.isolation().toNanos();
+        // After a cold start its peers may not have opened their ports yet.
+        return lastTickNanos - connectedNanos > timing.isolation().toNanos()
+                && (formerShards.isEmpty()
+                        || lastTickNanos - joinedNanos > 2 * timing.recovery().toNanos());
     }
 
     /** Whether the node at the address is known to be dead. An unknown one is watched from now on. */

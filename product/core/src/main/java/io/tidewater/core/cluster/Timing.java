@@ -53,6 +53,11 @@ public record Timing(Duration failureTimeout) {
         return storeTimeout().multipliedBy(2);
     }
 
+    /** The longest that a restarted node keeps its port shut while it takes back its shards. */
+    public Duration recovery() {
+        return failureTimeout.multipliedBy(10);
+    }
+
     /** How long a node may be cut from most peers before it leaves its shards to them. */
     Duration isolation() {
         return failureTimeout.multipliedBy(4);

@@ -160,6 +160,11 @@ public final class Node {
         };
     }
 
+    /** After {@link #start}: completes once the shards that the node's last run died with are served, or after 12 s. */
+    public CompletableFuture<Void> recovered() {
+        return steward().recovered();
+    }
+
     public RouteFeed routes() {
         return routes;
     }
@@ -193,7 +198,7 @@ public final class Node {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "node " + address + " is starting");
         }
         switch (call) {
-            case Call.Routed<?> routed -> steward().reroute(new Request(routed, checked, reply));
+            case Call.Routed<?> routed -> steward().reception().accept(new Request(routed, checked, reply));
             case Call.GetRoutes routes -> steward().directory().answer(routes, reply);
             case Call.GetStatus _ -> reply.complete(steward().clusterStatus());
             case Call.EncodePass pass -> resources.encoder().help(pass, reply);

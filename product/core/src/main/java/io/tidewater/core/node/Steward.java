@@ -15,7 +15,6 @@ import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.shard.NodeResources;
-import io.tidewater.core.shard.Request;
 import io.tidewater.core.shard.Shard;
 import java.time.Duration;
 import java.util.Collections;
@@ -60,11 +59,11 @@ final class Steward implements Claims.Listener {
         this.map = map;
         this.membership = membership;
         this.buckets = new BucketWatch(node.env(), timing, membership);
-        this.standing = new Standing(loop, timing, 4);
+        this.standing = new Standing(loop, timing, node.env().cores());
         this.directory = new Directory(map, loop, timing);
         this.claims = new Claims(mine, node, map, membership, peers, this);
         this.reception = new Reception(mine.address(), loop, timing, map, claims, this::routeOf);
-        this.succession = new Succession(timing.failureTimeout(), map, membership, directory, claims);
+        this.succession = new Succession(loop, timing.failureTimeout(), map, membership, directory, claims);
         this.balancer = new Balancer(loop, timing, node.settings().shardsPerNode(), membership, directory, claims);
         this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();
@@ -88,8 +87,12 @@ final class Steward implements Claims.Listener {
         return directory;
     }
 
-    void reroute(Request request) {
-        reception.accept(request);
+    Reception reception() {
+        return reception;
+    }
+
+    CompletableFuture<Void> recovered() {
+        return succession.recovered();
     }
 
     NodeStatus status() {

@@ -1,18 +1,23 @@
 package io.tidewater.core.node;
 
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
+import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.shard.Shard;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** Takes the shards that have lost their owner and fall to this node, and lets go of those that it has lost. */
 final class Succession {
     /** After every node has died they come back within about this many failure timeouts of each other. */
     private static final int TIMEOUTS_TO_REASSEMBLE = 3;
 
+    private final CompletableFuture<Void> recovered = new CompletableFuture<>();
+    private final Scheduler loop;
     private final Duration timeout;
     private final ShardMap map;
     private final Membership membership;
@@ -20,7 +25,9 @@ final class Succession {
     private final Claims claims;
     private List<String> formerShards = List.of();
 
-    Succession(Duration timeout, ShardMap map, Membership membership, Directory directory, Claims claims) {
+    Succession(
+            Scheduler loop, Duration timeout, ShardMap map, Membership membership, Directory directory, Claims claims) {
+        this.loop = loop;
         this.timeout = timeout;
         this.map = map;
         this.membership = membership;
@@ -35,9 +42,16 @@ final class Succession {
     void start() {
         formerShards = membership.formerShards();
         formerShards.forEach(map::learn);
-        if (!formerShards.isEmpty()) {
+        if (formerShards.isEmpty()) {
+            recovered.complete(null);
+        } else {
             directory.awaitOwners(timeout.multipliedBy(TIMEOUTS_TO_REASSEMBLE));
+            loop.schedule(new Timing(timeout).recovery(), () -> recovered.complete(null));
         }
+    }
+
+    CompletableFuture<Void> recovered() {
+        return recovered;
     }
 
     /** An owner that hears of a later claim need not wait for its next write to tell its clients. */
@@ -71,5 +85,8 @@ final class Succession {
             }
         }
         formerShards = List.of();
+        if (claims.isQuiet()) {
+            recovered.complete(null);
+        }
     }
 }

@@ -35,7 +35,7 @@ class TrimmerTest {
 
         try (var loop = new ThreadScheduler("test", Throwable::printStackTrace)) {
             var store = new RetryingStore(slowFromTheStart(), loop);
-            var env = new Environment(loop, loop, loop, loop, () -> 0, store, null, null, null, null);
+            var env = new Environment(loop, loop, loop, loop, 1, store, null, null, null, null);
 
             new Trimmer(env, new Counters()).saveAndTrim(snapshot).join();
 

@@ -108,7 +108,10 @@ public final class HttpListener implements AutoCloseable {
     }
 
     private void equip(Channel accepted) {
-        if (encryption != null) {
+        if (encryption != null && dispatch == null) {
+            // A refusal in words would cost a handshake, and the client would need another.
+            accepted.close();
+        } else if (encryption != null) {
             accepted.pipeline().addFirst(encryption.newHandler());
         }
     }

@@ -25,7 +25,7 @@ public final class NodeThreads implements AutoCloseable {
 
     private final int cores = Runtime.getRuntime().availableProcessors();
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
-    private final Occupancy occupancy = new Occupancy();
+
     private final ThreadScheduler loop = new ThreadScheduler("protocol", NodeThreads::halt);
     private final ThreadScheduler store = new ThreadScheduler("store", NodeThreads::halt);
     private final Executor background = pool("background", Math.max(48, 4 * cores), Priority.NORMAL);
@@ -55,10 +55,6 @@ public final class NodeThreads implements AutoCloseable {
     /** What to tell of a rush, which keeps the optimizing compiler and the chores to one core while it lasts. */
     public Consumer<Boolean> newRushListener() {
         return new Corner(KernelThreads.named(Priority.OPTIMIZING_COMPILER, "chore-"))::confine;
-    }
-
-    public Occupancy occupancy() {
-        return occupancy;
     }
 
     /** Event loops for the node's port. One serves about 20,000 requests a second. */
@@ -126,7 +122,6 @@ public final class NodeThreads implements AutoCloseable {
     private Executor scanPool(String name, int size) {
         return pool(name, size, () -> {
             Priority.BELOW_APPENDS.applyToThisThread();
-            occupancy.leaveOutThisThread();
         });
     }
 

@@ -21,6 +21,8 @@ public final class Machine {
     /** How many calls of clients a node holds. */
     public static final int WAITING_CALLS = 20_000;
 
+    private static final int CORES = 4;
+
     private final Cluster cluster;
     private final World world;
     private final String address;
@@ -78,7 +80,7 @@ public final class Machine {
                 threads,
                 chore -> cluster.whenChoresRun(() -> threads.execute(chore)),
                 threads,
-                () -> 0,
+                CORES,
                 store,
                 new PeerLinks(
                         cluster.network().seenFrom(process, true),
