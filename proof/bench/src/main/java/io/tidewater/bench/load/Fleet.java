@@ -2,6 +2,7 @@ package io.tidewater.bench.load;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.sun.management.OperatingSystemMXBean;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -16,6 +17,7 @@ import io.tidewater.bench.workload.Workload;
 import io.tidewater.cluster.Jvm;
 import io.tidewater.cluster.Tether;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Instant;
@@ -31,6 +33,9 @@ public final class Fleet implements AutoCloseable {
     private static final int CONNECTIONS_A_PROCESS = 16_000;
 
     private static final int ROWS_PER_SECOND_A_PROCESS = 300_000;
+
+    /** A collector fills whatever it is given, and on a large machine the nodes and the page cache need the rest. */
+    private static final long MOST_HEAP_BYTES = 8L << 30;
 
     private final List<Member> members = new CopyOnWriteArrayList<>();
 
@@ -74,7 +79,7 @@ public final class Fleet implements AutoCloseable {
         var flags = new ArrayList<>(Jvm.nodeFlags());
         Collections.addAll(
                 flags,
-                "-XX:MaxRAMPercentage=" + Math.min(15, 30.0 / count),
+                "-Xmx" + heapBytes(count) / (1 << 20) + "m",
                 // Threads for every core in every process would each wake for one request at a time.
                 "-XX:ActiveProcessorCount=" + Math.max(2, Math.ceilDiv(cores, count)),
                 "-XX:+UseG1GC",
@@ -94,6 +99,12 @@ public final class Fleet implements AutoCloseable {
                             (_, _) -> rehearsal == null ? null : rehearsal.token());
             members.add(new Member(Tether.start(builder), desk, desk.receipts(), log));
         }
+    }
+
+    private static long heapBytes(int processes) {
+        long machine =
+                ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
+        return Math.min(MOST_HEAP_BYTES, (long) (machine * Math.min(0.15, 0.3 / processes)));
     }
 
     /** Waits until every table exists and every stream is open. False if the deadline comes first. */
