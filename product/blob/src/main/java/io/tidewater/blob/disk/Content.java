@@ -7,19 +7,20 @@ import java.nio.file.Path;
 /** Bytes that have been received but belong to no key yet. Closing discards them, unless a key has taken them. */
 public abstract sealed class Content implements AutoCloseable {
     private final long length;
-    private final String md5;
+    private final String tag;
 
-    private Content(long length, String md5) {
+    private Content(long length, String tag) {
         this.length = length;
-        this.md5 = md5;
+        this.tag = tag;
     }
 
     public long length() {
         return length;
     }
 
-    public String md5() {
-        return md5;
+    /** For the ETag: the MD5 in hex, or as many random digits if the bytes were received without hashing. */
+    public String tag() {
+        return tag;
     }
 
     @Override
@@ -29,8 +30,8 @@ public abstract sealed class Content implements AutoCloseable {
     static final class Small extends Content {
         final byte[] bytes;
 
-        Small(byte[] bytes, String md5) {
-            super(bytes.length, md5);
+        Small(byte[] bytes, String tag) {
+            super(bytes.length, tag);
             this.bytes = bytes;
         }
     }
@@ -41,8 +42,8 @@ public abstract sealed class Content implements AutoCloseable {
         private final Path path;
         volatile boolean taken;
 
-        Large(long file, Path path, long length, String md5) {
-            super(length, md5);
+        Large(long file, Path path, long length, String tag) {
+            super(length, tag);
             this.file = file;
             this.path = path;
         }

@@ -19,6 +19,7 @@ import java.util.HexFormat;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicLong;
 import org.jspecify.annotations.Nullable;
 
@@ -68,8 +69,14 @@ final class DataFiles implements AutoCloseable {
     }
 
     /** Reads the stream to its end, on the caller's thread. */
-    Content receive(InputStream body) throws IOException {
+    Content receive(InputStream body, boolean withMd5) throws IOException {
         var hashed = new DigestInputStream(body, newMd5());
+        if (!withMd5) {
+            hashed.on(false);
+            hashed.getMessageDigest()
+                    .update(ByteBuffer.allocate(8)
+                            .putLong(0, ThreadLocalRandom.current().nextLong()));
+        }
         int large = synced ? LARGE_BYTES : LARGE_BYTES_UNSYNCED;
         byte[] head = hashed.readNBytes(large);
         if (head.length < large) {
@@ -103,7 +110,7 @@ final class DataFiles implements AutoCloseable {
                 }
                 open.usage().bytes.addAndGet(small.length());
                 open.usage().liveBytes.addAndGet(small.length());
-                yield new StoredObject(open.file(), offset, small.length(), small.md5(), modifiedMillis);
+                yield new StoredObject(open.file(), offset, small.length(), small.tag(), modifiedMillis);
             }
             case Content.Large large -> {
                 large.taken = true;
@@ -112,7 +119,7 @@ final class DataFiles implements AutoCloseable {
                 whole.liveBytes.set(large.length());
                 whole.growing = false;
                 usage.put(large.file, whole);
-                yield new StoredObject(large.file, 0, large.length(), large.md5(), modifiedMillis);
+                yield new StoredObject(large.file, 0, large.length(), large.tag(), modifiedMillis);
             }
         };
     }

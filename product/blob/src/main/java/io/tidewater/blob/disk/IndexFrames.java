@@ -35,7 +35,7 @@ final class IndexFrames {
                 out.writeLong(object.file());
                 out.writeLong(object.offset());
                 out.writeLong(object.length());
-                out.writeUTF(object.md5());
+                out.writeUTF(object.tag());
                 out.writeLong(object.modifiedMillis());
             }
         }

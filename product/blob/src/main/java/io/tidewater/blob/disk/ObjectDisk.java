@@ -67,7 +67,12 @@ public final class ObjectDisk implements AutoCloseable {
     }
 
     public Content receive(InputStream body) throws IOException {
-        return files.receive(body);
+        return files.receive(body, true);
+    }
+
+    /** The same without an MD5, which costs more than all else that is done to a byte. */
+    public Content receiveUnhashed(InputStream body) throws IOException {
+        return files.receive(body, false);
     }
 
     /** Stores the content if the condition holds for the key's present object, and says whether it did. */
@@ -116,7 +121,7 @@ public final class ObjectDisk implements AutoCloseable {
                 continue;
             }
             try (var in = read(object, 0, object.length())) {
-                var content = new Content.Small(in.readAllBytes(), object.md5());
+                var content = new Content.Small(in.readAllBytes(), object.tag());
                 copies.add(new Change(entry.getKey(), Optional.of(object)::equals, content, object.modifiedMillis()));
             }
             bytes += object.length();

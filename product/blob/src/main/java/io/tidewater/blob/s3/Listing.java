@@ -93,7 +93,7 @@ final class Listing {
         xml.open("Contents")
                 .add("Key", key)
                 .add("LastModified", Instant.ofEpochMilli(object.modifiedMillis()))
-                .add("ETag", Reads.etag(object.md5()))
+                .add("ETag", Reads.etag(object.tag()))
                 .add("Size", object.length())
                 .add("StorageClass", "STANDARD")
                 .end();

@@ -65,7 +65,7 @@ final class Multipart {
                 writes.store(request.diskKey(request.key()), whole, condition);
                 discard(upload);
                 return result("CompleteMultipartUploadResult", request)
-                        .add("ETag", Reads.etag(whole.md5()))
+                        .add("ETag", Reads.etag(whole.tag()))
                         .reply(200);
             }
         });

@@ -56,12 +56,12 @@ final class Reads {
         return Optional.empty();
     }
 
-    static String etag(String md5) {
-        return '"' + md5 + '"';
+    static String etag(String tag) {
+        return '"' + tag + '"';
     }
 
     static boolean matches(String etag, StoredObject object) {
-        return etag.equals("*") || etag.replace("\"", "").equals(object.md5());
+        return etag.equals("*") || etag.replace("\"", "").equals(object.tag());
     }
 
     private S3Reply reply(S3Request request, StoredObject object) throws IOException {
@@ -72,7 +72,7 @@ final class Reads {
             throw new S3Error(416, "InvalidPartNumber", "Every object here has one part.");
         }
         Map<String, String> headers = new HashMap<>();
-        headers.put("ETag", etag(object.md5()));
+        headers.put("ETag", etag(object.tag()));
         headers.put("Last-Modified", HTTP_DATE.format(Instant.ofEpochMilli(object.modifiedMillis())));
         if (isUnchanged(request, "if-none-match", "if-modified-since", object).orElse(false)) {
             return S3Reply.empty(304, headers);

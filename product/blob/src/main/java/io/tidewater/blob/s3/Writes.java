@@ -23,6 +23,7 @@ import java.util.zip.Checksum;
 final class Writes {
     private static final long MOST_BYTES = 5L << 30;
     private static final int MOST_KEYS = 1000;
+    private static final String CRC_HEADER = "x-amz-checksum-crc32c";
 
     private final ObjectDisk disk;
 
@@ -40,23 +41,26 @@ final class Writes {
             throw new S3Error(400, "EntityTooLarge", "One PUT may have 5 GiB at most.");
         }
         var body = new CheckedInputStream(request.body(), new CRC32C());
-        Content content = disk.receive(body);
+        // As on an encrypted S3 bucket, the ETag need not be an MD5 for a client that checks the body in another way.
+        boolean onlyCrc = request.header(CRC_HEADER).isPresent()
+                && request.header("content-md5").isEmpty();
+        Content content = onlyCrc ? disk.receiveUnhashed(body) : disk.receive(body);
         return new Operation(Verb.PUT, 1, isConditional(request), content, () -> {
             checkDigest(request, content);
             checkCrc(request, body.getChecksum());
             store(diskKey, content, condition);
-            return S3Reply.empty(200, Map.of("ETag", Reads.etag(content.md5())));
+            return S3Reply.empty(200, Map.of("ETag", Reads.etag(content.tag())));
         });
     }
 
     private static void checkDigest(S3Request request, Content body) {
-        check(request, "Content-MD5", HexFormat.of().parseHex(body.md5()));
+        check(request, "Content-MD5", HexFormat.of().parseHex(body.tag()));
     }
 
     private static void checkCrc(S3Request request, Checksum crc) {
         check(
                 request,
-                "x-amz-checksum-crc32c",
+                CRC_HEADER,
                 ByteBuffer.allocate(4).putInt((int) crc.getValue()).array());
     }
 
