@@ -1,3 +1,5 @@
+Superseded in part by [following the log](following-the-log.md). The heir still copies packs.
+
 # Rows after a takeover
 
 ## The problem

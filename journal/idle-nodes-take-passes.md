@@ -1,3 +1,5 @@
+Superseded by [encoding once](encoding-once.md): every pass copies, which is quicker than sending it anywhere.
+
 # Passes on idle nodes
 
 ## The problem

@@ -1,3 +1,5 @@
+Superseded by [encoding once](encoding-once.md#a-pass-of-any-size).
+
 # A pass over thousands of partitions
 
 A late backfill puts a few rows into each of hundreds of days. The writer was built for that: it sorts row positions by

@@ -1,3 +1,5 @@
+Superseded by [encoding once](encoding-once.md).
+
 # When rows become columns
 
 ## The problem

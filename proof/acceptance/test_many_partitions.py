@@ -27,7 +27,7 @@ def test_late_rows_of_several_wide_tables_at_once(frail: FrailCluster) -> None:
     assert frail.nodes_are_alive()
 
 
-def test_a_partition_for_every_row_fails_the_pass_and_not_the_node(frail: FrailCluster) -> None:
+def test_a_partition_for_every_row_merges_whole_and_the_node_lives(frail: FrailCluster) -> None:
     frail.start_nodes()
     rows = pa.table({"id": pa.array(range(500_000))})
     with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
@@ -37,8 +37,9 @@ def test_a_partition_for_every_row_fails_the_pass_and_not_the_node(frail: FrailC
         client.seal("late.unique")
         client.compact("late.unique")
 
-        frail.await_status("a table with fewer partitions", "late.unique")
-
         other_tables_carry_on(frail)
-        assert client.scan("late.unique").to_arrow().sort_by("id").equals(rows)
+        receipt = client.checkpoint("late.unique", timeout=2 * PATIENCE_S)
+
+        assert receipt.scan().to_arrow().sort_by("id").equals(rows)
+        assert [receipt.scan(where=f"id = {key}").count() for key in (0, 499_999)] == [1, 1]
     assert frail.nodes_are_alive()

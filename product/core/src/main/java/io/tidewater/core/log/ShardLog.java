@@ -34,16 +34,6 @@ public final class ShardLog {
     private static final long RECORD_OVERHEAD_BYTES = 256;
     private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
-    /** One stalled write makes the next one large. If that is slow as well, it is the bytes that take the time. */
-    private static final long LARGE_WRITE_BYTES = 2 << 20;
-
-    private static final Duration SLOW_WRITE = Duration.ofMillis(400);
-
-    /** Writers hold back when answers are this late, so a log on a choked link may have only small writes. */
-    private static final Duration STUCK_WRITE = Duration.ofSeconds(2);
-
-    private static final Duration BEHIND_LINGERS = Duration.ofSeconds(3);
-
     /** Whether a record may wait for others to share its write. */
     public enum Pace {
         GATHER,
@@ -69,8 +59,6 @@ public final class ShardLog {
     private long heldBytes;
     private long sentNanos;
     private long nextSendNanos;
-    private long sendingBytes;
-    private long behindUntilNanos;
 
     public ShardLog(Manifest manifest, Environment env, Counters counters, Supplier<Duration> gather) {
         this.manifest = manifest;
@@ -79,7 +67,6 @@ public final class ShardLog {
         this.continuity = new Continuity(env, manifest.shard(), manifest.position());
         this.gather = gather;
         this.nextSendNanos = env.loop().nanoTime();
-        this.behindUntilNanos = nextSendNanos;
     }
 
     /**
@@ -179,15 +166,6 @@ public final class ShardLog {
         return sending.isEmpty() ? Duration.ZERO : Duration.ofNanos(env.loop().nanoTime() - sentNanos);
     }
 
-    /** Whether rows have lately come about as fast as they could be stored, for lack of CPU or of bandwidth. */
-    public boolean isBehind() {
-        return isStraining() || env.loop().nanoTime() - behindUntilNanos < 0;
-    }
-
-    private boolean isStraining() {
-        return waitingForStore().compareTo(sendingBytes >= LARGE_WRITE_BYTES ? SLOW_WRITE : STUCK_WRITE) > 0;
-    }
-
     public TidewaterException moved() {
         return new TidewaterException(ErrorCode.MOVED, "this node no longer owns shard " + manifest.shard());
     }
@@ -230,7 +208,6 @@ public final class ShardLog {
             return;
         }
         sending = takeBatch();
-        sendingBytes = sending.stream().mapToLong(Entry::bytes).sum();
         sentNanos = env.loop().nanoTime();
         nextSendNanos = sentNanos + gather.get().toNanos();
         List<LogRecord> records =
@@ -293,9 +270,6 @@ public final class ShardLog {
     private void counted(LogObject object) {
         Iterator<Reply> outcomes = manifest.apply(object).iterator();
         counters.increment(Counters.Count.LOG_OBJECTS);
-        if (isStraining()) {
-            behindUntilNanos = env.loop().nanoTime() + BEHIND_LINGERS.toNanos();
-        }
         List<Entry> stored = sending;
         sending = List.of();
         for (Entry entry : stored) {

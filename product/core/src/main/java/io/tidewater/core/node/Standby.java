@@ -94,9 +94,7 @@ final class Standby {
         this.mirror = new PackMirror(
                 env,
                 node.counters(),
-                () -> hurried.getAsBoolean()
-                        || node.backlog().memoryIsShort()
-                        || node.backlog().shareBehind() > 0);
+                () -> hurried.getAsBoolean() || node.backlog().aLogIsSlow());
         this.sweeper = new CacheSweeper(env);
         this.enabled = node.settings().standby();
         this.nextPlanNanos = env.loop().nanoTime();

@@ -19,6 +19,8 @@ public final class Backlog {
     /** Past half the budget, a tablet that holds this fraction of it waits, and leaves the rest to the others. */
     private static final int GREEDY_DIVISOR = 16;
 
+    private static final Duration SLOW_WRITE = Duration.ofMillis(400);
+
     private final Settings settings;
     private final Duration logStall;
     private final List<Tenure> tenures = new ArrayList<>();
@@ -44,12 +46,10 @@ public final class Backlog {
         return memoryBytes() > settings.memoryBytes() / 2;
     }
 
-    /** The share of the node's logs that are behind. */
-    public double shareBehind() {
-        return (double) tenures.stream()
-                        .filter(tenure -> tenure.log().isBehind())
-                        .count()
-                / Math.max(1, tenures.size());
+    /** Whether a log's write is taking so long that it may need the bandwidth that other transfers take. */
+    public boolean aLogIsSlow() {
+        return tenures.stream()
+                .anyMatch(tenure -> tenure.log().waitingForStore().compareTo(SLOW_WRITE) > 0);
     }
 
     /** Why the whole shard takes no rows for now, if its log is stuck, as it is when the store is dead or full. */

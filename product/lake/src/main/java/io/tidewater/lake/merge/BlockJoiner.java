@@ -35,11 +35,17 @@ public final class BlockJoiner implements Iterator<Encoded> {
     /** Rows of more partitions than this wait as they are, since their blocks could be many times larger. */
     private static final int MOST_ENCODED_AT_ONCE = 8;
 
-    /** A merge's list of files is held until its commit. Past this size, further files are listed without bounds. */
-    private static final long MOST_DETAIL_BYTES = 16 << 20;
+    private static final long LIST_MEMORY_BYTES =
+            Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 32);
 
-    /** Past this many files in a merge, the rows of further partitions share files that are listed under none. */
-    private static final int MOST_FILES = 100_000;
+    /**
+     * A merge's list of files is held until its commit. It may have a file for each so many bytes of memory.
+     * The rows of further partitions share files that are listed under none.
+     */
+    private static final int MEMORY_FOR_A_FILE = 2 << 10;
+
+    /** Once their details take this fraction of that memory, further files are listed without statistics. */
+    private static final int DETAILS_IN_MEMORY = 16;
 
     private record Target(int schemaId, ByteBuffer label) {}
 
@@ -59,8 +65,8 @@ public final class BlockJoiner implements Iterator<Encoded> {
         this.table = table;
         this.codec = codec;
         this.stem = stem;
-        this.mostFiles = Math.ceilDiv(MOST_FILES, pieces);
-        this.detailBytesLeft = MOST_DETAIL_BYTES / pieces;
+        this.mostFiles = (int) Math.max(1, LIST_MEMORY_BYTES / MEMORY_FOR_A_FILE / pieces);
+        this.detailBytesLeft = LIST_MEMORY_BYTES / DETAILS_IN_MEMORY / pieces;
         this.runs = Block.runs(blocks).iterator();
     }
 
