@@ -10,6 +10,7 @@ import java.net.InetAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
+import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
@@ -20,6 +21,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLSession;
 import javax.net.ssl.SSLSocket;
 import javax.net.ssl.TrustManagerFactory;
@@ -189,6 +191,34 @@ class TokensAndTlsTest {
         try (Socket plain = stranger.open("GET /healthz HTTP/1.1", "Host: localhost")) {
             assertThat(plain.getInputStream().read()).isEqualTo(-1);
         }
+    }
+
+    @Test
+    void aStormOfHandshakesCostsNoNodeAShard() throws Exception {
+        SSLEngine engine = trusting(keys).sslContext().createSSLEngine();
+        engine.setUseClientMode(true);
+        var hello = ByteBuffer.allocate(engine.getSession().getPacketBufferSize());
+        engine.wrap(ByteBuffer.allocate(0), hello);
+        var epochs = admin.get("/v1/status").ok().findValues("epoch");
+
+        var storm = new ArrayList<Socket>();
+        for (int i = 0; i < 3_000; i++) {
+            storm.add(new Socket(
+                    InetAddress.getLoopbackAddress(),
+                    URI.create(i % 2 == 0 ? peer : admin.address()).getPort()));
+            storm.getLast().getOutputStream().write(hello.array(), 0, hello.position());
+        }
+        for (Socket socket : storm) {
+            try (socket) {
+                assertThat(socket.getInputStream().read())
+                        .as("the start of a handshake record")
+                        .isEqualTo(22);
+            }
+        }
+
+        assertThat(admin.get("/v1/status").ok().findValues("epoch"))
+                .isNotEmpty()
+                .isEqualTo(epochs);
     }
 
     /** Every node is called by one name and port, as it is behind a load balancer. */

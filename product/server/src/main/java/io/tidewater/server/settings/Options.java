@@ -74,7 +74,7 @@ public final class Options {
             "request-memory",
             Kind.SIZE,
             "",
-            "Bytes of request bodies in flight, past which requests get `busy`. Unset, a 32nd of the heap.");
+            "Bytes of unanswered calls. A table gets half at most, and then waits. Unset, a 32nd of the heap.");
     public static final Setting<Integer> WAITING_REQUESTS = add(
             "waiting-requests",
             Kind.COUNT,
