@@ -29,6 +29,7 @@ import io.tidewater.lake.maintenance.Rewriter;
 import io.tidewater.lake.merge.BlockJoiner;
 import io.tidewater.lake.merge.PartitionedBlocks;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.object.RecentFiles;
 import io.tidewater.lake.scan.TableScan;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
@@ -60,6 +61,7 @@ public final class IcebergLake implements Lake {
     private final History history;
     private final WholeHistory wholeHistory;
     private final Rewriter rewriter;
+    private volatile RecentFiles recent = new RecentFiles(0);
 
     public IcebergLake(
             ObjectStore objects, Executor executor, Executor maintenance, Executor decoding, long cacheBytes) {
@@ -92,6 +94,11 @@ public final class IcebergLake implements Lake {
         this.rewriter = new Rewriter(store, manifests, commits, history, maintenance);
     }
 
+    /** Has scans read files from memory for a moment after they are made. */
+    public void holdRecentFiles(long maxBytes) {
+        recent = new RecentFiles(maxBytes);
+    }
+
     @Override
     public BlockCodec blocks() {
         return blocks;
@@ -99,7 +106,21 @@ public final class IcebergLake implements Lake {
 
     @Override
     public Iterator<Encoded> join(TableDefinition table, List<Block> rows, String keyPrefix, int pieces) {
-        return new BlockJoiner(table, blocks, rows, keyPrefix + "d", pieces);
+        var joiner = new BlockJoiner(table, blocks, rows, keyPrefix + "d", pieces);
+        // Not a mapped iterator, which would encode a step when it is asked whether there is one.
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return joiner.hasNext();
+            }
+
+            @Override
+            public Encoded next() {
+                Encoded step = joiner.next();
+                step.uploads().forEach(recent::add);
+                return step;
+            }
+        };
     }
 
     @Override
@@ -122,6 +143,7 @@ public final class IcebergLake implements Lake {
             var added = new ArrayList<Manifest>();
             for (var written : manifests.writeFresh(spec, files, commit.parent(), keyPrefix)) {
                 commit.include(written.upload());
+                recent.add(written.upload());
                 added.add(written.manifest());
             }
             commit.addSnapshot(SnapshotIds.ofAppendTo(commit.parent()), commit.manifests(), added, summary);
@@ -199,7 +221,13 @@ public final class IcebergLake implements Lake {
             TableDefinition table, BaseTable base, List<DataFile> extra, Schema projection, @Nullable Filter filter) {
         PartitionSpec spec = specs.of(table);
         return new TableScan(
-                store, decoding, spec, awaitManifests(base), manifests.describe(spec, extra), projection, filter);
+                store.through(recent),
+                decoding,
+                spec,
+                awaitManifests(base),
+                manifests.describe(spec, extra),
+                projection,
+                filter);
     }
 
     private List<Manifest> awaitManifests(BaseTable base) {

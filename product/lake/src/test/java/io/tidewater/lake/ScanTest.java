@@ -10,6 +10,7 @@ import io.tidewater.api.rows.RowBatch;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.ForkJoinPool;
 import org.junit.jupiter.api.Test;
 
@@ -69,6 +70,19 @@ class ScanTest {
         table.append(Rows.of(table.schema(), 3000, _ -> List.of(text)));
 
         assertThat(table.scan(table.schema(), null)).allMatch(batch -> batch.sizeBytes() < 3 << 20);
+    }
+
+    @Test
+    void filesThatWereJustMadeAreReadFromMemoryButAuditedInTheStore() {
+        var table = tableOfTenFiles();
+        table.lake.holdRecentFiles(1 << 20);
+        table.append(Rows.of(table.schema(), 5, i -> List.of(100 + i, "late")));
+
+        assertThat(RowBatch.concat(table.scan(table.schema(), null)).rowCount()).isEqualTo(105);
+        assertThat(table.store.dataReads()).hasSize(10);
+
+        table.lake.audit(table.base.metadataKey());
+        assertThat(Set.copyOf(table.store.dataReads())).hasSize(11);
     }
 
     @Test

@@ -97,6 +97,7 @@ public final class NodeServer implements AutoCloseable {
                 threads.maintenance(),
                 threads.decoding(),
                 settings.get(Options.METADATA_MEMORY));
+        lake.holdRecentFiles(settings.get(Options.METADATA_MEMORY));
         var node = new Node(
                 address,
                 protocol,

@@ -35,7 +35,18 @@ class OverloadTest {
     @BeforeAll
     static void start(@TempDir Path dir) throws IOException {
         cluster = new TestCluster(
-                dir, Map.of("request-memory", "64KiB", "waiting-requests", "3", "scans", "1", "connections", "100"));
+                dir,
+                Map.of(
+                        "request-memory",
+                        "64KiB",
+                        "waiting-requests",
+                        "3",
+                        "scans",
+                        "1",
+                        "connections",
+                        "100",
+                        "metadata-memory",
+                        "1KiB"));
         http = new Http(cluster.startNode().address());
         TestCluster.awaitSettled(http, 1);
     }

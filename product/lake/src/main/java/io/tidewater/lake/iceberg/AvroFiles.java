@@ -1,13 +1,14 @@
 package io.tidewater.lake.iceberg;
 
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.LoadingCache;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.generic.GenericDatumReader;
@@ -21,22 +22,25 @@ import org.apache.avro.io.DecoderFactory;
  * compiles for it for ever, and on first use unpacks a native library. A new owner reads hundreds at once. Thread-safe.
  */
 final class AvroFiles {
-    /** By the schema's text, of which each release writes one. */
-    private static final Map<String, DatumReader<GenericRecord>> READERS = new ConcurrentHashMap<>();
+    /** By the schema's text, of which manifests have one for each way of partitioning. */
+    private static final LoadingCache<String, DatumReader<GenericRecord>> READERS = Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumSize(1000)
+            .build(text -> new GenericDatumReader<>(new Schema.Parser().parse(text)));
 
     private AvroFiles() {}
 
-    static List<GenericRecord> read(byte[] file) {
+    static <T> List<T> read(byte[] file, Function<GenericRecord, T> convert) {
         BinaryDecoder in = DecoderFactory.get().binaryDecoder(file, null);
         try {
             DatumReader<GenericRecord> reader = readHeader(in);
             in.skipFixed(DataFileConstants.SYNC_SIZE);
-            var rows = new ArrayList<GenericRecord>();
+            var rows = new ArrayList<T>();
             while (!in.isEnd()) {
                 long count = in.readLong();
                 in.readLong(); // The block's length.
                 for (long i = 0; i < count; i++) {
-                    rows.add(reader.read(null, in));
+                    rows.add(convert.apply(reader.read(null, in)));
                 }
                 in.skipFixed(DataFileConstants.SYNC_SIZE);
             }
@@ -62,6 +66,6 @@ final class AvroFiles {
         if (schema == null || !DataFileConstants.NULL_CODEC.equals(header.get(DataFileConstants.CODEC))) {
             throw new IOException("an Avro file is compressed or has no schema");
         }
-        return READERS.computeIfAbsent(schema, text -> new GenericDatumReader<>(new Schema.Parser().parse(text)));
+        return READERS.get(schema);
     }
 }

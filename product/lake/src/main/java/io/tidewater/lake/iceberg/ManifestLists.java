@@ -41,7 +41,7 @@ public final class ManifestLists {
     }
 
     public static List<Manifest> read(byte[] file) {
-        return AvroFiles.read(file).stream().map(ManifestLists::fromRecord).toList();
+        return AvroFiles.read(file, ManifestLists::fromRecord);
     }
 
     private static AvroFormat.Row toRow(Manifest manifest) {

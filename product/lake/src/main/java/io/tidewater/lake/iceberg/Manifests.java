@@ -13,9 +13,14 @@ import java.util.List;
 import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import org.apache.avro.generic.GenericRecord;
+import org.apache.iceberg.DataFile;
+import org.apache.iceberg.DataFiles;
+import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFiles;
 import org.apache.iceberg.PartitionSpec;
 
@@ -114,5 +119,24 @@ public final class Manifests {
         int specId = manifest.partitionSpecId();
         var specs = Map.of(specId, DisputedPartitions.specOf(spec, specId));
         return () -> ManifestFiles.read(manifest, new MemoryFile(bytes), specs).iterator();
+    }
+
+    /** The same files with only their locations, sizes and row counts, without setting up Iceberg's reader. */
+    public static Entries parseLocations(byte[] bytes) {
+        return () -> AvroFiles.read(bytes, Manifests::locate).stream()
+                .flatMap(Optional::stream)
+                .iterator();
+    }
+
+    private static Optional<DataFile> locate(GenericRecord entry) {
+        var file = (GenericRecord) entry.get("data_file");
+        return (int) entry.get("status") == Status.DELETED.code
+                ? Optional.empty()
+                : Optional.of(DataFiles.builder(PartitionSpec.unpartitioned())
+                        .withPath(file.get("file_path").toString())
+                        .withFormat(FileFormat.PARQUET)
+                        .withFileSizeInBytes((long) file.get("file_size_in_bytes"))
+                        .withRecordCount((long) file.get("record_count"))
+                        .build());
     }
 }

@@ -8,6 +8,7 @@ import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /** The store as the lake sees it: read-only, with whole objects checked against their keys. */
 public final class LakeStore {
@@ -15,14 +16,33 @@ public final class LakeStore {
     private static final int PARALLEL_READS = 16;
 
     private final ObjectStore store;
+    private final @Nullable RecentFiles recent;
 
     public LakeStore(ObjectStore store) {
+        this(store, null);
+    }
+
+    private LakeStore(ObjectStore store, @Nullable RecentFiles recent) {
         this.store = store;
+        this.recent = recent;
+    }
+
+    /** The same store, for a reader that need not see for itself that an object is there. */
+    public LakeStore through(RecentFiles files) {
+        return new LakeStore(store, files);
+    }
+
+    /** The object, if it can be had without a read. */
+    public byte @Nullable [] held(String key) {
+        return recent == null ? null : recent.find(key);
     }
 
     /** The object. Checking it takes about 0.1 ms a megabyte, on the thread that completes the read. */
     public CompletableFuture<byte[]> fetch(String key) {
-        return store.get(key).thenApply(bytes -> CheckedKeys.verify(key, bytes));
+        byte[] held = held(key);
+        return held != null
+                ? CompletableFuture.completedFuture(held)
+                : store.get(key).thenApply(bytes -> CheckedKeys.verify(key, bytes));
     }
 
     /** The objects, in the order of their keys, read a few at a time. */

@@ -34,6 +34,10 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
 
     static CompletableFuture<OpenFile> open(LakeStore store, DataFile file) {
         String key = store.keyOf(file.location());
+        byte[] held = store.held(key);
+        if (held != null) {
+            return CompletableFuture.completedFuture(new OpenFile(store, key, file, held));
+        }
         long size = file.fileSizeInBytes();
         CompletableFuture<byte[]> tail = size <= CHEAP_BYTES
                 ? store.fetch(key)

@@ -142,7 +142,11 @@ public final class TableScan {
         private CompletableFuture<Iterator<Placed<DataFile>>> fetchFiles(Placed<Manifest> manifest) {
             return store.fetch(store.keyOf(manifest.part.path()))
                     .thenApplyAsync(
-                            bytes -> wantedFiles(Manifests.parse(manifest.part, bytes, spec), manifest.start),
+                            bytes -> wantedFiles(
+                                    filter == null
+                                            ? Manifests.parseLocations(bytes)
+                                            : Manifests.parse(manifest.part, bytes, spec),
+                                    manifest.start),
                             decoding);
         }
 

@@ -16,6 +16,7 @@ import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.batch.BatchWriter;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.server.access.Role;
+import io.tidewater.server.calls.SharedLookUps;
 import io.tidewater.server.calls.StrictReader;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
@@ -46,7 +47,11 @@ public final class ScanApi {
     private final ClientLogic client;
     private final PinnedVersions pinned;
     private final TableScan.Resources node;
-    private final SharedPlans plans = new SharedPlans();
+
+    /** A plan carries a copy of the rows that are only in the log, so scans of one table share it. */
+    private final SharedLookUps<PlanKey, ScanPlan> plans = new SharedLookUps<>();
+
+    private record PlanKey(TableName table, boolean baseOnly) {}
 
     /** A scan takes one of the threads for a batch at a time. Together, scans keep to a quarter of the heap. */
     public ScanApi(
@@ -151,9 +156,8 @@ public final class ScanApi {
 
     private CompletableFuture<ScanPlan> plan(Exchange exchange, boolean baseOnly) {
         TableName table = nameIn(exchange).table();
-        return plans.plan(
-                table,
-                baseOnly,
+        return plans.get(
+                new PlanKey(table, baseOnly),
                 () -> Operation.run(client.caller(exchange), operation -> ScanPlan.fetch(operation, table, baseOnly)));
     }
 
