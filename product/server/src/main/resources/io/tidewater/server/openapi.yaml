@@ -456,6 +456,7 @@ components:
         table_id: {type: string}
         tablet: {type: integer, format: int32}
         with_rows: {type: boolean}
+        without_schemas: {type: boolean}
     RoutesCall:
       type: object
       description: With doubted routes, waits for one of them to change.

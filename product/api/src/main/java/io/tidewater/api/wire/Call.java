@@ -141,10 +141,19 @@ public sealed interface Call<R extends Reply> {
     record Watch(TableName table, String tableId, int tablet, List<Long> generations, long waitMillis)
             implements ToTablet<Reply.Progress> {}
 
-    /** The tablet's part of its shard's manifest. Rows that are only in the log come too if {@code withRows}. */
+    /**
+     * The tablet's part of its shard's manifest.
+     *
+     * @param withRows rows that are only in the log come too
+     * @param withoutSchemas for a caller that has them from the home, and would get a long history once for each tablet
+     */
     @JsonTypeName("read_tablet")
-    record ReadTablet(TableName table, @Nullable String tableId, int tablet, boolean withRows)
-            implements ToTablet<Reply.TabletView> {}
+    record ReadTablet(TableName table, @Nullable String tableId, int tablet, boolean withRows, boolean withoutSchemas)
+            implements ToTablet<Reply.TabletView> {
+        public ReadTablet(TableName table, @Nullable String tableId, int tablet, boolean withRows) {
+            this(table, tableId, tablet, withRows, false);
+        }
+    }
 
     /**
      * Asks any node for the routes. With {@code doubted} routes it waits up to {@code waitMillis} for one of them to be

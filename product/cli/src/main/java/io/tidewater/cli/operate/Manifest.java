@@ -85,7 +85,7 @@ record Manifest(
     static List<CompletableFuture<Reply.TabletView>> readOtherTablets(Reply.TabletView home, Session session) {
         TableDefinition table = home.definition();
         return IntStream.range(1, table.tablets())
-                .mapToObj(tablet -> session.call(new Call.ReadTablet(table.name(), table.id(), tablet, false)))
+                .mapToObj(tablet -> session.call(new Call.ReadTablet(table.name(), table.id(), tablet, false, true)))
                 .toList();
     }
 

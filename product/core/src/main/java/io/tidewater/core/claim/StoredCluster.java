@@ -58,7 +58,7 @@ public final class StoredCluster {
         if (tablet == null) {
             throw Manifest.noSuchTable(ref).toException();
         }
-        return views(manifest).tablet(tablet, false, null);
+        return views(manifest).tablet(tablet, false, false, null);
     }
 
     private Manifest manifestAt(long position) {

@@ -38,7 +38,8 @@ public final class Views {
         return new Reply.Table(home.definition(), home.home().base(), receipt(home));
     }
 
-    public Reply.TabletView tablet(Tablet tablet, boolean withRows, Reply.@Nullable Progress progress) {
+    public Reply.TabletView tablet(
+            Tablet tablet, boolean withRows, boolean withoutSchemas, Reply.@Nullable Progress progress) {
         Generations rows = tablet.generations();
         List<Generation> generations = rows.unmerged().stream()
                 .map(all -> withRows
@@ -48,7 +49,7 @@ public final class Views {
                 .toList();
         LogRecord.Claim claim = manifest.claim();
         return new Reply.TabletView(
-                tablet.definition(),
+                withoutSchemas ? tablet.definition().withSchemas(List.of()) : tablet.definition(),
                 tablet.index(),
                 manifest.shard().name(),
                 manifest.epoch(),

@@ -38,7 +38,7 @@ public record ScanPlan(Reply.Table table, List<DataFile> merged, List<Generation
             }
             var views = new ArrayList<>(List.of(CompletableFuture.completedFuture(home)));
             for (int tablet = 1; tablet < definition.tablets(); tablet++) {
-                views.add(caller.call(new Call.ReadTablet(name, definition.id(), tablet, true)));
+                views.add(caller.call(new Call.ReadTablet(name, definition.id(), tablet, true, true)));
             }
             return Futures.all(views)
                     .thenCompose(tablets ->

@@ -139,7 +139,7 @@ final class CheckpointCalls {
 
     CompletableFuture<Reply> read(Call.ReadTablet call) {
         return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
-                .thenApply(tablet -> views.tablet(tablet, call.withRows(), progressOf(tablet)));
+                .thenApply(tablet -> views.tablet(tablet, call.withRows(), call.withoutSchemas(), progressOf(tablet)));
     }
 
     private @Nullable Progress progressOf(Tablet tablet) {

@@ -123,7 +123,7 @@ public final class TablesApi {
         Caller caller = client.caller(exchange);
         Reply.Table table = exchange.await(caller.call(new Call.DescribeTable(name)));
         var views = IntStream.range(0, table.definition().tablets())
-                .mapToObj(tablet -> new Call.ReadTablet(name, table.definition().id(), tablet, false))
+                .mapToObj(tablet -> new Call.ReadTablet(name, table.definition().id(), tablet, false, true))
                 .map(read -> exchange.tie(caller.call(read)))
                 .toList();
         return Answer.json(

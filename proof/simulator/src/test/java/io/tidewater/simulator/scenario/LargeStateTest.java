@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
@@ -26,11 +27,14 @@ class LargeStateTest {
     void aSchemaChangeSendsEachTabletOnlyTheNewSchema() {
         try (var story = new Story(Story.hasty().shards(3), 8)) {
             var sent = new ArrayList<Integer>();
+            var read = new ArrayList<Schema>();
             story.cluster.network().observe(new Network.Observer() {
                 @Override
                 public void answered(Host node, long arrivedAtStep, Call<?> call, Reply reply) {
                     if (call instanceof Call.InstallTablet install) {
                         sent.add(install.definition().schemas().size());
+                    } else if (reply instanceof Reply.TabletView view && view.tablet() > 0) {
+                        read.addAll(view.definition().schemas());
                     }
                 }
             });
@@ -38,6 +42,8 @@ class LargeStateTest {
                 story.await(story.newClient().addColumn(ORDERS));
             }
             assertThat(sent).isNotEmpty().containsOnly(1);
+            assertThat(story.rows()).isZero();
+            assertThat(read).as("a scan gets the schemas from the home alone").isEmpty();
             assertThat(story.tablet(7).definition()).isEqualTo(story.tablet(0).definition());
             assertThat(story.tablet(7).definition().schemas()).hasSize(6);
         }

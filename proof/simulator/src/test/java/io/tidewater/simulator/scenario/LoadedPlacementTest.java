@@ -112,7 +112,11 @@ class LoadedPlacementTest {
     }
 
     private void offer(TableName table, double batches) {
-        Machine owner = story.cluster.ownerOf(table, 0).orElseThrow();
+        Machine owner = story.cluster.ownerOf(table, 0).orElse(null);
+        if (owner == null) {
+            // Its shard has just split.
+            return;
+        }
         loads.merge(owner, batches, Double::sum);
         for (int sent = (int) (batches + random.nextDouble()); sent > 0; sent--) {
             story.ask(owner, new Call.Append(table, "none", 0, "s", 1, 0, 1, 0, null, RowFormat.NATIVE, BATCH));
