@@ -124,10 +124,6 @@ public record Settings(
             return this;
         }
 
-        public Builder packFanIn(int value) {
-            return this;
-        }
-
         public Builder mergeAge(Duration value) {
             mergeAge = value;
             return this;

@@ -49,7 +49,7 @@ public enum Envelope {
      * A log object lives for seconds and every row is in one, so it is compressed lightly: this level looks for matches
      * only here and there, and codes no entropy. See journal/encoding-once.md.
      */
-    private static final int LOG_LEVEL = -20;
+    private static final int LOG_LEVEL = -50;
 
     private final byte kind;
 

@@ -97,26 +97,33 @@ final class Pass {
                                 .lake()
                                 .join(table, UnmergedRows.blocksOf(ranges, piece.logged()), prefix, pieceCount)),
                         worker);
-        return store(first, keyPrefix, worker);
+        return store(first, Futures.done(), keyPrefix, worker);
     }
 
-    /** The next step waits for this one's upload. The last is left to go up beside the version's metadata. */
-    private CompletableFuture<Void> store(CompletableFuture<Step> making, String keyPrefix, WorkerPool.Worker worker) {
+    /**
+     * A piece's next step is made while this one goes up, once the one {@code before} is stored. The last is left to go up
+     * beside the version's metadata.
+     */
+    private CompletableFuture<Void> store(
+            CompletableFuture<Step> making,
+            CompletableFuture<Void> before,
+            String keyPrefix,
+            WorkerPool.Worker worker) {
         return tenure.resume(making).thenCompose(step -> {
             files.addAll(step.encoded.files());
             CompletableFuture<Void> stored = tenure.upload(step.encoded.uploads(), worker.due());
             Iterator<Lake.Encoded> rest = step.rest;
             if (rest.hasNext()) {
-                return stored.thenCompose(
-                        _ -> store(CompletableFuture.supplyAsync(() -> Step.of(rest), worker), keyPrefix, worker));
+                return before.thenCompose(_ ->
+                        store(CompletableFuture.supplyAsync(() -> Step.of(rest), worker), stored, keyPrefix, worker));
             }
             if (!pieces.isEmpty()) {
-                return stored.thenCompose(_ -> nextPiece(keyPrefix, worker));
+                return CompletableFuture.allOf(before, stored).thenCompose(_ -> nextPiece(keyPrefix, worker));
             }
             uploads.add(stored);
             unstoredBytes +=
                     step.encoded.files().stream().mapToLong(DataFile::sizeBytes).sum();
-            return Futures.done();
+            return before;
         });
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.core.merge;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.Settings;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Generations;
@@ -16,6 +17,8 @@ import java.util.concurrent.CompletableFuture;
 /** Walks a shard's tablets and starts the work that nobody asked for: passes by size and by age, and maintenance. */
 public final class Patrol {
     private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration MOST_LEAD = Duration.ofSeconds(10);
 
     private final Tenure tenure;
     private final Merger merger;
@@ -65,7 +68,13 @@ public final class Patrol {
      * fall due evenly however they were started, and a clock that jumps either way delays nothing.
      */
     private long periodOf(Tablet tablet, long millis) {
-        return periodOf(tablet, millis, tenure.settings().mergeAge().toMillis());
+        return periodOf(tablet, millis, periodMillis(tenure.settings()));
+    }
+
+    /** A little under the merge age, so that the walk, the queue and the pass fit within it too. */
+    static long periodMillis(Settings settings) {
+        long age = settings.mergeAge().toMillis();
+        return age - Math.min(age / 20, MOST_LEAD.toMillis());
     }
 
     static long periodOf(Tablet tablet, long millis, long age) {

@@ -39,8 +39,7 @@ final class Unattended {
     /** Each table has periods with a phase of its own, so tables fall due evenly and no time need be stored. */
     private CompletableFuture<Void> walk() {
         long now = tenure.env().loop().wallMillis();
-        long period =
-                tenure.settings().mergeAge().toMillis() * tenure.settings().mergesPerVersion();
+        long period = Patrol.periodMillis(tenure.settings()) * tenure.settings().mergesPerVersion();
         for (Tablet tablet : tenure.manifest().tablets()) {
             if (tablet.isHome()
                     && !tablet.generations().merges().isEmpty()

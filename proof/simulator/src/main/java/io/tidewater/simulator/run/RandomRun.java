@@ -97,7 +97,6 @@ public final class RandomRun {
                 .workers(dice.pick(List.of(1, 3, 64)))
                 .gather(dice.pick(List.of(Duration.ZERO, Duration.ofMillis(10), Duration.ofMillis(100))))
                 .packInterval(dice.millis(100, 8_000))
-                .packFanIn(dice.between(2, 4))
                 .mergeAge(dice.millis(500, 30_000))
                 .mergesPerVersion(dice.pick(List.of(1, 3, 6)))
                 .mergeBytes(mergeBytes)
