@@ -49,6 +49,13 @@ STORED = {
         1,
     ),
     "exit handlers": ("write(); early.append(lambda: write('after')); atexit.register(write, 'before')", 3),
+    "first used by an exit handler": (
+        """
+        os.environ["TIDEWATER_URL"] = os.environ["TIDEWATER_URL"].replace("127.0.0.1", "localhost")
+        early.append(write)
+        """,
+        1,
+    ),
     "fork inside a block": (
         """
         with write() as stream:

@@ -1,7 +1,7 @@
 """Lays Arrow columns out anew, and tells which already hold a table's values. It changes no value and refuses none."""
 
 import sys
-from datetime import date, datetime
+from datetime import date
 from typing import Any
 
 import pyarrow as pa
@@ -10,10 +10,8 @@ import pyarrow.compute as pc
 _TEXT = (pa.string(), pa.large_string())
 _BYTES = (pa.binary(), pa.large_binary())
 _WITHOUT_VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
-_YEARS = {
-    "date32": [pa.scalar(day).value for day in (date.min, date.max)],
-    "timestamp": [pa.scalar(time).value for time in (datetime.min, datetime.max)],
-}
+_FIRST_DAY, _LAST_DAY = ((day - date(1970, 1, 1)).days for day in (date.min, date.max))
+_MICROS_A_DAY = 86_400_000_000
 
 
 def is_frame_of(library: str, rows: Any) -> bool:
@@ -125,8 +123,8 @@ def _is_valid(array: pa.Array, field: pa.Field, nulls_of_parent: int = 0) -> boo
     if pa.types.is_list(arrow):
         return _is_valid(array.flatten(), arrow.value_field)
     if pa.types.is_temporal(arrow):
-        first, last = _YEARS["timestamp" if pa.types.is_timestamp(arrow) else "date32"]
-        return all(first <= end.value <= last for end in pc.min_max(array).values())
+        unit = _MICROS_A_DAY if pa.types.is_timestamp(arrow) else 1
+        return all(_FIRST_DAY <= end.value // unit <= _LAST_DAY for end in pc.min_max(array).values())
     if pa.types.is_string(arrow) or pa.types.is_decimal(arrow):
         array.validate(full=True)
     # Whether two keys are the same is for a node to say.

@@ -1,6 +1,6 @@
 """Packs the dicts whose values are already exactly their columns' types. It converts nothing and refuses nothing."""
 
-from collections.abc import Callable, Sequence
+from collections.abc import Callable, Iterator, Sequence
 from contextlib import suppress
 from datetime import date, datetime, timezone
 from decimal import Decimal
@@ -39,15 +39,19 @@ class Packer:
 
     def pack(self, values: list[Any]) -> tuple[pa.Array, list[int]]:
         """The column, and where it has a null in place of a value that is not exact. It may change `values`."""
-        if self._class is not None:
-            others: list[int] = []
-            if not set(map(type, values)) <= self._classes:
-                classes = self._classes
-                others = _blank(values, [at for at, value in enumerate(values) if type(value) not in classes])
-            with suppress(OverflowError, ValueError):
-                return pa.array(values, self._type), others
+        if self._class is None:
+            return self._pack_each(values, [])
+        others: list[int] = []
+        if strangers := set(map(type, values)) - self._classes:
+            classes = list(map(type, values))
+            others = _blank(values, [at for stranger in strangers for at in _places_of(stranger, classes)])
+        with suppress(OverflowError, ValueError):
+            return pa.array(values, self._type), others
+        if self._class is not int:
             return self._pack_each(values, others)
-        return self._pack_each(values, [])
+        bound = 1 << self._type.bit_width - 1
+        others += _blank(values, [at for at, value in enumerate(values) if value and not -bound <= value < bound])
+        return pa.array(values, self._type), others
 
     def _pack_each(self, values: list[Any], others: list[int]) -> tuple[pa.Array, list[int]]:
         others += _blank(values, [at for at, exact in enumerate(map(self._is_exact, values)) if not exact])
@@ -78,6 +82,14 @@ def pack(rows: Sequence[Any], packers: list[Packer], schema: pa.Schema) -> tuple
         columns.append(column)
         others.update(inexact)
     return pa.Table.from_arrays(columns, schema=schema), sorted(others)
+
+
+def _places_of(wanted: type, classes: list[type]) -> Iterator[int]:
+    """`index` searches several times as fast as a loop."""
+    at = -1
+    with suppress(ValueError):
+        while True:
+            yield (at := classes.index(wanted, at + 1))
 
 
 def _blank(values: list[Any], positions: list[int]) -> list[int]:

@@ -51,7 +51,11 @@ class _Loop(asyncio.SelectorEventLoop):
             except Exception as failure:
                 outcome.set_exception(failure)
 
-        threading.Thread(target=run, name="tidewater-helper", daemon=True).start()
+        try:
+            threading.Thread(target=run, name="tidewater-helper", daemon=True).start()
+        except RuntimeError:
+            # Python 3.12 starts no thread while it exits.
+            run()
         return asyncio.wrap_future(outcome, loop=self)
 
 
