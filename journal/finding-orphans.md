@@ -1,3 +1,5 @@
+Superseded by [table-folders.md](table-folders.md), for where files lie and where a sweep looks. The ledger and the trash stand.
+
 # Finding orphans by number
 
 ## The problem

@@ -32,6 +32,8 @@ Iceberg's value writers.
 
 ## Exact obsolete keys without reading
 
+Expiry has since moved to maintenance: see [history-by-time.md](history-by-time.md).
+
 History is a line. When the oldest snapshot expires, what goes with it is its manifest list and whatever its child
 replaced. An append replaces nothing, and a rewrite knows what it replaces, so it writes those keys into its own
 summary, where a new owner finds them in the metadata that it reads anyway.

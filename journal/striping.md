@@ -1,3 +1,5 @@
+Superseded by [table-folders.md](table-folders.md), for tables' files.
+
 # Striping over buckets
 
 ## The problem

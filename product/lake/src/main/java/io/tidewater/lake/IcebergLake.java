@@ -63,11 +63,6 @@ public final class IcebergLake implements Lake {
     private final Rewriter rewriter;
     private volatile RecentFiles recent = new RecentFiles(0);
 
-    public IcebergLake(
-            ObjectStore objects, Executor executor, Executor maintenance, Executor decoding, long cacheBytes) {
-        this(objects, executor, maintenance, decoding, cacheBytes, History.DEFAULT_KEEP);
-    }
-
     /**
      * No executor is ever made to wait for the store.
      *

@@ -96,7 +96,8 @@ public final class NodeServer implements AutoCloseable {
                 threads.commits(),
                 threads.maintenance(),
                 threads.decoding(),
-                settings.get(Options.METADATA_MEMORY));
+                settings.get(Options.METADATA_MEMORY),
+                settings.get(Options.HISTORY));
         lake.holdRecentFiles(settings.get(Options.METADATA_MEMORY));
         var node = new Node(
                 address,

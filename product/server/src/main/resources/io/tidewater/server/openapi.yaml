@@ -683,6 +683,7 @@ components:
         steady: {type: boolean}
         draining: {type: boolean}
         store_reachable: {type: boolean}
+        format: {type: integer, description: The newest stored format that its release knows.}
         capacity: {type: integer, format: int64}
         shards: {type: array, items: {$ref: '#/components/schemas/ShardStatus'}}
         pool: {$ref: '#/components/schemas/PoolStatus'}
