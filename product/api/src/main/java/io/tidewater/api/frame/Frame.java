@@ -17,7 +17,12 @@ public sealed interface Frame {
                         || call instanceof Call.BetweenNodes);
     }
 
-    record Request(int id, Call<?> call) implements Frame {}
+    /** {@code bytes} is its size as it came, or 0 if it was not read off a socket. */
+    record Request(int id, Call<?> call, int bytes) implements Frame {
+        public Request(int id, Call<?> call) {
+            this(id, call, 0);
+        }
+    }
 
     /** Gives a number to what a stream's appends share: all of {@code shared} but offset, sequence, cursor and rows. */
     record Bind(int stream, Call<?> shared) implements Frame {}

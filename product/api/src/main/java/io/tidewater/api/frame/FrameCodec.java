@@ -152,7 +152,7 @@ public final class FrameCodec {
     private Frame decodeCall(int id, boolean binding, byte[] body) {
         try {
             Call<?> call = callReader != null ? callReader.apply(body) : read(body, Call.class);
-            return binding ? new Frame.Bind(id, call) : new Frame.Request(id, call);
+            return binding ? new Frame.Bind(id, call) : new Frame.Request(id, call, body.length);
         } catch (TidewaterException wrong) {
             return new Frame.Invalid(id, binding, Reply.Failure.of(wrong));
         }

@@ -65,7 +65,10 @@ class FrameReaderTest {
                 read.clear();
                 FrameReader reader = feedInPieces(codec, atNode, bytesOf(codec, frames));
 
-                assertThat(read).usingRecursiveComparison().isEqualTo(frames);
+                assertThat(read)
+                        .usingRecursiveComparison()
+                        .ignoringFields("bytes")
+                        .isEqualTo(frames);
                 assertThat(reader.isMidFrame()).isFalse();
             }
         }

@@ -13,10 +13,10 @@ public record PeerLinks(Transport control, Transport data) implements Transport 
         return (isControl(calls.getFirst()) ? control : data).send(address, calls);
     }
 
-    /** Tells of the control connections, which are always open. */
     @Override
     public void watch(Watcher watcher) {
         control.watch(watcher);
+        data.watch(watcher);
     }
 
     /** The calls between nodes that are not about any one shard's tables. */

@@ -6,33 +6,80 @@ import io.tidewater.api.frame.Frame;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
+import java.util.Collections;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 
 /**
  * Passes a client's call on to its owner over a standing connection, which saves the client a handshake. It is sent
  * once and nothing is kept: whatever goes wrong, the client hears of it and decides. Thread-safe.
  */
-public record Relaying(String address, RouteFeed routes, Transport peers) {
-    public boolean isForAnother(Call<?> call) {
-        return Frame.isRelayed(call) && !ownerOf(call).equals(address);
+@SuppressWarnings("UndefinedEquals") // Futures are keys by identity.
+public final class Relaying {
+    private final String address;
+    private final RouteFeed routes;
+    private final Transport peers;
+    private final Set<String> silent = ConcurrentHashMap.newKeySet();
+    private final Map<CompletableFuture<Reply>, String> underWay = Collections.synchronizedMap(new LinkedHashMap<>());
+
+    public Relaying(String address, RouteFeed routes, Transport peers) {
+        this.address = address;
+        this.routes = routes;
+        this.peers = peers;
+        peers.watch(this::changed);
     }
 
-    /** The reply of whichever node owns the call's shard now. */
+    /** An owner that is silent here may only be cut from this node, so the client is left to try it itself. */
+    public boolean isForAnother(Call<?> call) {
+        if (!Frame.isRelayed(call)) {
+            return false;
+        }
+        String owner = ownerOf(call);
+        return !owner.equals(address) && !silent.contains(owner);
+    }
+
+    /** This node, if none is known. */
+    public String ownerOf(Call<?> call) {
+        return Objects.requireNonNullElse(routes.ownerOf(((Call.Routed<?>) call).position()), address);
+    }
+
     public CompletableFuture<Reply> passOn(Call<?> call) {
-        CompletableFuture<List<Reply>> sent = peers.send(ownerOf(call), List.of(call));
+        String owner = ownerOf(call);
+        CompletableFuture<List<Reply>> sent = peers.send(owner, List.of(call));
         CompletableFuture<Reply> reply = sent.handle((replies, thrown) -> thrown == null
                 ? replies.getFirst()
-                : Reply.Failure.of(
-                        ErrorCode.UNAVAILABLE,
-                        address + " could not pass the call on: "
-                                + TidewaterException.from(thrown).getMessage()));
-        reply.whenComplete((_, _) -> sent.cancel(false));
+                : failure(String.valueOf(TidewaterException.from(thrown).getMessage())));
+        underWay.put(reply, owner);
+        reply.whenComplete((_, _) -> {
+            underWay.remove(reply);
+            sent.cancel(false);
+        });
         return reply;
     }
 
-    private String ownerOf(Call<?> call) {
-        return Objects.requireNonNullElse(routes.ownerOf(((Call.Routed<?>) call).position()), address);
+    private void changed(String peer, Transport.Health health) {
+        if (health != Transport.Health.SILENT) {
+            silent.remove(peer);
+            return;
+        }
+        silent.add(peer);
+        Map<CompletableFuture<Reply>, String> calls;
+        synchronized (underWay) {
+            calls = new LinkedHashMap<>(underWay);
+        }
+        calls.forEach((reply, owner) -> {
+            if (owner.equals(peer)) {
+                reply.complete(failure(peer + " is silent"));
+            }
+        });
+    }
+
+    private Reply failure(String why) {
+        return Reply.Failure.of(ErrorCode.UNAVAILABLE, address + " could not pass the call on: " + why);
     }
 }

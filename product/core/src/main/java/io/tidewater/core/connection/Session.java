@@ -170,7 +170,7 @@ public final class Session {
             // A ping that was refused would make its sender think that it is cut off.
             entry = call instanceof Call.Ping
                     ? register(request.id(), budget.shareOf(this))
-                    : admit(request.id(), budget, this, call instanceof Call.Append append ? append.rows().length : 0);
+                    : admit(request.id(), budget, this, request.bytes());
         }
         begin(entry, call);
         await(entry, call, service.prepare(call).get());

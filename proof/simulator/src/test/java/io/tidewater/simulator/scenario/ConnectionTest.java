@@ -39,6 +39,23 @@ class ConnectionTest {
     }
 
     @Test
+    void aCallThatWasPassedOnGoesStraightToAnOwnerThatItsNodeIsCutFrom() {
+        story.writeTo(0, 2);
+        Machine owner = story.owner();
+        Client job = story.newClient();
+        story.cluster.network().cut(job.host().name(), owner.address());
+        story.await(job.router().ask(new Call.GetStatus()));
+        story.pass(10);
+        story.cluster.network().mend(job.host().name(), owner.address());
+        story.peersOf(owner).forEach(peer -> story.cluster.network().cut(peer.address(), owner.address()));
+
+        var seal = job.router().call(new Call.Seal(ORDERS, null, 0, false));
+
+        assertThat(story.world.runUntil(seal::isDone, Duration.ofSeconds(3))).isTrue();
+        assertThat(seal.join().generation()).isPositive();
+    }
+
+    @Test
     void lateAcknowledgementsOpenNoConnectionAndRepeatNoBatch() {
         Client.Writer writer = story.open("job");
         long opened = connectionsOpenedBy(story.client);
