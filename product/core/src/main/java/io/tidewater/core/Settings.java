@@ -7,7 +7,7 @@ import java.util.stream.Stream;
 /**
  * What an operator may tune in the protocol. None of it affects safety.
  *
- * @param workers passes that may read and encode at once, in the whole cluster
+ * @param workers passes that may read and encode at once, in the whole cluster; 0 grows with the cluster
  * @param shards how many shards a new cluster starts with; an existing cluster keeps its own
  * @param shardsPerNode shards split until there are this many for each node; 0 never splits unasked
  * @param gather the least time between a shard's log writes, unless a checkpoint or a read is waiting
@@ -45,8 +45,10 @@ public record Settings(
         Duration sweepInterval,
         Duration failureTimeout,
         boolean standby) {
+    private static final int WORKERS_OF_THREE_NODES = 64;
+
     public Settings {
-        require(workers >= 1, "workers must be at least 1");
+        require(workers >= 0, "workers must not be negative");
         require(shards >= 1 && shards <= 1000, "shards must be from 1 to 1000");
         require(shardsPerNode >= 0, "shards per node must not be negative");
         require(mergesPerVersion >= 1 && mergesPerVersion <= 100, "merges per version must be from 1 to 100");
@@ -59,6 +61,11 @@ public record Settings(
                 Stream.of(packInterval, mergeAge, retention, packRetention, sweepInterval, failureTimeout)
                         .allMatch(time -> time.toMillis() > 0),
                 "intervals must be at least 1 ms");
+    }
+
+    /** How many passes may read and encode at once in a cluster of this many nodes. */
+    public int workersAmong(int nodes) {
+        return workers > 0 ? workers : WORKERS_OF_THREE_NODES * Math.max(nodes, 3) / 3;
     }
 
     private static void require(boolean holds, String otherwise) {
@@ -77,7 +84,7 @@ public record Settings(
 
     /** Starts from the defaults. */
     public static final class Builder {
-        private int workers = 64;
+        private int workers;
         private int shards = 12;
         private int shardsPerNode = 4;
         private Duration gather = Duration.ofMillis(100);

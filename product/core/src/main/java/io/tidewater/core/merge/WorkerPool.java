@@ -130,7 +130,7 @@ public final class WorkerPool {
         this.settings = settings;
         this.loop = loop;
         this.slices = new Slices(threads, loop);
-        this.workers = settings.workers();
+        this.workers = settings.workersAmong(1);
         this.small = new Room(settings.memoryBytes() / 8 * 3);
         this.large = new Room(settings.memoryBytes() / 4);
         this.maintenance = new Room(2 * Maintainer.roundBytes(settings));
@@ -155,7 +155,7 @@ public final class WorkerPool {
 
     /** Takes the share of the node at {@code rank} among {@code nodes}. Every node keeps one worker. */
     public void share(int rank, int nodes) {
-        int share = Math.max(1, (settings.workers() + nodes - 1 - rank) / nodes);
+        int share = Math.max(1, (settings.workersAmong(nodes) + nodes - 1 - rank) / nodes);
         if (share != workers) {
             workers = share;
             dispatchSoon();

@@ -16,10 +16,10 @@ final class ProtocolOptions {
     private static final List<Tunable<?>> TUNABLES = List.of(
             tunable(
                     "workers",
-                    Kind.COUNT,
+                    Kind.COUNT_OR_ZERO,
                     Settings::workers,
                     Settings.Builder::workers,
-                    "Passes that may read and encode at once, in the whole cluster. Give every node the same number."),
+                    "Passes that may read and encode at once, in the whole cluster. Give every node the same number. 0 is 64, or 64 for every three nodes if that is more."),
             tunable(
                     "shards",
                     Kind.COUNT,

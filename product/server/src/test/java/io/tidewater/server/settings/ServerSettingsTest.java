@@ -12,6 +12,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -67,6 +68,16 @@ class ServerSettingsTest {
                 .isEqualTo(Runtime.getRuntime().maxMemory() / 32);
         assertThat(settings.get(Options.METADATA_MEMORY)).isEqualTo(1 << 20);
         assertThat(settings.get(Options.CACHE_SIZE)).isBetween(1L, dir.toFile().getTotalSpace() / 2);
+    }
+
+    @Test
+    void workersGrowWithTheClusterUnlessTheyAreSet() {
+        Settings unset = ServerSettings.resolve(Map.of(), Map.of()).protocol();
+        assertThat(Stream.of(1, 3, 30).map(unset::workersAmong)).containsExactly(64, 64, 640);
+        assertThat(ServerSettings.resolve(Map.of("workers", "64"), Map.of())
+                        .protocol()
+                        .workersAmong(30))
+                .isEqualTo(64);
     }
 
     @Test
