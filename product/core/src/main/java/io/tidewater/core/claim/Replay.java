@@ -2,6 +2,7 @@ package io.tidewater.core.claim;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Manifest;
@@ -9,6 +10,9 @@ import io.tidewater.core.manifest.Mending;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.store.ObjectStore;
+import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -19,8 +23,11 @@ import org.jspecify.annotations.Nullable;
  * trimmed hole or at a claim that landed in one, so it counts only if {@link #isOvertaken} then says no (rule R4).
  */
 public final class Replay {
-    /** How many log objects are fetched at once, which bounds the memory of a long replay. */
-    private static final int WINDOW = 128;
+    /**
+     * How many log objects are fetched ahead of the one being applied. A node that starts cold replays all its shards at
+     * once, and hundreds of reads that share its link would each need a connection, and time out together.
+     */
+    private static final int WINDOW = 24;
 
     /** Each new attempt follows a snapshot that was stored during the last, so many in a row mean a sick store. */
     private static final int MOST_ATTEMPTS = 8;
@@ -207,12 +214,13 @@ public final class Replay {
     }
 
     private CompletableFuture<Manifest> apply(ShardId shard, CompletableFuture<Manifest> start, long from, long last) {
-        long to = Math.min(last, from + WINDOW - 1);
+        Deque<CompletableFuture<?>> turns = new ArrayDeque<>(Collections.nCopies(WINDOW, Futures.done()));
         CompletableFuture<Manifest> applied = start;
-        for (long position = from; position <= to; position++) {
+        for (long position = from; position <= last; position++) {
             long at = position;
-            CompletableFuture<LogObject> fetched =
-                    fetch(Keys.log(shard, at)).thenApplyAsync(bytes -> LogObject.decode(shard, at, bytes), background);
+            CompletableFuture<LogObject> fetched = turns.remove()
+                    .thenCompose(_ -> fetch(Keys.log(shard, at)))
+                    .thenApplyAsync(bytes -> LogObject.decode(shard, at, bytes), background);
             // On whichever thread brings the later of the two, since a change of thread for each would wait for a core.
             applied = applied.thenCombine(fetched, (manifest, object) -> {
                 if (!manifest.isContinuedBy(object)) {
@@ -221,11 +229,9 @@ public final class Replay {
                 manifest.apply(object);
                 return manifest;
             });
+            turns.add(applied);
         }
-        return to >= last
-                ? applied
-                : applied.thenCompose(
-                        manifest -> apply(shard, CompletableFuture.completedFuture(manifest), to + 1, last));
+        return applied;
     }
 
     private CompletableFuture<byte[]> fetch(String key) {
