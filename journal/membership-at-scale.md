@@ -1,3 +1,5 @@
+Superseded by [one rule for placement](offered-load.md).
+
 # Membership at 300 nodes
 
 ## The problem

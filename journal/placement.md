@@ -1,3 +1,5 @@
+Superseded by [one rule for placement](offered-load.md).
+
 # Placing shards by load
 
 ## The problem

@@ -1,3 +1,5 @@
+Superseded by [one rule for placement](offered-load.md).
+
 # A slow node looked like an idle one
 
 ## The problem

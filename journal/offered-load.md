@@ -1,0 +1,55 @@
+# One rule for placement
+
+## The problem
+
+Load counted what a node had stored, so a node that was choking looked idle and was given more. Six mechanisms corrected for that:
+a measured capacity, strain, a wait for unevenness, shedding, a cold period and votes to split. Shards still changed hands 48 times in
+one run of `beside-a-backfill`, on idle cores, because the rule evened out load whether or not anybody was short of anything.
+
+## What replaced them
+
+| question | answer | why not the obvious one |
+| --- | --- | --- |
+| What is load? | Appends as they arrive, stored or not | It left the manifest. A new owner takes the figure from the last owner's status |
+| What is capacity? | A constant for each core | Measured capacity fed on itself, and measured the neighbours on the host |
+| What is evened out? | The share of the hash space, plus load above half of capacity | Below that, load delays nobody. The hash space predicts the next burst, which load does not |
+| When is a node full? | When the loop, or most of its logs, queue for 400 ms | Back pressure hides offered load too, so delay has to be its own signal |
+| What about a slow link? | A node that is full at a low load, among peers that are not, halves its capacity | The same rule then moves its shards, and there is no second way to give one up |
+
+The wait before a failing node is given shards again is still there, inside `Standing`. I found nothing simpler that keeps a crash loop
+or a slow link from drawing shards for ever.
+
+## What the closed loop showed
+
+`LoadedPlacementTest` offers real nodes an uneven load at three quarters of their capacity, and makes a node's log writes queue while it
+has more than it can carry. The rule had passed its tests on a model. With 8 nodes in the loop:
+
+| version | takeovers in the first 120 s | in the next 90 s |
+| --- | --- | --- |
+| the rule alone | 78 | 9 |
+| judge "full at a low load" by the last 5 s, and count the taker's load 10% high | 21 | 1 |
+| 5% while shards are moving and 20% once they rest, for splits too | 28 | **0** |
+
+The second row also has smaller batches, and so less noise, and takeovers include the children of splits.
+
+1. **A slow average made overload look like a bad node.** When load arrived at once, a node was full while its 30 s average was still low.
+   It halved its capacity, and sank its neighbours.
+2. **A band is not hysteresis.** Moves stop when every candidate just fails the test, so the least noise sets one off, at any width of
+   band. The test has to get stricter after it has been passed.
+
+Load that stops and starts moves nothing more, because a peak takes five minutes to fade. At three times capacity nothing moves at all.
+
+## Who watches whom
+
+With everybody pinging everybody at a fixed total rate, 30 frozen nodes of 300 took 11 s to replace. I expected to need gossip. It is not
+needed if a node's heirs are among its watchers: they notice, they act, and the new claim is the news. Nodes stand in a ring, watch six
+on each side, and inherit from the six before them. Heirs of one node then watch each other too, so they agree on the deal when several die.
+
+| 300 simulated nodes | before | now |
+| --- | --- | --- |
+| 30 frozen nodes replaced | 11 s, until one node saw all served | 1.9 s, until the last claim |
+| pings from a node at rest, each second | 150 | 140 |
+| heartbeat reads with 149 pairs cut | 1,787 | 537 |
+| until a far node lists the dead as silent | 11 s | 15 s |
+
+The last row is the price. It delays only the status: a hand-over first pings its target.
