@@ -36,6 +36,9 @@ class Packer:
             self._is_exact = lambda value: type(value) is UUID or (value is None and field.nullable)
         self._class = _CLASSES.get(field.type)
         self._classes = {self._class, type(None)} if field.nullable else {self._class}
+        if self._class is float:
+            # Arrow raises unless the double is the same number.
+            self._classes.add(int)
 
     def pack(self, values: list[Any]) -> tuple[pa.Array, list[int]]:
         """The column, and where it has a null in place of a value that is not exact. It may change `values`."""
