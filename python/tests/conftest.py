@@ -1,4 +1,4 @@
-"""Real processes, started once by `tidewater dev`."""
+"""Real processes, started by `tidewater dev` for each file, since some tests freeze or kill them."""
 
 import os
 import subprocess
@@ -19,16 +19,13 @@ class Cluster:
     urls: list[str]
 
 
-@pytest.fixture(scope="session")
+@pytest.fixture(scope="module")
 def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
-    yield from running(tmp_path_factory.mktemp("dev"))
-
-
-def running(directory: Path, *options: str) -> Iterator[Cluster]:
+    directory = tmp_path_factory.mktemp("dev")
     with pytest.MonkeyPatch.context() as patch:
         for name in [name for name in os.environ if name.startswith(("TIDEWATER_", "AWS_"))]:
             patch.delenv(name)
-        command = [str(LAUNCHER), "dev", "--dir", str(directory), "--port", "0", *options]
+        command = [str(LAUNCHER), "dev", "--dir", str(directory), "--port", "0"]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
             try:
                 assert dev.stdout and any(line.startswith("ready") for line in dev.stdout)

@@ -156,7 +156,7 @@ def table(tw: Client) -> str:
 
 def run(script: str, directory: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
     (directory / "job.py").write_text(PRELUDE + textwrap.dedent(script))
-    environment = os.environ | {"PYTHONPATH": str(Path(tidewater.__file__).parents[1])}
+    environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     command = [sys.executable, "-W", "ignore::DeprecationWarning", str(directory / "job.py"), *arguments]
     return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120, check=False)
 

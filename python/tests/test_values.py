@@ -40,7 +40,8 @@ def table(cluster: Cluster) -> str:
     """It has a column for each case."""
     name = f"values.t{uuid4().hex}"
     columns = ", ".join(["number long", *(f"{case.column} {case.type}" for case in CASES)])
-    assert post(cluster, "", json.dumps({"table": name, "columns": columns}).encode())["result"] == "table"
+    reply = post(cluster, "", json.dumps({"table": name, "columns": columns}).encode())
+    assert reply["result"] == "table", reply
     return name
 
 
