@@ -5,8 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.Tidewater;
+import io.tidewater.server.http.Connections;
+import io.tidewater.server.http.HttpListener;
+import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.InetAddress;
+import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpClient;
@@ -85,6 +89,21 @@ class TokensAndTlsTest {
     @AfterAll
     static void stop() throws IOException {
         cluster.close();
+    }
+
+    @Test
+    void aNodeThatIsStartingHangsUpWithoutAHandshake() throws Exception {
+        var tls = new PemKeyCertOptions()
+                .setCertPath(pem("CERTIFICATE", keys.getCertificate("node").getEncoded()))
+                .setKeyPath(pem(
+                        "PRIVATE KEY",
+                        keys.getKey("node", "password".toCharArray()).getEncoded()));
+        var loopback = InetAddress.getLoopbackAddress();
+        try (var listener = new HttpListener(new InetSocketAddress(loopback, 0), tls, 1, new Connections(10));
+                var socket = new Socket(loopback, listener.port())) {
+            socket.setSoTimeout(60_000);
+            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+        }
     }
 
     @Test

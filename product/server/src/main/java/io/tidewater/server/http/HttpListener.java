@@ -1,6 +1,8 @@
 package io.tidewater.server.http;
 
 import io.netty.channel.Channel;
+import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
@@ -108,11 +110,18 @@ public final class HttpListener implements AutoCloseable {
     }
 
     private void equip(Channel accepted) {
-        if (encryption != null && dispatch == null) {
-            // A refusal in words would cost a handshake, and the client would need another.
-            accepted.close();
-        } else if (encryption != null) {
-            accepted.pipeline().addFirst(encryption.newHandler());
+        if (encryption == null) {
+            return;
+        }
+        // Until the node serves, a refusal in words would cost a handshake, and the client would need another.
+        accepted.pipeline().addFirst(dispatch == null ? new HangUp() : encryption.newHandler());
+    }
+
+    /** Closes a connection as soon as it has an event loop, before anything is read. */
+    private static final class HangUp extends ChannelInboundHandlerAdapter {
+        @Override
+        public void channelActive(ChannelHandlerContext context) {
+            context.close();
         }
     }
 
