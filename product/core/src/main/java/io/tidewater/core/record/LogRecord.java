@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Merge;
@@ -87,6 +88,7 @@ public sealed interface LogRecord {
     /** One validated batch in the native encoding. Stored as an array, because nearly every record is one of these. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({"tablet", "stream", "token", "offset", "sequence", "schema_id", "cursor", "rows", "batch"})
+    @JsonDeserialize(using = AppendReader.class)
     record Append(
             TabletRef tablet,
             String stream,
