@@ -27,6 +27,14 @@ public final class BatchCodec {
     private BatchCodec() {}
 
     public static byte[] encode(RowBatch batch) {
+        ByteBuffer encoded = BatchEncoder.encode(batch);
+        byte[] bytes = new byte[encoded.remaining()];
+        encoded.get(bytes);
+        return bytes;
+    }
+
+    /** The same bytes, in an array that may be longer, which saves copying them. */
+    public static ByteBuffer encodeToBuffer(RowBatch batch) {
         return BatchEncoder.encode(batch);
     }
 

@@ -1,6 +1,7 @@
 package io.tidewater.api.rows;
 
 import io.tidewater.api.schema.Field;
+import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 
@@ -13,11 +14,11 @@ final class BatchEncoder {
         out = new byte[capacity];
     }
 
-    static byte[] encode(RowBatch batch) {
+    static ByteBuffer encode(RowBatch batch) {
         BatchEncoder encoder = new BatchEncoder(Math.toIntExact(batch.sizeBytes() + 8));
         encoder.writeVarint(batch.rowCount());
         encoder.writeAll(batch.schema().fields(), batch.columns(), false);
-        return Arrays.copyOf(encoder.out, encoder.position);
+        return ByteBuffer.wrap(encoder.out, 0, encoder.position);
     }
 
     private void writeAll(List<Field> fields, List<Column> columns, boolean parentHasNulls) {

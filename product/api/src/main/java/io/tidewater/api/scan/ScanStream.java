@@ -58,7 +58,7 @@ public final class ScanStream {
         }
 
         public void write(RowBatch batch) throws IOException {
-            frame(BATCH, BatchCodec.encode(batch));
+            frame(BATCH, BatchCodec.encodeToBuffer(batch));
             rows += batch.rowCount();
         }
 
@@ -76,11 +76,15 @@ public final class ScanStream {
         }
 
         private void frame(byte kind, byte[] payload) throws IOException {
+            frame(kind, ByteBuffer.wrap(payload));
+        }
+
+        private void frame(byte kind, ByteBuffer payload) throws IOException {
             out.write(ByteBuffer.allocate(1 + Integer.BYTES)
                     .put(kind)
-                    .putInt(payload.length)
+                    .putInt(payload.limit())
                     .array());
-            out.write(payload);
+            out.write(payload.array(), payload.arrayOffset(), payload.limit());
         }
     }
 

@@ -98,6 +98,11 @@ final class Dispatcher implements Transport.Watcher {
                 && (pending.target == null || pending.misdirected || nodes.isTroubled(pending.target));
     }
 
+    @Nullable
+    String knownOwnerOf(long position) {
+        return table.ownerOf(position);
+    }
+
     private @Nullable String ownerOf(Pending pending) {
         return pending.position == Pending.ANYWHERE ? null : table.ownerOf(pending.position);
     }

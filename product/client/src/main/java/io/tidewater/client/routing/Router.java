@@ -58,6 +58,11 @@ public final class Router implements Caller, AutoCloseable {
         });
     }
 
+    /** The owner by the routes that nodes have already sent, if they name one. Call it on the scheduler. */
+    public @Nullable String knownOwnerOf(long position) {
+        return dispatcher.knownOwnerOf(position);
+    }
+
     /** Takes in routes that were learned in some other way. */
     public void learn(Reply.Routes routes) {
         scheduler.execute(() -> dispatcher.learned(null, routes));

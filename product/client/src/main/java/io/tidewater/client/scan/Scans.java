@@ -52,18 +52,22 @@ public final class Scans {
     private CompletableFuture<Download> open(TableName table, ScanRequest request, String query) {
         var opened = new CompletableFuture<Download>();
         String path = "/v1/tables/" + URLEncoder.encode(table.toString(), StandardCharsets.UTF_8) + "/scan" + query;
-        attempt(table, path, request, 0, opened);
+        scheduler.execute(() -> attempt(table, path, request, 0, opened));
         return opened;
     }
 
     private void attempt(
             TableName table, String path, ScanRequest request, int failures, CompletableFuture<Download> opened) {
-        router.ask(ROUTES).whenComplete((routes, unreachable) -> {
+        String known = failures == 0 ? router.knownOwnerOf(HashSpace.positionOf(table, 0)) : null;
+        CompletableFuture<@Nullable String> chosen = known != null
+                ? CompletableFuture.completedFuture(known)
+                : router.ask(ROUTES).thenApply(routes -> choose(table, routes, failures));
+        chosen.whenComplete((address, unreachable) -> {
             if (unreachable != null) {
                 opened.completeExceptionally(TidewaterException.from(unreachable));
                 return;
             }
-            start(path, request, choose(table, routes, failures), opened).exceptionally(thrown -> {
+            start(path, request, address, opened).exceptionally(thrown -> {
                 TidewaterException refusal = TidewaterException.from(thrown);
                 if (refusal.code().retryable() && !opened.isDone()) {
                     Duration pause = Backoff.RETRY.after(failures + 1, scheduler.random());

@@ -140,6 +140,6 @@ final class Assembler {
             value += nulls != null && nulls[slot] ? 0 : 1;
             offsets[slot + 1] = values.offsets()[value];
         }
-        return new Column.Bytes(offsets, Arrays.copyOf(values.data(), offsets[slots.count]), nulls);
+        return new Column.Bytes(offsets, values.takeData(), nulls);
     }
 }

@@ -9,7 +9,7 @@ import java.util.Arrays;
 final class DenseValues {
     private long[] numbers = {};
     private int[] offsets = {0};
-    private final ByteSink data = new ByteSink(0);
+    private byte[] data = {};
     private int size;
 
     int size() {
@@ -26,12 +26,19 @@ final class DenseValues {
     }
 
     byte[] data() {
-        return data.array();
+        return data;
+    }
+
+    /** Hands {@link #data} over, and forgets the values. */
+    byte[] takeData() {
+        byte[] taken = data;
+        data = new byte[0];
+        size = 0;
+        return taken;
     }
 
     void clear() {
         size = 0;
-        data.truncate(0);
     }
 
     /** Makes room for {@code count} more numbers, which the caller fills, and returns where they start. */
@@ -49,16 +56,28 @@ final class DenseValues {
         numbers[at] = value;
     }
 
-    void addBytes(byte[] source, int offset, int length) {
-        if (length > Limits.MAX_FILE_BATCH_BYTES - data.size()) {
+    /** Makes room for {@code count} more byte strings of so many bytes in all. Told beforehand, it allocates only once. */
+    void reserveBytes(int count, long bytes) {
+        long end = offsets[size] + bytes;
+        if (bytes < 0 || end > Limits.MAX_FILE_BATCH_BYTES) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED,
                     "a column decodes to over " + (Limits.MAX_FILE_BATCH_BYTES >> 20) + " MiB in one batch");
         }
-        if (size + 1 == offsets.length) {
-            offsets = Arrays.copyOf(offsets, Math.max(256, 2 * offsets.length));
+        if (size + count >= offsets.length) {
+            offsets = Arrays.copyOf(offsets, Math.max(size + count + 1, 2 * offsets.length));
         }
-        data.write(source, offset, length);
-        offsets[++size] = data.size();
+        if (end > data.length) {
+            data = Arrays.copyOf(data, (int) Math.max(end, 2L * data.length));
+        }
+    }
+
+    void addBytes(byte[] source, int offset, int length) {
+        int at = offsets[size];
+        if (length > data.length - at || size + 1 == offsets.length) {
+            reserveBytes(1, length);
+        }
+        System.arraycopy(source, offset, data, at, length);
+        offsets[++size] = at + length;
     }
 }

@@ -51,6 +51,12 @@ interface ValueDecoder {
                     }
                 }
                 case BYTE_ARRAY -> {
+                    int end = at;
+                    for (int i = 0; i < count; i++) {
+                        int length = LittleEndian.getInt(page, end);
+                        end = Objects.checkFromIndexSize(end + Integer.BYTES, length, page.length) + length;
+                    }
+                    out.reserveBytes(count, end - at - (long) count * Integer.BYTES);
                     for (int i = 0; i < count; i++) {
                         int length = LittleEndian.getInt(page, at);
                         out.addBytes(page, at + Integer.BYTES, length);
@@ -59,6 +65,7 @@ interface ValueDecoder {
                 }
                 case FIXED_LEN_BYTE_ARRAY, INT96 -> {
                     int width = Leaf.widthOf(element);
+                    out.reserveBytes(count, Math.min((long) count * width, page.length));
                     for (int i = 0; i < count; i++, at += width) {
                         out.addBytes(page, at, width);
                     }
@@ -78,6 +85,11 @@ interface ValueDecoder {
             }
             if (holdsBytes(element.type)) {
                 int[] offsets = dictionary.offsets();
+                long bytes = 0;
+                for (int index : indexes) {
+                    bytes += offsets[index + 1] - offsets[index];
+                }
+                out.reserveBytes(count, bytes);
                 for (int index : indexes) {
                     out.addBytes(dictionary.data(), offsets[index], offsets[index + 1] - offsets[index]);
                 }
