@@ -203,9 +203,10 @@ public final class IcebergLake implements Lake {
         return versions.fetchJson(metadataKey);
     }
 
-    /** The same with every snapshot that is kept, of which the file holds only the newest. */
-    public CompletableFuture<byte[]> metadataWithHistory(String metadataKey) {
-        return metadataJson(metadataKey).thenComposeAsync(stored -> wholeHistory.of(metadataKey, stored), decoding);
+    /** That file's JSON as {@link WholeHistory#of} gives it. The file holds only the newest snapshots. */
+    public CompletableFuture<List<byte[]>> withHistory(
+            String metadataKey, byte[] stored, boolean older, boolean onlyCurrent) {
+        return wholeHistory.of(Metadata.parse(metadataKey, stored), older, onlyCurrent);
     }
 
     /**

@@ -95,14 +95,13 @@ final class LakeBenchmark {
                 sums[1] += table.store.objects.get(table.base.metadataKey()).length;
                 table.maintain();
             });
-            String key = table.base.metadataKey();
             System.out.printf(
                     "hour %d: commit %d us, metadata file %,d B; from the catalog %,d B in %.0f ms; %,d objects%n",
                     hour,
                     sums[0] / 3_600_000,
                     sums[1] / 3600,
-                    table.lake.metadataWithHistory(key).join().length,
-                    bestCpuMicros(() -> table.lake.metadataWithHistory(key).join()) / 1000,
+                    table.served().length,
+                    bestCpuMicros(() -> table.served()) / 1000,
                     table.store.objects.size());
         }
     }

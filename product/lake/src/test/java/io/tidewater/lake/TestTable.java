@@ -21,6 +21,7 @@ import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.scan.Allowance;
 import io.tidewater.lake.scan.TableScan;
+import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -217,7 +218,15 @@ final class TestTable {
     }
 
     StockReader stock() {
-        return new StockReader(store, base.metadataKey(), Futures.await(lake.metadataWithHistory(base.metadataKey())));
+        return new StockReader(store, base.metadataKey(), served());
+    }
+
+    /** The current version as the catalog gives it. */
+    byte[] served() {
+        var json = new ByteArrayOutputStream();
+        Futures.await(lake.withHistory(base.metadataKey(), store.objects.get(base.metadataKey()), true, false))
+                .forEach(json::writeBytes);
+        return json.toByteArray();
     }
 
     /** The stored keys that a stock reader can be led to. */

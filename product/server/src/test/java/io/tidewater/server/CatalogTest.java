@@ -101,6 +101,23 @@ class CatalogTest {
     }
 
     @Test
+    void aHistoryTooLongForOneChunkComesWhole() {
+        int commits = 640;
+        http.createTable("long.t");
+        for (int offset = 0; offset < commits; offset++) {
+            http.append("long.t", "s", offset, offset + 1);
+            http.post("/v1/tables/long.t/checkpoint", "").ok();
+        }
+
+        String answer = http.get(ROOT + "/namespaces/long/tables/t").text();
+
+        assertThat(answer.length()).isGreaterThan(256 << 10);
+        assertThat(LoadTableResponseParser.fromJson(answer).tableMetadata().snapshots())
+                .filteredOn(snapshot -> snapshot.operation().equals("append"))
+                .hasSize(commits);
+    }
+
+    @Test
     void listingsComeWholeUnlessAPageTokenIsGiven() {
         Stream.of("a", "b", "c").forEach(name -> http.createTable("listed." + name));
         http.createTable("listed2.a");

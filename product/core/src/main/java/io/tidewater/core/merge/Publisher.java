@@ -37,6 +37,9 @@ public final class Publisher {
     /** Past this a look-up gets the last version, as it would from a table whose commits are slow. */
     private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(3);
 
+    /** Every snapshot of the shard describes each waiting file. Beside more than these, a version adds little to the bill. */
+    private static final int MOST_WAITING_FILES = 32;
+
     /** One table's commits in progress. */
     private static final class Line {
         final TreeMap<Merge, Merge> offered =
@@ -101,7 +104,7 @@ public final class Publisher {
 
     /** Whether merges of this tablet are on their way to the base table, or should be. */
     boolean owesVersion(Tablet tablet) {
-        return lines.containsKey(tablet) || isDue(tablet, 0);
+        return lines.containsKey(tablet) || isDue(tablet, tablet.generations().merges());
     }
 
     private ShardLog.Pace paceOf(Tablet tablet) {
@@ -112,17 +115,17 @@ public final class Publisher {
 
     /** Called when the home has a new merge, or a new owner. */
     void publishIfDue(Tablet home) {
-        if (isDue(home, 0)) {
+        if (isDue(home, home.generations().merges())) {
             publishMerged(home);
         }
     }
 
     /** A look-up at the home cannot know of other tablets' merges, so only a table of one tablet waits. */
-    private boolean isDue(Tablet home, int moreMerges) {
+    private boolean isDue(Tablet home, List<Merge> merges) {
         return home.definition().tablets() > 1
                 || wanted.getOrDefault(home, 0L) > home.generations().retiredThrough()
-                || home.generations().merges().size() + moreMerges
-                        >= tenure.settings().mergesPerVersion();
+                || merges.size() >= tenure.settings().mergesPerVersion()
+                || merges.stream().mapToInt(merge -> merge.files().size()).sum() > MOST_WAITING_FILES;
     }
 
     /** Takes another tablet's committed merges, and completes once they are published or the table is dropped. */
@@ -177,11 +180,11 @@ public final class Publisher {
      */
     CompletableFuture<Void> commitMerge(
             Tablet tablet, LogRecord.Merged record, CompletableFuture<Void> stored, Due due) {
-        if (!tablet.isHome() || lines.containsKey(tablet) || !isDue(tablet, 1)) {
-            return stored.thenCompose(_ -> tenure.log().commit(record, paceOf(tablet)));
-        }
         var merges = new ArrayList<>(tablet.generations().merges());
         merges.add(record.merge());
+        if (!tablet.isHome() || lines.containsKey(tablet) || !isDue(tablet, merges)) {
+            return stored.thenCompose(_ -> tenure.log().commit(record, paceOf(tablet)));
+        }
         return inTurn(
                 tablet,
                 () -> tenure.uploads()

@@ -1,5 +1,7 @@
 package io.tidewater.lake.history;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.github.benmanes.caffeine.cache.AsyncLoadingCache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.api.error.ErrorCode;
@@ -9,47 +11,76 @@ import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.object.LakeStore;
+import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
-/** A version of a table with every snapshot that is kept, as the catalog serves it. Thread-safe. */
+/**
+ * A version of a table with every snapshot that is kept, as the catalog serves it. That can be over 10 MB of JSON, so it
+ * is given in parts which all its readers, and those of later versions, share. Thread-safe.
+ */
 public final class WholeHistory {
-    private static final int HEAP_BYTES_PER_SNAPSHOT = 800;
+    /** Some snapshots as JSON: the first apart, and then the rest of each array, with a comma before each item. */
+    private record Run(Snapshot first, byte[] laterSnapshots, byte[] laterLog) {
+        static Run of(List<Snapshot> snapshots) {
+            var later = new ByteArrayOutputStream();
+            var log = new ByteArrayOutputStream();
+            for (Snapshot snapshot : snapshots.subList(1, snapshots.size())) {
+                later.write(',');
+                later.writeBytes(Metadata.toJson(snapshot));
+                log.write(',');
+                log.writeBytes(Metadata.toJson(snapshot.logEntry()));
+            }
+            return new Run(snapshots.getFirst(), later.toByteArray(), log.toByteArray());
+        }
+    }
 
-    private final Executor executor;
-    private final AsyncLoadingCache<String, List<Snapshot>> segments;
+    private final AsyncLoadingCache<String, Run> segments;
 
     public WholeHistory(LakeStore store, Executor executor, long cacheBytes) {
-        this.executor = executor;
         this.segments = Caffeine.newBuilder()
                 .executor(Runnable::run)
                 .maximumWeight(cacheBytes)
-                .weigher((String _, List<Snapshot> snapshots) -> snapshots.size() * HEAP_BYTES_PER_SNAPSHOT)
+                .weigher((String _, Run run) -> 1000 + run.laterSnapshots.length + run.laterLog.length)
                 .expireAfterAccess(Duration.ofMinutes(15))
                 .buildAsync((key, _) -> store.fetch(key)
-                        .thenApplyAsync(json -> Segment.parse(key, json).snapshots(), executor));
+                        .thenApplyAsync(json -> Run.of(Segment.parse(key, json).snapshots()), executor));
     }
 
-    /** The history starts after the last damaged segment, if there is one, so that the rows can still be read. */
-    public CompletableFuture<byte[]> of(String metadataKey, byte[] stored) {
-        Metadata table = Metadata.parse(metadataKey, stored);
-        if (table.snapshots().isEmpty() || table.snapshots().getFirst().parentSnapshotId() == null) {
-            return CompletableFuture.completedFuture(stored);
+    /**
+     * The history starts after the last damaged segment, if there is one, so that the rows can still be read.
+     *
+     * @param older whether to read the segments at all
+     * @param onlyCurrent leaves out the other snapshots. The log stays whole, for readers that fetch them later
+     */
+    public CompletableFuture<List<byte[]>> of(Metadata table, boolean older, boolean onlyCurrent) {
+        if (table.snapshots().isEmpty()) {
+            return CompletableFuture.completedFuture(List.of(table.toJson()));
         }
-        return Futures.all(SegmentRef.allIn(table).stream().map(this::fetch).toList())
-                .thenApplyAsync(older -> join(older, table), executor);
+        Run newest = Run.of(table.snapshots());
+        List<SegmentRef> wanted = older ? SegmentRef.allIn(table) : List.of();
+        return Futures.all(wanted.stream().map(this::fetch).toList()).thenApply(found -> {
+            var runs = new ArrayList<Run>();
+            found.forEach(run -> run.ifPresentOrElse(runs::add, runs::clear));
+            runs.add(newest);
+            return join(
+                    table,
+                    runs,
+                    onlyCurrent ? List.of(Run.of(List.of(table.snapshots().getLast()))) : marked(runs));
+        });
     }
 
-    private CompletableFuture<List<Snapshot>> fetch(SegmentRef segment) {
-        return segments.get(segment.key()).exceptionally(failure -> {
+    private CompletableFuture<Optional<Run>> fetch(SegmentRef segment) {
+        return segments.get(segment.key()).thenApply(Optional::of).exceptionally(failure -> {
             TidewaterException cause = TidewaterException.from(failure);
             if (cause.code() != ErrorCode.CORRUPT) {
                 throw cause;
             }
-            return List.of();
+            return Optional.empty();
         });
     }
 
@@ -57,14 +88,38 @@ public final class WholeHistory {
      * Spark starts a new stream at the oldest snapshot, and reads only what that one added. Where earlier ones have
      * expired it would miss their rows in silence, but it refuses to stream an overwrite.
      */
-    private static byte[] join(List<List<Snapshot>> older, Metadata table) {
-        var all = new ArrayList<Snapshot>();
-        older.subList(older.lastIndexOf(List.<Snapshot>of()) + 1, older.size()).forEach(all::addAll);
-        all.addAll(table.snapshots());
-        Snapshot oldest = all.getFirst();
-        if (oldest.parentSnapshotId() != null) {
-            all.set(0, oldest.with(Summary.of(oldest).asOverwrite()));
+    private static List<Run> marked(List<Run> runs) {
+        Run oldest = runs.getFirst();
+        var all = new ArrayList<>(runs);
+        if (oldest.first.parentSnapshotId() != null) {
+            all.set(
+                    0,
+                    new Run(
+                            oldest.first.with(Summary.of(oldest.first).asOverwrite()),
+                            oldest.laterSnapshots,
+                            oldest.laterLog));
         }
-        return Metadata.toJson(table.withSnapshots(all).with(table.location(), SegmentRef.listedIn(table, List.of())));
+        return all;
+    }
+
+    private static List<byte[]> join(Metadata table, List<Run> logged, List<Run> listed) {
+        var parts = new ArrayList<byte[]>();
+        String before = "{\"snapshots\":[";
+        for (Run run : listed) {
+            parts.addAll(List.of(before.getBytes(UTF_8), Metadata.toJson(run.first), run.laterSnapshots));
+            before = ",";
+        }
+        before = "],\"snapshot-log\":[";
+        for (Run run : logged) {
+            parts.addAll(List.of(before.getBytes(UTF_8), Metadata.toJson(run.first.logEntry()), run.laterLog));
+            before = ",";
+        }
+        parts.add("]".getBytes(UTF_8));
+        byte[] rest = table.with(table.location(), SegmentRef.listedIn(table, List.of()))
+                .toJsonWithoutSnapshots();
+        // Its fields carry on the object that is already open.
+        rest[0] = ',';
+        parts.add(rest);
+        return parts;
     }
 }

@@ -1,10 +1,13 @@
 package io.tidewater.lake.iceberg;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
 import com.fasterxml.jackson.databind.json.JsonMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -95,23 +98,12 @@ public record Metadata(
             allSchemas.add(tree(SchemaParser.toJson(schema)));
             highestColumnId = Math.max(highestColumnId, schema.highestFieldId());
         }
-        var log = logOf(retained);
+        var log = retained.stream().map(Snapshot::logEntry).toList();
         var specs = new ArrayList<>(partitionSpecs);
         if (manifests.stream().anyMatch(manifest -> manifest.partitionSpecId() == specs.size())) {
             specs.add(tree(PartitionSpecParser.toJson(DisputedPartitions.specOf(parseSpec(), specs.size()))));
         }
         return with(allSchemas, specs, highestColumnId, retained, log, timestampMs);
-    }
-
-    /** The same version with only its current snapshot. The log stays whole, for readers that fetch the rest later. */
-    public Metadata withOnlyCurrentSnapshot() {
-        List<Snapshot> current = snapshots.isEmpty() ? snapshots : List.of(snapshots.getLast());
-        return with(schemas, partitionSpecs, lastColumnId, current, snapshotLog, lastUpdatedMs);
-    }
-
-    /** The same version with snapshots that end in its current one. */
-    public Metadata withSnapshots(List<Snapshot> all) {
-        return with(schemas, partitionSpecs, lastColumnId, all, logOf(all), lastUpdatedMs);
     }
 
     public Metadata with(String otherLocation, Map<String, String> otherProperties) {
@@ -135,12 +127,6 @@ public record Metadata(
                 snapshots,
                 snapshotLog,
                 metadataLog);
-    }
-
-    private static List<LogEntry> logOf(List<Snapshot> snapshots) {
-        return snapshots.stream()
-                .map(snapshot -> new LogEntry(snapshot.timestampMs(), snapshot.snapshotId()))
-                .toList();
     }
 
     private Metadata with(
@@ -184,6 +170,11 @@ public record Metadata(
 
     public byte[] toJson() {
         return toJson(this);
+    }
+
+    public byte[] toJsonWithoutSnapshots() {
+        ObjectNode fields = JSON.valueToTree(this);
+        return fields.without(List.of("snapshots", "snapshot-log")).toString().getBytes(UTF_8);
     }
 
     /** Any record, spelt as Iceberg spells its metadata. */

@@ -16,4 +16,8 @@ public record Snapshot(
         return new Snapshot(
                 sequenceNumber, snapshotId, parentSnapshotId, timestampMs, other.entries(), manifestList, schemaId);
     }
+
+    public Metadata.LogEntry logEntry() {
+        return new Metadata.LogEntry(timestampMs, snapshotId);
+    }
 }

@@ -2,26 +2,30 @@ package io.tidewater.server.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import com.fasterxml.jackson.databind.util.RawValue;
+import com.fasterxml.jackson.databind.node.TextNode;
 import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.lake.IcebergLake;
-import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
+import io.tidewater.server.http.ResponseStream;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.PinnedVersions.Name;
 import io.tidewater.store.MissingObjectException;
 import io.tidewater.store.ObjectStore;
-import java.util.Map;
+import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
 
 /** Finds the version of a base table that a name in the catalog stands for. */
 final class LookUps {
+    private static final int LARGEST_WHOLE_ANSWER = 256 << 10;
+
     private final ClientLogic client;
     private final IcebergLake lake;
     private final ObjectStore store;
@@ -39,7 +43,7 @@ final class LookUps {
         Name name = nameIn(exchange.parameters());
         if (name.pin() != null) {
             var version = pinned.fetch(exchange, name.table(), name.pin());
-            return loaded(exchange, version.base().metadataKey(), version.metadataJson());
+            return loaded(exchange, version.base().metadataKey(), version.metadataJson(), false);
         }
         Optional<String> missing = Optional.empty();
         while (true) {
@@ -49,7 +53,9 @@ final class LookUps {
                             .receipt();
             String key = PinnedName.metadataKey(receipt);
             try {
-                return loaded(exchange, key, exchange.await(lake.metadataWithHistory(key)));
+                // A copy, because other readers may share the cached future, and this one's leaving cancels it.
+                return loaded(
+                        exchange, key, exchange.await(lake.metadataJson(key).copy()), true);
             } catch (TidewaterException e) {
                 // A version may expire while a node stands still. It is lost only if the table still names it.
                 Optional<String> missed = MissingObjectException.keyBehind(e);
@@ -71,16 +77,35 @@ final class LookUps {
         return Answer.NO_CONTENT;
     }
 
-    private Answer loaded(Exchange exchange, String key, byte[] stored) {
-        byte[] metadata = switch (exchange.parameters().text("snapshots").orElse("all")) {
-            case "all" -> stored;
-            case "refs" -> Metadata.parse(key, stored).withOnlyCurrentSnapshot().toJson();
+    private Answer loaded(Exchange exchange, String key, byte[] stored, boolean withHistory) {
+        boolean onlyCurrent = switch (exchange.parameters().text("snapshots").orElse("all")) {
+            case "all" -> false;
+            case "refs" -> true;
             default -> throw new TidewaterException(ErrorCode.BAD_REQUEST, "snapshots must be all or refs");
         };
-        return Answer.json(Map.of(
-                "metadata-location", store.locationOf(key),
-                "metadata", new RawValue(new String(metadata, UTF_8)),
-                "config", Map.of()));
+        String head =
+                "{\"metadata-location\":" + TextNode.valueOf(store.locationOf(key)) + ",\"config\":{},\"metadata\":";
+        var parts = new ArrayList<>(List.of(head.getBytes(UTF_8)));
+        parts.addAll(exchange.await(lake.withHistory(key, stored, withHistory, onlyCurrent)));
+        parts.add(new byte[] {'}'});
+        return answerOf(exchange, parts);
+    }
+
+    /** A long history goes out as the reader takes it, so that many readers of it cost little memory. */
+    private static Answer answerOf(Exchange exchange, List<byte[]> parts) {
+        if (parts.stream().mapToLong(part -> part.length).sum() <= LARGEST_WHOLE_ANSWER) {
+            var whole = new ByteArrayOutputStream();
+            parts.forEach(whole::writeBytes);
+            return new Answer(200, Answer.JSON, whole.toByteArray());
+        }
+        ResponseStream out = exchange.stream(Answer.JSON);
+        for (byte[] part : parts) {
+            out.write(part, 0, part.length);
+            while (!out.sendForAMoment()) {
+                exchange.checkConnected();
+            }
+        }
+        return out.end();
     }
 
     /** Engines probe for names such as {@code web.clicks.snapshots}, and go on only after "no such table". */
