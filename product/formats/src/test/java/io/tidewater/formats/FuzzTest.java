@@ -79,6 +79,18 @@ class FuzzTest {
     }
 
     @Test
+    void rowsToConvert() throws IOException {
+        String tagged = """
+                [{"id": 1, "at": ["timestamptz", "2024-01-31T10:00:00+02:00"], "tags": ["list", "a", null, 2.5]},
+                 {"ID": ["decimal", "2"], "point": ["map", "x", true], "url": ["binary", "AP8="]}, {"id": NaN}]
+                """;
+        fuzz(tagged.getBytes(UTF_8), input -> RowConverterTest.convert(ArrowTest.CLICKS, true, true, input));
+        fuzz(
+                Inputs.arrowFixture("pyarrow-narrow.arrows"),
+                input -> RowConverterTest.convert(ArrowTest.CLICKS, false, true, input));
+    }
+
+    @Test
     void filters() throws IOException {
         String filter = "not (i between -1.5 and 2e3 or wide in (1, -0.5)) and \"a;b,c\" >= 'é''' and tags is not null"
                 + " or bin = x'00ff' or tz < timestamp '2024-01-31 10:00+02:00' or b or f <> 'NaN'";
