@@ -14,6 +14,7 @@ from every_type import ROWS, SCHEMA
 import tidewater
 from tidewater import Client, TidewaterError
 from tidewater._cluster import RouteTable
+from tidewater._http import Http, WebSocket
 from tidewater._protocol import position_of
 
 IDS = pa.schema({"id": "int64"})
@@ -151,6 +152,43 @@ def test_the_shared_client_works_in_forked_workers(tw: Client) -> None:
         workers.map(append_one, [1, 2])
 
     assert ids_in(tidewater.scan("py.forks")) == [0, 1, 2]
+
+
+def test_a_checkpoint_of_tablets_on_every_node_needs_one_connection(
+    tw: Client, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    tw.create_table("py.spread", IDS, tablets=8)
+    for number in range(8):
+        with tw.stream("py.spread", f"job-{number}") as stream:
+            stream.append([{"id": number}])
+    dialled, dial = list[str](), Http.dial
+
+    async def counted(http: Http, address: str) -> WebSocket:
+        dialled.append(address)
+        return await dial(http, address)
+
+    monkeypatch.setattr(Http, "dial", counted)
+    with tidewater.connect() as job:
+        receipt = job.checkpoint("py.spread")
+
+        assert len(dialled) == 1
+        assert ids_in(receipt) == list(range(8))
+
+
+def test_a_scan_carries_on_when_its_node_is_killed(tw: Client, cluster: Cluster) -> None:
+    rows = pa.table({"id": range(400_000), "text": pa.repeat("x" * 200, 400_000)})
+    tw.create_table("py.moving", rows.schema)
+    with tw.stream("py.moving", "job") as stream:
+        stream.append(rows[1000:])
+        stream.flush()
+        tw.checkpoint("py.moving")
+        stream.append(rows[:1000])
+
+    batches = iter(tw.scan("py.moving"))
+    first = next(batches)
+    os.kill(pid_of_owner(cluster, tw, "py.moving"), signal.SIGKILL)
+
+    assert pa.Table.from_batches([first, *batches]).sort_by("id") == rows
 
 
 @pytest.mark.parametrize("fault", [signal.SIGSTOP, signal.SIGKILL], ids=["frozen", "killed"])
