@@ -28,15 +28,18 @@ history in time. Without that second limit a quiet table's one segment would gro
 
 `LakeBenchmark busy`, a commit a second, thread CPU on a busy shared machine:
 
-| hour | commit | metadata file | the catalog's answer | putting it together | the table's objects |
-| --- | --- | --- | --- | --- | --- |
-| 2 | 167 µs | 7.7 kB | 3.1 MB | 17 ms | 23,771 |
-| 7 | 144 µs | 8.6 kB | 10.8 MB | 37 ms | 83,185 |
-| 9 | 105 µs | 8.8 kB | 11.1 MB | 27 ms | 85,820 |
+| hour | commit | metadata file | the catalog's answer | the table's objects |
+| --- | --- | --- | --- | --- |
+| 2 | 167 µs | 7.7 kB | 3.1 MB | 23,771 |
+| 7 | 144 µs | 8.6 kB | 10.8 MB | 83,185 |
+| 9 | 105 µs | 8.8 kB | 11.1 MB | 85,820 |
 
 The benchmark's keys are short, and real ones add about a quarter. The price is paid by whoever loads such a table by its plain
 name, and in storage: files that compaction has replaced now stay for seven hours and not one. The cap of 30,000 snapshots
 bounds both. A consumer that it cuts off fails, and misses nothing in silence.
+
+The catalog at first built each answer whole: 30 ms and, by arithmetic, 50 MB for every load, so a few hundred readers of one busy table
+could have filled a heap. It now keeps each segment as finished JSON, which all readers share, and sends it as they take it.
 
 ## A new stream, once something has expired
 

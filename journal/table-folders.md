@@ -24,7 +24,7 @@ table. And a burst could use only as many buckets as the cluster had first shard
 | Stored in the table, and changed by a record | 30,000 records, and a message to every tablet, for each added bucket |
 | **A consistent hash of the table over the buckets in use** | Built. Nothing is stored, and nodes need not agree |
 
-The price is that a table which moves has files in two buckets, and ClickHouse reads only one. Copying them would cost as much as
+The price is that a table which moves has files in two buckets, and ClickHouse reads only one: version 26.7 read new tables, and gave a 404 for moved ones. Copying them would cost as much as
 the tables are large.
 
 Logs stay in the cluster's first buckets. Moving a log would need a fence in two buckets at once, and one bucket has room for the

@@ -34,4 +34,4 @@ Three nodes of the first release on two buckets, with split shards, under append
 | Kill two and freeze the third; start two new nodes | They upgraded the bucket and took every shard |
 | Wake the frozen one | It logged that it could not take any shard |
 | Start an old node | It exited: "object cluster has format version 2" |
-| Read every table, and `verify` | Every row once; no fault, orphan or stray |
+| Read every table, and `verify` | All 513,150 rows once, no error in the client; no fault, orphan or stray |
