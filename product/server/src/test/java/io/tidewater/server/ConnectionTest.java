@@ -20,6 +20,7 @@ import java.net.URI;
 import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
@@ -65,7 +66,7 @@ class ConnectionTest {
             assertThat(job.next()).isEqualTo(new Frame.Answer(7, new Reply.Appended(3)));
 
             job.sendRaw(3, 8, "short");
-            job.ended.join();
+            assertThat(job.ended).succeedsWithin(Duration.ofMinutes(1));
         }
         assertThat(http.count("web.by_hand")).isEqualTo(3);
     }

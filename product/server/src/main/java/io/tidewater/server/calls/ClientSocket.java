@@ -2,6 +2,8 @@ package io.tidewater.server.calls;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.tidewater.api.frame.Frame;
 import io.tidewater.api.frame.FrameCodec;
 import io.tidewater.api.frame.FrameReader;
@@ -52,6 +54,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
         } catch (RuntimeException noFrames) {
             LoggerFactory.getLogger(ClientSocket.class).debug("A connection broke the protocol", noFrames);
             session().closed();
+            context().writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.PROTOCOL_ERROR));
             close();
         }
         session().endRead(reader.isMidFrame());

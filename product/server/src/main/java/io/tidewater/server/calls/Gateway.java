@@ -19,9 +19,7 @@ import java.util.function.Supplier;
 public final class Gateway {
     private final Node node;
     private final Latencies latencies;
-    private final SharedDescribes forwarded = new SharedDescribes();
-    private final SharedDescribes relayed = new SharedDescribes();
-    private final SharedDescribes local = new SharedDescribes();
+    private final SharedDescribes describes = new SharedDescribes();
     private final Executor conversions;
 
     public Gateway(Node node, Latencies latencies, Executor conversions) {
@@ -40,7 +38,8 @@ public final class Gateway {
                         grant,
                         () -> isPartialListing(call, grant)
                                 ? list(call)
-                                : typed(forwarded.send(call, () -> Forwarding.send(node.caller(), call))));
+                                : typed(describes.send(
+                                        call, node.caller(), () -> Forwarding.send(node.caller(), call))));
             }
 
             private <R extends Reply> CompletableFuture<R> list(Call.Routed<R> call) {
@@ -70,7 +69,10 @@ public final class Gateway {
                     return () -> submit(call, grant, true);
                 }
                 check(call);
-                return () -> relayed.send(call, () -> node.relaying().passOn(call));
+                return () -> describes.send(
+                        call,
+                        node.relaying().ownerOf(call),
+                        () -> node.relaying().passOn(call));
             }
         };
     }
@@ -96,7 +98,7 @@ public final class Gateway {
         if (call instanceof Call.GetStatus) {
             return status(grant);
         }
-        return checked(call, grant, () -> typed(local.send(call, () -> node.handle(call))));
+        return checked(call, grant, () -> typed(describes.send(call, node, () -> node.handle(call))));
     }
 
     private <R extends Reply> CompletableFuture<R> checked(

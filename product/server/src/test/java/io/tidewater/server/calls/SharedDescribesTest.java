@@ -16,7 +16,7 @@ class SharedDescribesTest {
     private final List<CompletableFuture<Reply>> sent = new ArrayList<>();
 
     private CompletableFuture<? extends Reply> describe() {
-        return describes.send(new Call.DescribeTable(TableName.parse("web.clicks")), () -> {
+        return describes.send(new Call.DescribeTable(TableName.parse("web.clicks")), "owner", () -> {
             sent.add(new CompletableFuture<>());
             return sent.getLast();
         });
