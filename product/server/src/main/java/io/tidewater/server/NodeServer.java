@@ -113,7 +113,6 @@ public final class NodeServer implements AutoCloseable {
                         lake,
                         cache,
                         RowFormats::decode));
-        node.onRush(threads.newRushListener());
         node.start().join();
 
         var budget = new Budget(settings.get(Options.REQUEST_MEMORY), settings.get(Options.WAITING_REQUESTS));
@@ -142,7 +141,6 @@ public final class NodeServer implements AutoCloseable {
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.
         node.recovered().join();
         listener.serve(new Dispatch(endpoints, exposure.gate(address), budget));
-        threads.hurryLoops();
 
         // The port closes before what its last requests need, and after the drain, during which it still redirects.
         opened.remove(listener);

@@ -28,6 +28,10 @@ final class FairShare {
         return bytes + sizeBytes;
     }
 
+    int attempts() {
+        return attempts;
+    }
+
     void leave() {
         count();
         attempts--;

@@ -2,6 +2,7 @@ package io.tidewater.store;
 
 import io.tidewater.api.time.Scheduler;
 import java.time.Duration;
+import java.util.function.IntSupplier;
 
 /**
  * The queue in front of one of the store's rate limits (writes, or reads), with a window of requests in flight that
@@ -17,6 +18,9 @@ final class Lane {
     /** A third of what S3 takes in one round trip. A refusal costs a connection, so it is better to find the rest. */
     private static final double FIRST = 64;
 
+    /** More would mean that the node or its link is the limit, and each new connection's handshake makes that worse. */
+    private static final int ENOUGH_FOR_A_NODE = 512;
+
     private static final double NARROWEST = 2;
     private static final double GROWTH_AT_LIMIT = 0.05;
     /** Added each round trip whatever the window's size, which evens out the shares of several nodes. */
@@ -27,12 +31,15 @@ final class Lane {
     private static final long REFUSAL_NANOS = Duration.ofMillis(20).toNanos();
 
     private final Scheduler scheduler;
+    private final IntSupplier inFlightToAll;
     private final DueQueue<Request<?>> waiting = new DueQueue<>();
     private double window = FIRST;
     private int inFlight;
     private long successesInARow;
 
-    Lane(Scheduler scheduler) {
+    /** @param inFlightToAll counts the node's requests of this kind to every bucket */
+    Lane(Scheduler scheduler, IntSupplier inFlightToAll) {
+        this.inFlightToAll = inFlightToAll;
         this.scheduler = scheduler;
     }
 
@@ -53,7 +60,7 @@ final class Lane {
     void releaseAnswered() {
         double growth = ++successesInARow > CLEAR_RUN ? 1 : GROWTH_AT_LIMIT + GROWTH_PER_ROUND / window;
         // A window that holds nothing back has learnt nothing about the limit.
-        if (hasQueue()) {
+        if (hasQueue() && (window < FIRST || inFlightToAll.getAsInt() < ENOUGH_FOR_A_NODE)) {
             window = Math.min(WIDEST, window + growth);
         }
         release();

@@ -46,7 +46,8 @@ final class Traffic {
 
     /** Each bucket has its own rate limits, so one that throttles holds up no other. */
     Lane lane(Purpose purpose, String key) {
-        return lanes.computeIfAbsent(new Limit(stripeOf(key), purpose.writes()), _ -> new Lane(scheduler));
+        return lanes.computeIfAbsent(
+                new Limit(stripeOf(key), purpose.writes()), _ -> new Lane(scheduler, link(purpose)::attempts));
     }
 
     /** Everything below 1 MiB takes about a round trip and is one class. Above that, each doubling is its own. */

@@ -6,7 +6,6 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -194,15 +193,6 @@ public sealed interface Call<R extends Reply> {
     /** Asks whether the shard that holds {@code position} still has rows in any of a split ancestor's packs. */
     @JsonTypeName("uses_packs")
     record UsesPacks(long position, List<String> packs) implements Routed<Reply.PackUse>, BetweenNodes {}
-
-    /**
-     * Asks a node with idle workers to encode a pass.
-     *
-     * @param ranges the bytes of the generations' packed ranges, in order
-     */
-    @JsonTypeName("encode_pass")
-    record EncodePass(TableDefinition table, List<Generation> generations, List<byte[]> ranges, String keyPrefix)
-            implements Call<Reply.Encoded>, BetweenNodes {}
 
     /** Two nodes exchange their statuses. */
     @JsonTypeName("ping")

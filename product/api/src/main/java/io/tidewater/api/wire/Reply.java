@@ -9,7 +9,6 @@ import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.BaseTable;
-import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.StreamState;
@@ -17,7 +16,6 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import java.util.List;
 import java.util.Locale;
-import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** The answer to one {@link Call}. On the wire it is an object whose {@code result} field names it. */
@@ -162,10 +160,6 @@ public sealed interface Reply {
     /** One shard's answer. The next shard starts at {@code end}. */
     @JsonTypeName("pack_use")
     record PackUse(boolean used, long end) implements Reply {}
-
-    /** A pass's data files, and their contents by key. */
-    @JsonTypeName("encoded")
-    record Encoded(List<DataFile> files, Map<String, byte[]> objects) implements Reply {}
 
     @JsonTypeName("pong")
     record Pong(NodeStatus status) implements Reply {}

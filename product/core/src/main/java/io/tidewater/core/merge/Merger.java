@@ -7,6 +7,8 @@ import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Generations;
 import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.pack.ReadAhead;
 import io.tidewater.store.Due;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -25,15 +27,15 @@ public final class Merger {
 
     private final Tenure tenure;
     private final WorkerPool pool;
-    private final Encoder encoder;
+    private final ReadAhead reader;
     private final Publisher publisher;
     private final Offerer offerer;
     private final Map<Tablet, Work> works = new LinkedHashMap<>();
 
-    public Merger(Tenure tenure, WorkerPool pool, Encoder encoder, Waiters waiters, Publisher publisher) {
+    public Merger(Tenure tenure, WorkerPool pool, ReadAhead reader, Waiters waiters, Publisher publisher) {
         this.tenure = tenure;
         this.pool = pool;
-        this.encoder = encoder;
+        this.reader = reader;
         this.publisher = publisher;
         this.offerer = new Offerer(tenure, waiters);
         tenure.log().onClose(() -> works.values().forEach(pool::remove));
@@ -202,7 +204,7 @@ public final class Merger {
             prefetchBase();
             return new Pass(
                             tenure,
-                            encoder,
+                            reader,
                             publisher,
                             tablet,
                             Math.max(triggeredThrough, tablet.generations().sealedThrough()))
@@ -215,7 +217,7 @@ public final class Merger {
 
         void prefetch() {
             prefetchBase();
-            encoder.expect(tablet.generations().unmerged());
+            reader.begin(GenerationReader.rangesOf(tablet.generations().unmerged()));
         }
 
         private void prefetchBase() {

@@ -8,6 +8,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.pack.ReadAhead;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.record.LogRecord;
@@ -31,7 +32,7 @@ final class Pass {
     private static final int DETAIL_COPIES = 6;
 
     private final Tenure tenure;
-    private final Encoder reader;
+    private final ReadAhead reader;
     private final Publisher publisher;
     private final Tablet tablet;
     private final List<Generation> generations;
@@ -48,7 +49,7 @@ final class Pass {
         }
     }
 
-    Pass(Tenure tenure, Encoder reader, Publisher publisher, Tablet tablet, long through) {
+    Pass(Tenure tenure, ReadAhead reader, Publisher publisher, Tablet tablet, long through) {
         this.tenure = tenure;
         this.reader = reader;
         this.publisher = publisher;

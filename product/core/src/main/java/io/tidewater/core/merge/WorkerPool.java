@@ -114,7 +114,7 @@ public final class WorkerPool {
 
     private final Settings settings;
     private final Scheduler loop;
-    private Slices slices;
+    private final Slices slices;
     private final Room small;
     private final Room large;
     private final Room maintenance;
@@ -123,6 +123,7 @@ public final class WorkerPool {
     private int workers;
     private int running;
     private int committing;
+    private int triggeredStarted;
     private boolean dispatchQueued;
 
     /** @param threads one for each core */
@@ -135,22 +136,6 @@ public final class WorkerPool {
         this.large = new Room(settings.memoryBytes() / 4);
         this.maintenance = new Room(2 * Maintainer.roundBytes(settings));
         this.rooms = List.of(small, large, maintenance);
-    }
-
-    public WorkerPool(Settings settings, Scheduler loop) {
-        this(settings, loop, loop);
-    }
-
-    void computeOn(Executor threads) {
-        slices = new Slices(threads, loop);
-    }
-
-    public void holdUntriggered(boolean unused) {}
-
-    public void borrowFrom(java.util.Map<String, Integer> unused) {}
-
-    public boolean hasBurstUnderWay() {
-        return hasTriggered();
     }
 
     /** Takes the share of the node at {@code rank} among {@code nodes}. Every node keeps one worker. */
@@ -170,6 +155,11 @@ public final class WorkerPool {
     /** Whether a checkpoint's pass is queued. */
     public boolean hasTriggered() {
         return !triggered.isEmpty();
+    }
+
+    /** Whether more checkpoints are queued or under way than there are workers. They then need every core. */
+    public boolean isInBurst() {
+        return triggered.size() + triggeredStarted > workers;
     }
 
     public NodeStatus.PoolStatus status(int failing) {
@@ -232,11 +222,13 @@ public final class WorkerPool {
     private void start(Room room) {
         var worker = new Worker(room.queue.firstDue(), room);
         Job job = room.queue.take(loop.nanoTime());
-        triggered.remove(job);
+        int checkpoints = triggered.remove(job) ? 1 : 0;
+        triggeredStarted += checkpoints;
         worker.holds(job.bytes());
         job.run(worker).whenComplete((_, _) -> {
             worker.release();
             committing--;
+            triggeredStarted -= checkpoints;
             worker.holds(0);
         });
     }

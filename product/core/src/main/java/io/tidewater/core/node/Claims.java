@@ -111,7 +111,8 @@ final class Claims {
         this.map = map;
         this.membership = membership;
         this.replay = new Replay(node.env().store(), node.env().background(), map.roots());
-        this.standby = new Standby(mine.address(), node, map, membership, replay, () -> node.isHurried() || !isQuiet());
+        this.standby = new Standby(
+                mine.address(), node, map, membership, replay, () -> node.pool().isInBurst() || !isQuiet());
         this.peers = peers;
         this.listener = listener;
     }

@@ -21,22 +21,20 @@ import io.tidewater.core.connection.Relaying;
 import io.tidewater.core.connection.RouteFeed;
 import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.ShardMap;
-import io.tidewater.core.merge.Encoder;
 import io.tidewater.core.merge.WorkerPool;
 import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.pack.ReadAhead;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.shard.Backlog;
 import io.tidewater.core.shard.NodeResources;
 import io.tidewater.core.shard.Request;
 import io.tidewater.core.shard.RowChecker;
-import io.tidewater.core.shard.Rush;
 import io.tidewater.core.shard.SlowLane;
 import io.tidewater.core.shard.StateBudget;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -79,7 +77,7 @@ public final class Node {
             }
         });
         var reader = new GenerationReader(env.store(), env.cache(), env.lake().blocks(), env.background());
-        var pool = new WorkerPool(settings, env.loop());
+        var pool = new WorkerPool(settings, env.loop(), env.workers());
         this.resources = new NodeResources(
                 env,
                 settings,
@@ -87,19 +85,12 @@ public final class Node {
                 router,
                 pool,
                 reader,
-                new Encoder(env, settings, counters, reader, pool),
+                new ReadAhead(reader, env.cache(), env.loop(), settings.memoryBytes() / 16),
                 checker,
                 new SlowLane(env.loop(), settings.memoryBytes() / 4),
                 new Backlog(settings),
                 new StateBudget(settings),
-                new Stalls(env.loop()),
-                new Rush(settings.packInterval().dividedBy(2), env.loop().nanoTime()));
-        onRush(pool::holdUntriggered);
-    }
-
-    /** Call it before {@link #start}. See {@link Rush#onChange}. */
-    public void onRush(Consumer<Boolean> listener) {
-        resources.rush().onChange(listener);
+                new Stalls(env.loop()));
     }
 
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */
@@ -201,7 +192,6 @@ public final class Node {
             case Call.Routed<?> routed -> steward().reception().accept(new Request(routed, checked, reply));
             case Call.GetRoutes routes -> steward().directory().answer(routes, reply);
             case Call.GetStatus _ -> reply.complete(steward().clusterStatus());
-            case Call.EncodePass pass -> resources.encoder().help(pass, reply);
             case Call.ConvertRows _ ->
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST, "rows are converted by the node that receives them");

@@ -18,7 +18,6 @@ import io.tidewater.core.shard.NodeResources;
 import io.tidewater.core.shard.Shard;
 import java.time.Duration;
 import java.util.Collections;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,7 +43,6 @@ final class Steward implements Claims.Listener {
     private final CompletableFuture<Void> drained = new CompletableFuture<>();
     private Survey survey;
     private long beat;
-    private long unhurriedNanos;
     private long reviewDueNanos;
     private boolean draining;
     private boolean surveyIsStale;
@@ -186,7 +184,6 @@ final class Steward implements Claims.Listener {
         if (survey.live().size() <= NODES_SURVEYED_AT_ONCE || loop.nanoTime() - reviewDueNanos >= 0) {
             review();
         }
-        node.rush().observe(node.pool().hasBurstUnderWay() || !claims.isQuiet(), loop.nanoTime());
         claims.standby().tick(survey.heirs(), directory, claims.served());
     }
 
@@ -204,7 +201,6 @@ final class Steward implements Claims.Listener {
         reviewQueued = false;
         resurvey();
         succession.closeSuperseded();
-        borrowWorkers();
         boolean unfinished = true;
         if (draining) {
             if (balancer.evacuate(survey)) {
@@ -222,20 +218,6 @@ final class Steward implements Claims.Listener {
             announceDue = false;
             membership.announce();
         }
-    }
-
-    /** Only once the queue has lasted: as a burst begins, every peer's last status still says that it is idle. */
-    private void borrowWorkers() {
-        if (!node.pool().hasTriggered()) {
-            unhurriedNanos = loop.nanoTime();
-        }
-        var idle = new LinkedHashMap<String, Integer>();
-        if (loop.nanoTime() - unhurriedNanos > timing.tick().multipliedBy(2).toNanos()) {
-            survey.placement().able().stream()
-                    .filter(peer -> peer.steady() && peer.pool().triggered() == 0 && membership.reaches(peer.address()))
-                    .forEach(peer -> idle.put(peer.address(), peer.pool().workers()));
-        }
-        node.pool().borrowFrom(idle);
     }
 
     private void resurvey() {

@@ -39,6 +39,8 @@ public final class Packer {
     /** With a very long merge age, a generation is sealed early rather than spread over more ranges than this. */
     private static final int MOST_RANGES = 256;
 
+    private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
+
     private final Tenure tenure;
     private final Manifest manifest;
     private final Environment env;
@@ -92,8 +94,9 @@ public final class Packer {
             CompletableFuture<Snapshot> state =
                     CompletableFuture.supplyAsync(manifest.snapshot()::withoutRows, pool.slices(due()));
             var tablets = new ArrayDeque<>(manifest.tablets());
+            Due latest = due();
             round = CompletableFuture.allOf(IntStream.range(0, PACKS_AT_ONCE)
-                            .mapToObj(_ -> packNext(tablets))
+                            .mapToObj(_ -> packNext(tablets, latest))
                             .toArray(CompletableFuture[]::new))
                     .thenCompose(_ -> tenure.resume(state))
                     .thenAccept(this::save);
@@ -114,7 +117,11 @@ public final class Packer {
         return Futures.done();
     }
 
-    private CompletableFuture<Void> packNext(Queue<Tablet> tablets) {
+    private CompletableFuture<Void> packNext(Queue<Tablet> tablets, Due latest) {
+        // Order on the workers' threads is not enough: most of a burst's work is handshakes and uploads, on others.
+        if (pool.isInBurst() && env.loop().nanoTime() < latest.nanos() && !memoryIsShort.getAsBoolean()) {
+            return tenure.resume(env.loop().sleep(LOOK_AGAIN)).thenCompose(_ -> packNext(tablets, latest));
+        }
         var sources = new ArrayList<PackBuilder.Source>();
         long room = Math.max(1, tenure.settings().memoryBytes() / PACKS_IN_MEMORY);
         while (room > 0 && !tablets.isEmpty()) {
@@ -141,7 +148,7 @@ public final class Packer {
                                                 List.of(),
                                                 pack.entries()),
                                         ShardLog.Pace.GATHER))
-                .thenCompose(_ -> packNext(tablets));
+                .thenCompose(_ -> packNext(tablets, latest));
     }
 
     private void addSources(Tablet tablet, List<PackBuilder.Source> sources) {

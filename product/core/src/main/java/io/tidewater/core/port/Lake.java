@@ -15,11 +15,6 @@ import java.util.concurrent.CompletableFuture;
  * commits them. Thread-safe; futures complete on any thread, and no method but {@link #join} works on the caller's.
  */
 public interface Lake {
-    /** About the most memory that partitioning adds to a pass over this many rows and bytes. */
-    default long memoryToPartition(TableDefinition table, long rows, long bytes) {
-        return 0;
-    }
-
     BlockCodec blocks();
 
     /**

@@ -5,9 +5,9 @@ import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
 import io.tidewater.core.Stalls;
-import io.tidewater.core.merge.Encoder;
 import io.tidewater.core.merge.WorkerPool;
 import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.pack.ReadAhead;
 
 /** What all of a node's shards share. */
 public record NodeResources(
@@ -17,16 +17,9 @@ public record NodeResources(
         Caller caller,
         WorkerPool pool,
         GenerationReader reader,
-        Encoder encoder,
+        ReadAhead readAhead,
         RowChecker checker,
         SlowLane slowLane,
         Backlog backlog,
         StateBudget stateBudget,
-        Stalls stalls,
-        Rush rush) {
-
-    /** Whether checkpoints or a takeover need the node's processors. */
-    public boolean isHurried() {
-        return rush.isOn() || pool.hasTriggered();
-    }
-}
+        Stalls stalls) {}

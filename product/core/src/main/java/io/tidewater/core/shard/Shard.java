@@ -48,7 +48,7 @@ public final class Shard {
 
         var waiters = new Waiters(tenure.log());
         var publisher = new Publisher(tenure, waiters);
-        merger = new Merger(tenure, node.pool(), node.encoder(), waiters, publisher);
+        merger = new Merger(tenure, node.pool(), node.readAhead(), waiters, publisher);
         patrol = new Patrol(tenure, node.pool(), merger, publisher);
         packer = new Packer(tenure, node.pool(), snapshotPosition, node.backlog()::memoryIsShort);
         packer.start();

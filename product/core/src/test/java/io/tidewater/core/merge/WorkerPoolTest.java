@@ -128,6 +128,20 @@ class WorkerPoolTest {
     }
 
     @Test
+    void aBurstLastsWhileItsPassesCommitButAFewCheckpointsAreNone() {
+        WorkerPool pool = pool(Settings.builder().workers(4));
+        IntStream.range(0, 4).forEach(_ -> pool.enqueue(new Job(100), now("a")));
+        settle();
+        assertThat(pool.isInBurst()).isFalse();
+        pool.enqueue(new Job(100), now("a"));
+        started.getFirst().worker.encoded();
+        assertThat(pool.hasTriggered()).isFalse();
+        assertThat(pool.isInBurst()).isTrue();
+        started.getFirst().done.complete(null);
+        assertThat(pool.isInBurst()).isFalse();
+    }
+
+    @Test
     void withoutOverlapAWorkerIsHeldUntilItsCommit() {
         WorkerPool pool = pool(Settings.builder().workers(1).overlapCommits(false));
         IntStream.range(0, 2).forEach(_ -> pool.enqueue(new Job(100), now("a")));

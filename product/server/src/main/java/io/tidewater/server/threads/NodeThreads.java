@@ -2,7 +2,6 @@ package io.tidewater.server.threads;
 
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.time.ThreadScheduler;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Executor;
@@ -10,7 +9,6 @@ import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Consumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -20,8 +18,6 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeThreads implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(NodeThreads.class);
-
-    private static final Duration LOOP_SLICE = Duration.ofNanos(300_000);
 
     private final int cores = Runtime.getRuntime().availableProcessors();
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
@@ -41,20 +37,6 @@ public final class NodeThreads implements AutoCloseable {
         scans = scanPool("scan", scanThreads);
         Priority.lowerOptimizingCompiler();
         Arenas.keepSmall();
-    }
-
-    /**
-     * Every request passes through the loops several times, and must not wait for a core each time. Call it once they
-     * are all running.
-     */
-    public void hurryLoops() {
-        KernelThreads.named("protocol", "store", "vert.x-eventloo")
-                .forEach(id -> KernelThreads.setSlice(id, LOOP_SLICE));
-    }
-
-    /** What to tell of a rush, which keeps the optimizing compiler and the chores to one core while it lasts. */
-    public Consumer<Boolean> newRushListener() {
-        return new Corner(KernelThreads.named(Priority.OPTIMIZING_COMPILER, "chore-"))::confine;
     }
 
     /** Event loops for the node's port. One serves about 20,000 requests a second. */
@@ -77,7 +59,7 @@ public final class NodeThreads implements AutoCloseable {
         return background;
     }
 
-    /** Makes packs and snapshots. */
+    /** Encodes snapshots, and writes other nodes' packs to the cache. */
     public Executor chores() {
         return chores;
     }

@@ -9,7 +9,7 @@ public enum Priority {
     BELOW_APPENDS(5),
     BELOW_PASSES(10);
 
-    static final String OPTIMIZING_COMPILER = "C2 CompilerThre";
+    private static final String OPTIMIZING_COMPILER = "C2 CompilerThre";
 
     private final int niceness;
 

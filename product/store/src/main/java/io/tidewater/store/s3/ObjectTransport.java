@@ -53,7 +53,7 @@ import org.jspecify.annotations.Nullable;
  */
 final class ObjectTransport implements AutoCloseable {
     /** About what a node has in flight in a burst. Each costs a request in four seconds, and saves a handshake. */
-    private static final int WARM_FOR_BULK = Integer.getInteger("tw.warm", 256);
+    private static final int WARM_FOR_BULK = 256;
 
     private static final int WARM_FOR_PROMPT = 16;
 
