@@ -1,5 +1,7 @@
 # Large scans against Iceberg's own reader
 
+Scans no longer keep a thread or a fixed share of memory: see [scans that wait](scans-that-wait.md).
+
 ## The problem
 
 A large scan should be no slower than reading the table with Iceberg's Java reader. On [one thread, in memory](../docs/base-tables.md#figures),

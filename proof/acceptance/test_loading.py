@@ -153,6 +153,7 @@ def test_folders_give_their_values_to_the_files_in_them(cluster: Cluster, tmp_pa
     columns = "n long, dt date not null, tag string"
 
     assert load(cluster, columns, tmp_path) == [*rows, {"n": 3, "dt": date(2026, 9, 4), "tag": "own"}]
+    assert load(cluster, columns, *sorted(tmp_path.iterdir()))[:3] == rows
     assert load(cluster, columns, tmp_path / "**" / "*.parquet") == rows
     assert load(cluster, None, *tmp_path.glob("*-03/*/*")) == rows[2:]
     assert "from the folder dt=2026-09-01" in refusal(cluster, "n long, dt int", tmp_path / "*" / "*" / "*")

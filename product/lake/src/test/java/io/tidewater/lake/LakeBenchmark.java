@@ -1,5 +1,6 @@
 package io.tidewater.lake;
 
+import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
@@ -37,6 +38,7 @@ final class LakeBenchmark {
             case "burst" -> benchmark.burst();
             case "history" -> benchmark.history();
             case "commits" -> benchmark.commits();
+            case "reads" -> benchmark.reads();
             case "busy" -> benchmark.busy();
             default -> readFile(Path.of(args[0]));
         }
@@ -64,6 +66,17 @@ final class LakeBenchmark {
         var merges = List.of(aged.merge(0, 1, events(10)));
         Runnable commit = () -> aged.lake.append(aged.definition, aged.base, merges, "k", aged.nowMillis);
         System.out.printf("commit: %.0f us%n", bestCpuMicros(() -> repeat(10_000, commit)) / 10_000);
+    }
+
+    /** The warm cost of reading a table of one checkpoint's rows and encoding them for a client. */
+    private void reads() {
+        for (int rows : new int[] {10, 2850, 100_000}) {
+            var table = new TestTable(EVENTS, "day(due_at)");
+            table.append(events(rows));
+            int times = 3_000_000 / (rows + 300);
+            Runnable read = () -> table.scan(EVENTS, null).forEach(BatchCodec::encodeToBuffer);
+            System.out.printf("read %,d rows: %,.0f us%n", rows, bestCpuMicros(() -> repeat(times, read)) / times);
+        }
     }
 
     /** The warm cost of a commit's metadata, with and without partitions, at the first commit and at a later one. */

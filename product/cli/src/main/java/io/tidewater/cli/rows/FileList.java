@@ -18,6 +18,7 @@ import java.util.stream.StreamSupport;
 /** Turns the files, folders and globs of a command line into files, in an order that is the same on every run. */
 final class FileList {
     private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
+    private static final Pattern MARKER = Pattern.compile("_(SUCCESS|(common_)?metadata|(started|committed)_\\d+)");
 
     private FileList() {}
 
@@ -25,7 +26,10 @@ final class FileList {
     static List<Path> expand(List<Path> arguments) throws IOException {
         var files = new LinkedHashMap<Path, Path>();
         for (Path argument : arguments) {
-            for (Path file : expand(argument)) {
+            // A shell's folder/* also names markers such as _SUCCESS.
+            boolean marker = arguments.size() > 1
+                    && MARKER.matcher(String.valueOf(argument.getFileName())).matches();
+            for (Path file : marker ? List.<Path>of() : expand(argument)) {
                 files.putIfAbsent(Files.isRegularFile(file) ? file.toRealPath() : file, file);
             }
         }

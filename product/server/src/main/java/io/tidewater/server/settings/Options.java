@@ -64,7 +64,7 @@ public final class Options {
             "metadata-memory",
             Kind.SIZE,
             "",
-            "Cached Iceberg metadata, which saves a commit a read of the store. Unset, a 32nd of the heap.");
+            "Cached Iceberg metadata. As much again holds new files for 5 s, for scans. Unset, a 32nd of the heap.");
     public static final Setting<Duration> HISTORY = add(
             "history",
             Kind.DURATION,
