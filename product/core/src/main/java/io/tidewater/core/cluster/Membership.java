@@ -55,7 +55,7 @@ public final class Membership {
     private long connectedNanos;
     private long joinedNanos;
     private boolean joined;
-    private boolean left;
+    private volatile boolean left;
 
     /** @param onChange called when a peer dies, or says something new about which shards it has */
     public Membership(
@@ -352,6 +352,10 @@ public final class Membership {
     }
 
     private void ping(Peer peer) {
+        if (left) {
+            // Its port is closing, and each ping would bring it back to life for a moment.
+            return;
+        }
         peer.pinging = true;
         peer.pingedNanos = loop.nanoTime();
         // Half a tick early, so that a ping that is due at a tick is not put off to the next.
