@@ -3,9 +3,12 @@ package io.tidewater.core.pack;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.manifest.Holdings;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -19,6 +22,9 @@ import org.jspecify.annotations.Nullable;
 public final class PackMirror {
     private static final int PIECE_BYTES = 8 << 20;
 
+    /** A backfill's batches are each a pack, and are merged before they are this old. */
+    private static final Duration LEAST_AGE = Duration.ofSeconds(3);
+
     private final Environment env;
     private final Counters counters;
     private final BooleanSupplier mustWait;
@@ -26,6 +32,7 @@ public final class PackMirror {
     /** Packs that were copied, or that could not be. None is tried twice. */
     private final Set<String> tried = new LinkedHashSet<>();
 
+    private final Map<String, Long> seenNanos = new HashMap<>();
     private final List<byte[]> pieces = new ArrayList<>();
     private List<Holdings.Pack> wanted = List.of();
     private Holdings.@Nullable Pack current;
@@ -40,7 +47,11 @@ public final class PackMirror {
     /** Names the packs to copy, in order. */
     public void keep(List<Holdings.Pack> packs) {
         wanted = packs;
-        tried.retainAll(packs.stream().map(Holdings.Pack::key).collect(Collectors.toSet()));
+        Set<String> keys = packs.stream().map(Holdings.Pack::key).collect(Collectors.toSet());
+        tried.retainAll(keys);
+        seenNanos.keySet().retainAll(keys);
+        long now = env.loop().nanoTime();
+        keys.forEach(key -> seenNanos.putIfAbsent(key, now));
     }
 
     /** Goes on copying, unless it must wait. */
@@ -53,8 +64,10 @@ public final class PackMirror {
             return;
         }
         pieces.clear();
+        long now = env.loop().nanoTime();
         Holdings.Pack next = wanted.stream()
-                .filter(pack -> !tried.contains(pack.key()))
+                .filter(pack -> !tried.contains(pack.key())
+                        && now - seenNanos.getOrDefault(pack.key(), now) >= LEAST_AGE.toNanos())
                 .findFirst()
                 .orElse(null);
         current = next;

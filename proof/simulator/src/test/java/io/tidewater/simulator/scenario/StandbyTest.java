@@ -44,6 +44,20 @@ class StandbyTest {
     }
 
     @Test
+    void aPackThatIsMergedAtOnceIsNotCopied() {
+        long copied = story.count(Count.PACKS_MIRRORED);
+        int packs = story.manifest().holdings().packs().size();
+
+        story.write(5);
+        story.until(() -> story.manifest().holdings().packs().size() > packs);
+        story.pass(1);
+        story.checkpoint();
+        story.pass(10);
+
+        assertThat(story.count(Count.PACKS_MIRRORED)).isEqualTo(copied);
+    }
+
+    @Test
     void aSnapshotHoldsNoRowsEvenIfSomeAreLoggedWhileItsPackIsStored() {
         Client.Writer writer = story.open("job");
         var packs = story.hold(Story.uploading(".pack"));
