@@ -24,12 +24,6 @@ import org.jspecify.annotations.Nullable;
 public final class Session {
     private static final long KEEP_ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
-    /**
-     * A write to a socket costs more than all the rest of an append, so an acknowledgement waits for those of the
-     * appends that came with it. It waits only until it is this old, which leaves the slow ones as they are.
-     */
-    private static final long COMPANY_NANOS = TimeUnit.MILLISECONDS.toNanos(150);
-
     private static final long DEADLINE_NANOS = Deadlines.CALL.toNanos();
     private static final long LOOK_AT_DEADLINES_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -39,12 +33,13 @@ public final class Session {
     private final Map<Integer, Unanswered> unanswered = new LinkedHashMap<>();
     private final StreamNumbers streams;
     private @Nullable Company company;
-    private @Nullable Company oldestWaiting;
+
     private long heardNanos;
     private long sentNanos;
     private long lookedNanos;
     private boolean midFrame;
     private boolean watched;
+    private boolean unflushed;
     private boolean flushDue;
     private boolean closed;
 
@@ -74,14 +69,12 @@ public final class Session {
         }
     }
 
-    /** Appends that arrived together. */
+    /**
+     * Appends that arrived together. A write to a socket costs more than all the rest of an append, so their
+     * acknowledgements wait for the last of them, or for the next write, which is a keep-alive at the latest.
+     */
     private static final class Company {
-        final long arrivedNanos;
         int unanswered;
-
-        Company(long arrivedNanos) {
-            this.arrivedNanos = arrivedNanos;
-        }
     }
 
     Session(Sessions sessions, Pipe pipe, Service service) {
@@ -211,7 +204,7 @@ public final class Session {
             return;
         }
         if (company == null) {
-            company = new Company(heardNanos);
+            company = new Company();
         }
         entry.company = company;
         company.unanswered++;
@@ -278,18 +271,12 @@ public final class Session {
     private void answer(Unanswered entry, Reply reply) {
         drop(entry);
         Company others = entry.company;
-        if (others != null && others.unanswered > 0 && reply instanceof Reply.Appended && !isOld(others)) {
+        if (others != null && others.unanswered > 0 && reply instanceof Reply.Appended) {
             pipe.write(new Frame.Answer(entry.id, reply));
-            if (oldestWaiting == null || others.arrivedNanos - oldestWaiting.arrivedNanos < 0) {
-                oldestWaiting = others;
-            }
+            unflushed = true;
         } else {
             send(new Frame.Answer(entry.id, reply));
         }
-    }
-
-    private boolean isOld(Company appends) {
-        return sessions.loop.nanoTime() - appends.arrivedNanos >= COMPANY_NANOS;
     }
 
     @SuppressWarnings("ReferenceEquality") // An id may have been used again.
@@ -326,7 +313,7 @@ public final class Session {
 
     void flush() {
         flushDue = false;
-        oldestWaiting = null;
+        unflushed = false;
         sentNanos = sessions.loop.nanoTime();
         if (!closed) {
             pipe.flush();
@@ -335,7 +322,7 @@ public final class Session {
 
     /** Returns whether there is more to watch. */
     boolean tick(long now) {
-        if (oldestWaiting != null && (oldestWaiting.unanswered == 0 || isOld(oldestWaiting))) {
+        if (unflushed && isIdle()) {
             flushSoon();
         } else if (!isIdle() && now - sentNanos >= KEEP_ALIVE_NANOS) {
             send(new Frame.Alive(0));

@@ -63,7 +63,12 @@ class SharedFateTest {
             }));
             story.await(story.client.createTable(neighbour, 1));
             Client.Writer writer = story.await(story.client.open(neighbour, "job"));
+            Client.Writer unlucky = story.open("job");
             story.when(request -> request.key().startsWith(Keys.logOf(lost)), Fate.VANISHES);
+
+            // These two arrive in one read, so their acknowledgements would leave in one write.
+            unlucky.append(1);
+            assertEndsWithinSeconds(story, writer.append(1), 1);
 
             var stuck = story.client.checkpoint(ORDERS);
             for (int append = 0; append < 1_000; append++) {
