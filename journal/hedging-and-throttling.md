@@ -1,3 +1,5 @@
+Superseded in part by [connections to the store](store-connections.md): the transport, and the first window.
+
 # Hedging and throttling
 
 ## The problem

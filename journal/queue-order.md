@@ -1,3 +1,5 @@
+Superseded by [one scheduler](one-scheduler.md).
+
 # Queue order in a burst
 
 ## The problem

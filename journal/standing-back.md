@@ -1,3 +1,5 @@
+Superseded by [one scheduler](one-scheduler.md).
+
 # The last 150 ms of a burst with a node dead
 
 ## The problem

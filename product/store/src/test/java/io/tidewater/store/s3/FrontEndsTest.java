@@ -1,5 +1,9 @@
 package io.tidewater.store.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.concurrent.FutureTask;
+import java.net.Socket;
+import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -224,6 +228,36 @@ class FrontEndsTest {
         }
 
         assertThat(putTogether(1)).hasSize(1);
+    }
+
+    @Test
+    void aProxyForHttpsIsAskedForATunnel() throws Exception {
+        var before = (Properties) System.getProperties().clone();
+        try (var proxy = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
+            System.setProperty("https.proxyHost", "127.0.0.1");
+            System.setProperty("https.proxyPort", Integer.toString(proxy.getLocalPort()));
+            transport.close();
+            transport = new ObjectTransport(certificate, names.address());
+            var put = bucketAt(NAME).put("k", BODY);
+
+            InetSocketAddress store = frontEnds.get(3).getAddress();
+            try (Socket near = proxy.accept();
+                    var far = new Socket(store.getAddress(), store.getPort())) {
+                var asked = new StringBuilder();
+                while (asked.indexOf("\r\n\r\n") < 0) {
+                    asked.append((char) near.getInputStream().read());
+                }
+                assertThat(asked).startsWith("CONNECT " + urlOf(NAME).getAuthority());
+                near.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(UTF_8));
+                Thread.startVirtualThread(new FutureTask<>(() -> near.getInputStream().transferTo(far.getOutputStream())));
+                Thread.startVirtualThread(new FutureTask<>(() -> far.getInputStream().transferTo(near.getOutputStream())));
+
+                answer(arrived.take(), 200);
+                put.join();
+            }
+        } finally {
+            System.setProperties(before);
+        }
     }
 
     @Test
