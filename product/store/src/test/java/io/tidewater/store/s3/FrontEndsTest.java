@@ -1,9 +1,6 @@
 package io.tidewater.store.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.concurrent.FutureTask;
-import java.net.Socket;
-import java.net.ServerSocket;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +13,8 @@ import io.tidewater.store.Bucket;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
+import java.net.Socket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -27,6 +26,7 @@ import java.util.List;
 import java.util.Properties;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.IntStream;
 import javax.net.ssl.KeyManagerFactory;
@@ -249,8 +249,10 @@ class FrontEndsTest {
                 }
                 assertThat(asked).startsWith("CONNECT " + urlOf(NAME).getAuthority());
                 near.getOutputStream().write("HTTP/1.1 200 OK\r\n\r\n".getBytes(UTF_8));
-                Thread.startVirtualThread(new FutureTask<>(() -> near.getInputStream().transferTo(far.getOutputStream())));
-                Thread.startVirtualThread(new FutureTask<>(() -> far.getInputStream().transferTo(near.getOutputStream())));
+                Thread.startVirtualThread(
+                        new FutureTask<>(() -> near.getInputStream().transferTo(far.getOutputStream())));
+                Thread.startVirtualThread(
+                        new FutureTask<>(() -> far.getInputStream().transferTo(near.getOutputStream())));
 
                 answer(arrived.take(), 200);
                 put.join();
