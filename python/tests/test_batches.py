@@ -73,6 +73,12 @@ def test_each_record_batch_may_bring_its_own_dictionary(fit: Fit, dictionaries: 
     [
         ("count", [1, 2.0, "3", None], [1, 2, 3, None]),
         ("price", [1, 0.1, "2.50"], [Decimal("1.00"), Decimal("0.10"), Decimal("2.50")]),
+        ("at", [datetime(2027, 1, 5, 10), None], [datetime(2027, 1, 5, 10, tzinfo=UTC), None]),
+        (
+            "at",
+            [datetime(2027, 1, 5, 9), datetime.fromisoformat("2027-01-05T10:00+01:00")],
+            [datetime(2027, 1, 5, 9, tzinfo=UTC)] * 2,
+        ),
         ("ratio", [2**70], [float(2**70)]),
         ("day", ["2027-01-05", datetime(2027, 1, 5), date(2027, 1, 5)], [date(2027, 1, 5)] * 3),
         (
@@ -177,7 +183,8 @@ def test_so_is_one_with_a_whole_column_of_the_wrong_kind(fit: Fit, column: Any, 
 
 def test_rows_keep_their_order_and_numbers_across_conversions(fit: Fit) -> None:
     given = ["bad" if n % 97 == 0 else str(n) if n % 5 == 0 else n for n in range(12_000)]
-    for rows in ([{"id": value} for value in given], pa.table({"id": map(str, given)})):
+    texts = pa.table({"id": map(str, given)})
+    for rows in ([{"id": value} for value in given], texts, texts.to_pylist()):
         errors: list[str] = []
 
         stored = fit(rows, SCHEMA, lambda _, error: errors.append(error.message))  # noqa: B023

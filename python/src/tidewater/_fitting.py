@@ -92,9 +92,12 @@ class Fitter:
             for start in range(0, len(rows), _DICTS_AT_A_TIME):
                 some = rows[start : start + _DICTS_AT_A_TIME]
                 table, others = _objects.pack(some, list(self._packers.values()), self.schema)
-                packed.append((table, start, others))
                 if others:
                     yield [some[at] for at in others], [start + at for at in others]
+                elif table.schema != self.schema:
+                    others = list(range(len(some)))
+                    yield table, range(start, start + len(some))
+                packed.append((table, start, others))
 
         converted = iter(self._converted(inexact(), rejected))
         return [

@@ -39,6 +39,23 @@ class Packer:
         if self._class is float:
             # Arrow raises unless the double is the same number.
             self._classes.add(int)
+        self._own_types: dict[type, pa.DataType] = {} if field.type.num_fields else {str: pa.string()}
+        if pa.types.is_integer(field.type) or pa.types.is_floating(field.type) or pa.types.is_decimal(field.type):
+            self._own_types |= {float: pa.float64(), int: pa.int64()}
+        if field.type == pa.timestamp("us", "UTC"):
+            self._own_types[datetime] = pa.timestamp("us")
+
+    def pack_as_given(self, values: list[Any]) -> pa.Array | None:
+        """Values that are all of one other class, such as times given as text, in that class's own type."""
+        first = next((value for value in values if value is not None), None)
+        kind = type(first)
+        if kind in self._classes or kind not in self._own_types or not set(map(type, values)) <= {kind, type(None)}:
+            return None
+        if kind is datetime and any(value and value.tzinfo for value in values):
+            return None
+        with suppress(OverflowError, ValueError):
+            return pa.array(values, self._own_types[kind])
+        return None
 
     def pack(self, values: list[Any]) -> tuple[pa.Array, list[int]]:
         """The column, and where it has a null in place of a value that is not exact. It may change `values`."""
@@ -69,7 +86,10 @@ class Packer:
 
 
 def pack(rows: Sequence[Any], packers: list[Packer], schema: pa.Schema) -> tuple[pa.Table, list[int]]:
-    """A row for each row, and in order those among them that only stand in for a row that is not exact."""
+    """A row for each row, and in order those among them that only stand in for a row that is not exact.
+
+    If none does, the table may have columns of other types, for a node to convert.
+    """
     names = set(schema.names)
     others: set[int] = set()
     if set(map(type, rows)) != {dict} or not all(map(names.issuperset, rows)):
@@ -81,10 +101,14 @@ def pack(rows: Sequence[Any], packers: list[Packer], schema: pa.Schema) -> tuple
             columns.append(pa.nulls(len(rows), schema.field(len(columns)).type))
             continue
         name = packer.name
-        column, inexact = packer.pack([row.get(name) for row in rows])
+        values = [row.get(name) for row in rows]
+        if (column := packer.pack_as_given(values)) is None:
+            column, inexact = packer.pack(values)
+            others.update(inexact)
         columns.append(column)
-        others.update(inexact)
-    return pa.Table.from_arrays(columns, schema=schema), sorted(others)
+    if [column.type for column in columns] == schema.types:
+        return pa.Table.from_arrays(columns, schema=schema), sorted(others)
+    return pa.Table.from_arrays(columns, schema.names), list(range(len(rows))) if others else []
 
 
 def _places_of(wanted: type, classes: list[type]) -> Iterator[int]:
