@@ -62,8 +62,9 @@ class Pipeline:
         return cls(router, table, tablet, (await router.call(call))["stream"])
 
     async def convert(self, fields: Message) -> Message:
-        place = {"table": self.table.name, "tablet": self._append["tablet"], "schema": self._schema}
-        return await self._router.call({"op": "convert_rows", **place, **fields})
+        return await self._router.call(
+            {"op": "convert_rows", "table": self.table.name, "schema": self._schema} | fields
+        )
 
     def submit(
         self, rows: memoryview, count: int, cursor: str | None, on_outcome: Callable[[int | TidewaterError], None]

@@ -408,11 +408,10 @@ components:
     ConvertRowsCall:
       type: object
       description: Fits rows to a schema by the value rules, and stores nothing.
-      required: [op, table, tablet, schema, rows]
+      required: [op, table, schema, rows]
       properties:
         op: {const: convert_rows}
         table: {$ref: '#/components/schemas/TableName'}
-        tablet: {type: integer, format: int32}
         schema: {$ref: '#/components/schemas/Schema'}
         tagged: {type: boolean}
         set_aside: {type: boolean}

@@ -110,12 +110,12 @@ public sealed interface Call<R extends Reply> {
     /**
      * Asks any node to fit rows to a schema by the value rules, for a client that has no copy of them. Nothing is stored.
      *
-     * @param table with {@code tablet}, where the rows are bound
+     * @param table where the rows are bound, which the caller must be allowed to write
      * @param tagged the rows are tagged JSON, not an Arrow stream
      * @param setAside reads on past a row that does not fit
      */
     @JsonTypeName("convert_rows")
-    record ConvertRows(TableName table, int tablet, Schema schema, boolean tagged, boolean setAside, byte[] rows)
+    record ConvertRows(TableName table, Schema schema, boolean tagged, boolean setAside, byte[] rows)
             implements Call<Reply.Converted> {}
 
     /**
