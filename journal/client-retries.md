@@ -1,3 +1,5 @@
+Superseded by [one-connection.md](one-connection.md): keep-alives and pushed routes replaced doubt and its polls.
+
 # How the clients retry, and how they find a new owner
 
 ## The problem

@@ -1,3 +1,5 @@
+Superseded by [one-connection.md](one-connection.md), which measures relaying again.
+
 # One request for each job
 
 ## The problem
