@@ -212,6 +212,8 @@ class FencingTest {
         story.untilHit(slowClaim);
         story.cluster.machines().forEach(Machine::pause);
         slowClaim.stopMatching();
+        // News of how far the log has come would stop the claimant too, and safety must not rest on that.
+        story.estrange(old);
         old.wake();
         story.confine(story.client, old);
         Client.Writer writer = story.open("job");
@@ -224,6 +226,10 @@ class FencingTest {
                 .containsKey(Keys.log(story.manifest().shard(), end)));
 
         slowClaim.lift();
+        story.pass(1);
+        story.cluster.machines().forEach(Machine::wake);
+        story.pass(1);
+        story.cluster.machines().forEach(machine -> story.ask(machine, new Call.Seal(ORDERS, null, 0, false)));
         story.pass(1);
         story.cluster.heal();
         story.pass(5);
@@ -259,6 +265,8 @@ class FencingTest {
         lastWrite.lift();
         owner.wake();
         story.until(() -> story.manifest().position() == Keys.numberIn(position));
+        // A second copy of that write may still be on its way, and would fill the hole.
+        story.world.runFor(Duration.ofMillis(50));
         // An owner stores a snapshot of its log's very end only after a long run of records without rows.
         Snapshot atTheEnd = story.manifest().snapshot();
         story.cluster.store().direct().put(atTheEnd.key(), atTheEnd.encode()).join();
@@ -266,6 +274,8 @@ class FencingTest {
         story.cluster.store().direct().delete(List.of(position)).join();
         firstClaim.lift();
         story.until(() -> story.cluster.store().objects().containsKey(position));
+        assertThat(story.world.coverage().timesOf("a claim landed in a trimmed hole"))
+                .isPositive();
         secondClaim.lift();
         story.pass(5);
 
