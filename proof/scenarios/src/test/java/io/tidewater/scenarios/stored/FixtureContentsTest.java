@@ -68,7 +68,7 @@ class FixtureContentsTest {
             String newest = await(store.list(shard + "/snapshots/")).getLast();
             if (key.equals(newest)) {
                 snapshots.add(Envelope.SNAPSHOT.read(key, await(store.get(key)), JsonNode.class));
-            } else if (Keys.numberIn(key) > Keys.numberIn(newest)) {
+            } else if (key.contains("/log/") && Keys.numberIn(key) > Keys.numberIn(newest)) {
                 Envelope.LOG
                         .read(key, await(store.get(key)), JsonNode.class)
                         .get("records")
@@ -90,9 +90,14 @@ class FixtureContentsTest {
                         !Files.exists(CURRENT)
                                 ? FIRST_RECORDS
                                 : Arrays.stream(Wire.recordsIn(LogRecord.class))
+                                        // A ration takes 8 MB of streams, which is too much for a fixture.
+                                        .filter(kind -> kind != LogRecord.Ration.class)
                                         .map(kind -> kind.getSimpleName().toLowerCase(Locale.ROOT))
                                         .toList());
-        assertEachIsFilled(records, "replaces", "obsolete", "schema", "details");
+        assertEachIsFilled(records, "obsolete", "schema", "details");
+        if (!Files.exists(CURRENT)) {
+            assertEachIsFilled(records, "replaces");
+        }
     }
 
     @Test

@@ -183,6 +183,7 @@ final class SampleWriter implements AutoCloseable {
         appendAndPack(TYPES);
         client.stream(EMPTY, "deleted").close();
         client.deleteStream(EMPTY, "deleted");
+        appendALargeBatchAndDrop("sample.large");
         createAndDrop("sample.dropped");
         appendToBothTablets(SPREAD);
         client.checkpoint(SPREAD);
@@ -223,6 +224,14 @@ final class SampleWriter implements AutoCloseable {
         client.createTable(table, Schema.parse("id long not null"), 2, List.of());
         append(table, "loader", 1);
         client.checkpoint(table);
+        client.dropTable(table);
+    }
+
+    private void appendALargeBatchAndDrop(String table) {
+        client.createTable(table, "note string");
+        try (TableWriter writer = client.stream(table, "large")) {
+            writer.append(List.of(Map.of("note", "x".repeat(2 << 20))));
+        }
         client.dropTable(table);
     }
 
