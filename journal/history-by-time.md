@@ -38,6 +38,10 @@ The benchmark's keys are short, and real ones add about a quarter. The price is 
 name, and in storage: files that compaction has replaced now stay for seven hours and not one. The cap of 30,000 snapshots
 bounds both. A consumer that it cuts off fails, and misses nothing in silence.
 
+`every-burst --deployed` checkpoints 2,000 tables every 8 s, 150 times. In one run, with nodes, store and load all on one 8-core
+VM, the median burst's p99 was 3.3 s in the first 20, 3.0 s in the next 20 and 2.7 s in the last 20. The harness limited those
+waits, so they show only that nothing grows with the history, and the early ones include a cold JVM.
+
 The catalog at first built each answer whole: 30 ms and, by arithmetic, 50 MB for every load, so a few hundred readers of one busy table
 could have filled a heap. It now keeps each segment as finished JSON, which all readers share, and sends it as they take it.
 
