@@ -53,7 +53,8 @@ public final class Membership {
     private long lastHeartbeatNanos;
     private long nextDiscoveryNanos;
     private long connectedNanos;
-    private long joinedNanos;
+    private long strainedNanos;
+    private boolean isolated;
     private boolean joined;
     private volatile boolean left;
 
@@ -93,7 +94,9 @@ public final class Membership {
                     lastTickNanos = loop.nanoTime();
                     connectedNanos = lastTickNanos;
                     joined = true;
-                    joinedNanos = lastTickNanos;
+                    // After a cold start its peers may not have opened their ports yet.
+                    strainedNanos = lastTickNanos
+                            - (formerShards.isEmpty() ? timing.oblivion().toNanos() : 0);
                     return restarts;
                 });
     }
@@ -164,6 +167,25 @@ public final class Membership {
         if (reachesMost()) {
             connectedNanos = now;
         }
+        judgeIsolation(now);
+    }
+
+    /**
+     * Nodes that are swamped miss each other's pings just as if they were cut off, and one that then gave up its shards
+     * would sink the others. So a cut that came with a death, a burst or a full node has to last much longer.
+     */
+    private void judgeIsolation(long now) {
+        long limit = timing.isolation().toNanos();
+        boolean cameWithStrain = connectedNanos - strainedNanos < limit;
+        isolated = now - connectedNanos
+                > (cameWithStrain && !isolated ? timing.isolationUnderStrain().toNanos() : limit);
+    }
+
+    private NodeStatus noteStrain(NodeStatus status) {
+        if (!status.steady() || status.pool().triggered() > 0) {
+            strainedNanos = loop.nanoTime();
+        }
+        return status;
     }
 
     /** The neighbours among all nodes, who are the heirs, and the nearest live ones in case those have all died. */
@@ -245,10 +267,7 @@ public final class Membership {
 
     /** Whether this node has long been cut from most live nodes, so that its tablets cannot reach their homes. */
     public boolean isIsolated() {
-        // After a cold start its peers may not have opened their ports yet.
-        return lastTickNanos - connectedNanos > timing.isolation().toNanos()
-                && (formerShards.isEmpty()
-                        || lastTickNanos - joinedNanos > 2 * timing.recovery().toNanos());
+        return isolated;
     }
 
     /** Whether the node at the address is known to be dead. An unknown one is watched from now on. */
@@ -327,7 +346,7 @@ public final class Membership {
         }
         NodeStatus before = peer.dead ? null : peer.status;
         peer.note(status);
-        witness.saw(status);
+        witness.saw(noteStrain(status));
         peer.aliveNanos = loop.nanoTime();
         if (peer.dead) {
             peer.dead = false;
@@ -365,7 +384,8 @@ public final class Membership {
                         peer.dead ? timing.failureTimeout().toNanos() : 0)
                 - timing.tick().toNanos() / 2;
         CompletableFuture<List<Reply>> sent = loop.cancelAfter(
-                timing.failureTimeout(), env.transport().send(peer.address, List.of(new Call.Ping(ownStatus.get()))));
+                timing.failureTimeout(),
+                env.transport().send(peer.address, List.of(new Call.Ping(noteStrain(ownStatus.get())))));
         sent.whenCompleteAsync(
                 (replies, failure) -> {
                     peer.pinging = false;
@@ -438,6 +458,7 @@ public final class Membership {
         if (!peer.dead) {
             LOG.info("node {} counts as dead: {}", peer.address, why);
             peer.dead = true;
+            strainedNanos = loop.nanoTime();
             ringChanged = true;
             onChange.run();
         }
