@@ -9,6 +9,7 @@ import io.tidewater.bench.plan.Read;
 import io.tidewater.bench.plan.Table;
 import io.tidewater.client.Tidewater;
 import io.tidewater.client.routing.Transport;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -29,13 +30,17 @@ final class CheckpointClient {
     void run() throws InterruptedException {
         stage.starting(arrival.dueMicros());
         long began = stage.clock().micros();
+        var checks = new ArrayList<Runnable>();
         try (Tidewater client = stage.dataset().access().connect(this::observed)) {
             checkpoint(client, began);
             if (arrival.read() != null) {
                 for (Table table : arrival.tables()) {
-                    stage.read(client, new Read(table, arrival.dueMicros(), arrival.read()), arrival.number(), began);
+                    checks.add(stage.read(
+                            client, new Read(table, arrival.dueMicros(), arrival.read()), arrival.number(), began));
                 }
             }
+        } finally {
+            checks.forEach(Runnable::run);
         }
     }
 

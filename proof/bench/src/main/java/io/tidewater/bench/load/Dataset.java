@@ -6,7 +6,6 @@ import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.TableName;
 import io.tidewater.bench.data.Inspection;
 import io.tidewater.bench.data.RowMaker;
-import io.tidewater.bench.history.Sighting;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Read;
 import io.tidewater.bench.plan.Table;
@@ -57,7 +56,7 @@ final class Dataset {
         return Objects.requireNonNull(makers.get(table.group().name()));
     }
 
-    Sighting read(Tidewater client, Read read, boolean baseOnly, Reader reader) throws InterruptedException {
+    Inspection read(Tidewater client, Read read, boolean baseOnly, Reader reader) throws InterruptedException {
         ScanRequest request = ScanRequest.all()
                 .withBaseOnly(baseOnly)
                 .withColumns(read.scope().allColumns() ? null : List.of(ColumnSpec.ROW_ID))
@@ -71,7 +70,7 @@ final class Dataset {
     }
 
     /** A scan that breaks off in a way that a retry may cure is run again from its start. */
-    Sighting scan(Tidewater client, Table table, ScanRequest request, Reader reader) throws InterruptedException {
+    Inspection scan(Tidewater client, Table table, ScanRequest request, Reader reader) throws InterruptedException {
         while (true) {
             try (Scan scan = client.scan(nameOf(table).toString(), request)) {
                 var inspection = new Inspection(makerOf(table), request.columns() == null);
@@ -80,7 +79,7 @@ final class Dataset {
                     reader.progressed();
                 }
                 reader.progressed();
-                return inspection.result();
+                return inspection;
             } catch (TidewaterException e) {
                 if (!e.code().retryable() || !reader.isPatient()) {
                     throw e;

@@ -78,7 +78,8 @@ public final class FinalReader implements Dataset.Reader, AutoCloseable {
         }
         ScanRequest request = ScanRequest.all().withWhere(bounds.isEmpty() ? null : String.join(" and ", bounds));
         try {
-            return dataset.scan(clients.get((table.number() + span) % CLIENTS), table, request, this);
+            return dataset.scan(clients.get((table.number() + span) % CLIENTS), table, request, this)
+                    .result();
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("the final read was interrupted");

@@ -80,7 +80,7 @@ final class Load {
         for (Read read : part.of(plan.reads())) {
             Work work = () -> {
                 stage.starting(read.dueMicros());
-                stage.read(reader, read, null, stage.clock().micros());
+                stage.read(reader, read, null, stage.clock().micros()).run();
             };
             cues.add(new Cue(read.dueMicros(), () -> start(read.table().name() + ": a read", work)));
         }

@@ -1,14 +1,18 @@
 package io.tidewater.bench.load;
 
+import io.tidewater.bench.data.Inspection;
 import io.tidewater.bench.history.History;
 import io.tidewater.bench.history.RunClock;
-import io.tidewater.bench.history.Sighting;
 import io.tidewater.bench.plan.Read;
 import io.tidewater.client.Tidewater;
+import java.util.concurrent.Semaphore;
 import org.jspecify.annotations.Nullable;
 
 /** What every job, checkpoint client and read of a load process shares once time 0 is known. */
 record Stage(Dataset dataset, RunClock clock, Recorder recorder, long warmupMicros) {
+    /** Thousands of reads that end together must leave the cores to those that are still being timed. */
+    private static final Semaphore COMPARING = new Semaphore(1);
+
     /** Notes that work which fell due at this time starts now. */
     void starting(long dueMicros) {
         if (dueMicros >= warmupMicros) {
@@ -17,15 +21,30 @@ record Stage(Dataset dataset, RunClock clock, Recorder recorder, long warmupMicr
     }
 
     /**
-     * Reads a table and records what it found.
+     * Reads a table, and returns what checks its values and records what it found.
      *
      * @param arrival the checkpoint client whose base table this is; absent for a background read
      * @param boundMicros the read owes the rows that were acknowledged before this
      */
-    void read(Tidewater client, Read read, @Nullable Integer arrival, long boundMicros) throws InterruptedException {
+    Runnable read(Tidewater client, Read read, @Nullable Integer arrival, long boundMicros)
+            throws InterruptedException {
         long dueMicros = arrival == null ? read.dueMicros() : clock.micros();
-        Sighting found = dataset.read(client, read, arrival != null, Dataset.Reader.PATIENT);
-        recorder.add(new History.Scan(
-                read.table().number(), arrival, boundMicros, read.sinceMicros(), dueMicros, clock.micros(), found));
+        Inspection found = dataset.read(client, read, arrival != null, Dataset.Reader.PATIENT);
+        long endedMicros = clock.micros();
+        return () -> {
+            COMPARING.acquireUninterruptibly();
+            try {
+                recorder.add(new History.Scan(
+                        read.table().number(),
+                        arrival,
+                        boundMicros,
+                        read.sinceMicros(),
+                        dueMicros,
+                        endedMicros,
+                        found.result()));
+            } finally {
+                COMPARING.release();
+            }
+        };
     }
 }
