@@ -37,6 +37,25 @@ takes 0.7 of each node's cores, and even plain `dense` falls behind on it, so th
 | `quiet-burst --deployed` | 10,732 | 11,788 | 294 |
 | `beside-a-backfill --deployed`: the small tables' bursts before the backfill; their worst beside it; its own | | 2,924 and 2,691; 9,200; 54,821 | 7,979 |
 
+`cold-restart --deployed` was not run on this node.
+
+## What the new node does
+
+At 152501b, on the same kind of machine, one run each. Every run passed its checks.
+
+| run | checkpoint p50 | p99 | the starting p99 | cores before the burst | CPU a checkpoint |
+| --- | --- | --- | --- | --- | --- |
+| `dense --deployed`, on a busy host | 1,423 | 3,361 | 15,696 | 5.0 | 8.1 |
+| `dense-kill --deployed` | 1,642 | 2,822 | | 3.4 | 6.5 |
+| `many-tables --deployed` | 4,045 | 4,436 | 25,838 | 3.5 | 22 |
+| `burst-then-read --deployed`, until read; limited by the load | 2,966 | 4,456 | 40,370 | 3.4 | 15 |
+| `quiet-burst --deployed` | 1,370 | 1,757 | | | 8.4 |
+
+The collapse is gone, and the 1 s is not reached. No request was throttled: in every run the nodes' cores were full for two seconds or more.
+A profile of one node's third of a quiet burst, on a VM at f65cd4b, had 5.2 core-seconds: 1.2 or more in the compilers, 1.0 in passes, 0.8 in clients'
+handshakes and 0.7 in uploads. Cold code is a large part of it. With a burst of 500 every 8 s on one 8-core VM, the p99 went 2,359, 1,452, 1,164 and
+then stayed between 720 and 1,122 for 22 more bursts.
+
 ## Choices in the harness
 
 - **The blob service has two ports,** as S3 has. Nodes use the one with TLS. The checks and the admin routes use the plain one, so they need
@@ -62,6 +81,13 @@ answers that leave over 100 ms after their drawn delay, which shows a disk or a 
 With one bucket the rate limit had paced the uploads. With eight, 57% of the burst's answers were late while the service had two cores to spare. The
 likely cause was its one committing thread, which copies and syncs every object under 1 MiB. The bench now runs it without syncs, and objects from 64 KiB
 are written by their own request's thread. The profiles' delays are unchanged, and `tidewater blob` and `tidewater dev` still sync.
+
+Its cost for each byte matters too, because the burst of `full` uploads 1.3 GB. For 4,000 PUTs of 660 MB over TLS, on a busy machine, the cheapest of six
+rounds took 3.7 core-seconds with syncs, 2.9 without, and 2.8 when it also skipped the MD5 of a body that has a CRC-32C. The medians were 4.0, 5.8 and 3.8, so these runs
+are too noisy to rank the steps. Afterwards, one run in five on the quiet machine still had late answers: 5% in `quiet-burst`.
+
+The verdict also named the load in `burst-then-read`: its 14 cores were full for 2.4 of 3.9 s, while readers made every row again to compare it. That
+comparing now waits until a read has been timed, and takes one core in each process. The workload has not been timed since.
 
 ## CPU a checkpoint
 

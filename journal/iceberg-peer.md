@@ -45,3 +45,17 @@ about 780 times each, and the others never. So the peer would also gain from mor
 In the peer's favour, its rows are not durable, its catalog is free, and it has no clients to answer. In ours, the rows
 became [Parquet pages](rows-to-columns.md) while they were packed, before the clock started. The rows also differ: the
 peer's strings are random hex, and ours are words and repeated values.
+
+## Again, as deployed
+
+The same program against the blob service with TLS, `s3-strict` and eight buckets, on 6 cores, with the peer on 12. Its tables stayed
+unpartitioned, in its favour. Ours was `quiet-burst --deployed` at 152501b, once, just before on the same machine.
+
+| system | p50 | p99 | max | core-seconds |
+| --- | --- | --- | --- | --- |
+| `quiet-burst --deployed` | 1,370 | 1,757 | 1,964 | 23 |
+| buffered Iceberg, three rounds | 7,584; 5,799; 5,237 | 11,731; 10,687; 10,051 | 12,618; 13,541; 12,133 | 117; 79; 64 |
+
+That is 5.7 times faster than its best round, and 6.7 than its first, which like our burst ran on cold code. **The aim of 8 is missed.** The
+peer hardly notices the new conditions, since it waits on round trips. We are no longer throttled, but now answer 2,000 new TLS clients, which
+the peer does not have, and the nodes' cores were full: [where that goes](deployed-bench.md#what-the-new-node-does).
