@@ -42,6 +42,26 @@ and the load and the store share the rest, so the runs are noisy. All have the n
 - **Lanes, urgency and the version hold went with the new queue, and have no paired run of their own.** The old entry had shown no gain for the
   hold. Traces now show the hot table making two or three versions in a row at the end of a burst, about 250 ms each, so it may be missed.
 
+## Two things that the traces asked for
+
+A pack round that met a burst took 1.1 to 1.5 s more of the workers' threads, though its slices were last in the order: those threads are often free
+while handshakes and uploads need the cores. So **packs wait out a burst**, for 5 s at most. And in `many-tables` eight windows grew towards
+2,048 connections as the store slowed, whose handshakes slowed it further. So **no window grows while a node has 512 requests in flight**.
+
+One switch turned both off. The runs alternated on the virtual machines above, three each way, and all passed their checks. The first load mostly
+tests the packs' wait, and the second the windows. Times are in ms.
+
+| load, on one node | | without | with |
+| --- | --- | --- | --- |
+| eleven bursts of 666 tables | checkpoint p99 | 2,871; 2,601; 1,474 | 1,492; 1,549; 1,506 |
+| | the usual burst's p99 | about 1,200 | about 1,200 |
+| five bursts of 666 jobs with 1 to 6 tables | checkpoint p99 | 6,533; 3,793; 3,518 | 3,770; 2,708; 2,626 |
+| | checkpoint p50 | 2,904; 2,488; 2,282 | 2,041; 1,931; 1,876 |
+| | the upload loops' CPU in a burst, median of nine | 2,218 | 1,304 |
+
+The wait removes bad bursts and does nothing for usual ones. Its evidence is thin: both bad bursts were a run's first. The figures below are from
+before these two changes.
+
 ## Where a burst's time goes
 
 Each step of each checkpoint was timed, in `dense --deployed` with its burst at 44 s, on a quiet 32-core machine. This is one node of the

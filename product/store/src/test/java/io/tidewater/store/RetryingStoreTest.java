@@ -7,6 +7,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.store.FakeNetwork.Fate;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -145,6 +146,22 @@ class RetryingStoreTest {
         time.advance(Duration.ofMillis(100));
 
         assertThat(healthy.bucket.objects()).hasSize(200);
+    }
+
+    @Test
+    void manyBucketsDoNotMultiplyANodesConnections() {
+        var striped = new RetryingStore(
+                new StripedBucket(Collections.nCopies(8, network), new FolderStriping(), _ -> new MemoryBucket()),
+                time);
+        var uploads = IntStream.range(0, 20_000)
+                .mapToObj(i -> striped.upload("objects/00" + i % 8 + "/" + i, OURS))
+                .toList();
+
+        time.advance(Duration.ofSeconds(1));
+
+        long done = uploads.stream().filter(CompletableFuture::isDone).count();
+        assertThat(done).isBetween(10_000L, 19_000L);
+        assertThat(striped.counts().put() - done).isBetween(500L, 600L);
     }
 
     @Test
