@@ -39,6 +39,29 @@ The second row also has smaller batches, and so less noise, and takeovers includ
 
 Load that stops and starts moves nothing more, because a peak takes five minutes to fade. At three times capacity nothing moves at all.
 
+## Where it does not settle yet
+
+The same test, at three quarters of capacity, with the busiest tables a third of a node each:
+
+| nodes | takeovers in the first 120 s | in the next 90 s | the busiest node, of its capacity |
+| --- | --- | --- | --- |
+| 8 | 28 | 0 | 0.90 |
+| 30 | 140 | 17 | 0.91 |
+| 300 | 1,271 | not reached | 1.26 |
+
+Most are the children of splits. A node that no move relieves splits again and again round its hot tables, a little at a time. At 300 nodes I suspect that no
+taker has room for a third of a node, and nothing makes room; I did not confirm it. Three changes were tried at 30 nodes, and none was kept:
+
+| change | first 120 s | next 90 s |
+| --- | --- | --- |
+| count the cluster as at rest after 90 s of motion | 133 to 139 | 13 to 16 |
+| split only above 90% of capacity | 35 to 45 | 13 to 20, and 15 with 8 nodes |
+| split above 87% in motion, and 100% at rest | 42 to 50 | 21 to 29 |
+
+The second makes far fewer shards for the same balance, and is where I would start.
+
+On real nodes, one run of `beside-a-backfill` moved no shard while the load ran. One shard was split, 100 s into the backfill, and one half moved just after the load ended.
+
 ## Who watches whom
 
 With everybody pinging everybody at a fixed total rate, 30 frozen nodes of 300 took 11 s to replace. I expected to need gossip. It is not
