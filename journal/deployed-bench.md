@@ -56,6 +56,9 @@ A profile of one node's third of a quiet burst, on a VM at f65cd4b, had 5.2 core
 handshakes and 0.7 in uploads. Cold code is a large part of it. With a burst of 500 every 8 s on one 8-core VM, the p99 went 2,359, 1,452, 1,164 and
 then stayed between 720 and 1,122 for 22 more bursts.
 
+A quarter of `cold-restart --deployed`, with every process on one 8-core VM, passed its checks but recovered slowly: the longest gap in writes was
+47 s at f65cd4b and 56 s at 8c4b219, for an outage of 10 s. The cause was not found.
+
 ## Choices in the harness
 
 - **The blob service has two ports,** as S3 has. Nodes use the one with TLS. The checks and the admin routes use the plain one, so they need

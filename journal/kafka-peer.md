@@ -32,8 +32,9 @@ Core-seconds for each GB. Each figure is one run.
 | Kafka and the sink, at first (4 and 16 tasks) | 95 | 208 | did not start |
 | with the heap touched beforehand, and no dictionaries on the four unique columns (2 and 12 tasks) | 76, of which the broker 13 | 166, of which the broker 23 | |
 | the same with 4 tasks, on another VM | 71 | | |
-| Tidewater | 27 | 37 | 96 |
-| Tidewater over Kafka's best | 0.37 | 0.22 | |
+| Tidewater at 9ec6ede | 27 | 37 | 96 |
+| Tidewater at 8c4b219 | 27 | 34 | |
+| Tidewater over Kafka's best | 0.38 | 0.20 | |
 
 The aim is met at 3,000 tables, and narrowly missed at 300. The clients, with the generator, took 18 and 20 for Kafka, and 21 and 28 for Tidewater.
 
@@ -53,8 +54,8 @@ Most of it is in Kafka's favour.
 | TLS | none | from clients, and to the store |
 | connections | eight producers | one for each job |
 | unmerged rows | cannot be read as a table, or checkpointed on demand | can |
-| memory given | 2 GiB for the broker, 20 for the sink | 5.7 GB resident at most |
+| memory given | 2 GiB for the broker, 20 for the sink | 6 GB resident at most |
 | checked | committed rows kept pace, at about six million a period. The last 20 s of rows were not yet committed when the driver stopped, one to two minutes later | every value of a tenth of the tables |
 
-In ours, the acknowledgement is slower: p99 315 ms, since it waits for the store. The log also costs about 60 PUTs a second,
+In ours, the acknowledgement is slower: p99 315 to 393 ms, since it waits for the store. The log also costs about 60 PUTs a second,
 which Kafka does not make.
