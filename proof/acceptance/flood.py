@@ -30,9 +30,9 @@ class Flood:
         self.probe = cluster.first_append(table, "jsonl", b'{"id": -1}')
         self.writers: list[Future[None]] = []
 
-    def start(self) -> None:
+    def start(self, batches_a_mib: int = 1) -> None:
         pool = ThreadPoolExecutor(self.WRITERS)
-        self.writers = [pool.submit(self._write, n) for n in range(self.WRITERS)]
+        self.writers = [pool.submit(self._write, n, ROWS_PER_MIB // batches_a_mib) for n in range(self.WRITERS)]
 
     def await_retry_signal(self) -> None:
         def is_told_to_wait() -> bool:
@@ -51,11 +51,11 @@ class Flood:
         assert self.cluster.nodes_are_alive()
         self.cluster.await_status("^healthy")
 
-    def _write(self, writer: int) -> None:
+    def _write(self, writer: int, rows: int) -> None:
         with self.streams[writer] as stream:
-            for batch in range(writer * self.MIB_EACH, (writer + 1) * self.MIB_EACH):
-                ids = range(batch * ROWS_PER_MIB, (batch + 1) * ROWS_PER_MIB)
-                stream.append(pa.table({"id": pa.array(ids), "padding": PADDING}))
+            each = self.MIB_EACH * ROWS_PER_MIB
+            for first in range(writer * each, (writer + 1) * each, rows):
+                stream.append(pa.table({"id": pa.array(range(first, first + rows)), "padding": PADDING[:rows]}))
 
 
 @contextmanager

@@ -45,7 +45,8 @@ def test_one_greedy_writer(frail: FrailCluster) -> None:
     with flooding(frail) as flood:
         # Packs, which free a node's memory, cannot keep up with the flood.
         frail.proxy.mischief = lambda request: time.sleep(3) if request.uploads(".pack") else None
-        flood.start()
+        # A batch of a mebibyte would be stored as a pack of its own, and never lie in memory unpacked.
+        flood.start(batches_a_mib=2)
         frail.await_status("written faster than its rows can be packed", flood.table)
         other_tables_carry_on(frail)
         assert not all(writer.done() for writer in flood.writers)
