@@ -1,7 +1,6 @@
 package io.tidewater.client.http;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
 import io.netty.handler.codec.http.FullHttpRequest;
@@ -40,7 +39,11 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     void begin(FullHttpRequest request, Exchange next) {
         exchange = next;
         next.attach(channel);
-        channel.writeAndFlush(request).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+        channel.writeAndFlush(request).addListener(sent -> {
+            if (!sent.isSuccess()) {
+                fail(sent.cause());
+            }
+        });
     }
 
     @Override

@@ -3,7 +3,6 @@ package io.tidewater.client.http;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelFutureListener;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.FullHttpResponse;
 import io.netty.handler.codec.http.HttpClientCodec;
@@ -70,7 +69,12 @@ final class NodeSocket extends FramePipe {
 
     private void upgrade(Channel channel) {
         channel.pipeline().addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_REFUSAL_BYTES), this);
-        handshaker.handshake(channel).addListener(ChannelFutureListener.FIRE_EXCEPTION_ON_FAILURE);
+        // Not through the pipeline, which may have been taken down by the time that the write fails.
+        handshaker.handshake(channel).addListener(sent -> {
+            if (!sent.isSuccess()) {
+                receiver.closed(Faults.ofConnection(address, sent.cause()));
+            }
+        });
     }
 
     @Override
