@@ -60,7 +60,7 @@ taker has room for a third of a node, and nothing makes room; I did not confirm 
 
 The second makes far fewer shards for the same balance, and is where I would start.
 
-On real nodes, one run of `beside-a-backfill` moved no shard while the load ran. One shard was split, 100 s into the backfill, and one half moved just after the load ended.
+On real nodes, one run of `beside-a-backfill` split one shard late in the backfill, and moved one of its halves as the load ended. Nothing else changed hands.
 
 ## Who watches whom
 
