@@ -46,9 +46,12 @@ def test_a_slow_store(frail: FrailCluster) -> None:
     with flooding(frail) as flood:
         frail.proxy.mischief = lambda _: time.sleep(2)
         flood.start()
-        flood.await_retry_signal()
+        # The table's credit is half of request-memory, so its writers wait for that and need not be refused.
+        wait_until(lambda: frail.metric("tidewater_request_bytes") > 14 << 20, "the writers to use up their credit")
         stored = frail.metric("tidewater_rows_total")
         wait_until(lambda: frail.metric("tidewater_rows_total") > stored, "rows to be stored meanwhile")
+        assert frail.metric("tidewater_request_bytes") <= 16 << 20
+        assert not all(writer.done() for writer in flood.writers)
         frail.proxy.mischief = behave
 
 
