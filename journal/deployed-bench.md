@@ -57,7 +57,9 @@ handshakes and 0.7 in uploads. Cold code is a large part of it. With a burst of 
 then stayed between 720 and 1,122 for 22 more bursts.
 
 A quarter of `cold-restart --deployed`, with every process on one 8-core VM, passed its checks but recovered slowly: the longest gap in writes was
-47 s at f65cd4b and 56 s at 8c4b219, for an outage of 10 s. The cause was not found.
+47 s at f65cd4b and 56 s at 8c4b219, for an outage of 10 s. The VM was short of cores. While every node was down, the 2,000 retrying
+clients alone took about 3 of them, twice their usual share. The nodes took over ten seconds to start and five more to replay up to 271 log objects a shard, and one was
+later counted dead. So this is no figure for separate machines, but the clients' cost in an outage is worth a look.
 
 ## Choices in the harness
 
