@@ -10,7 +10,7 @@ from pathlib import Path
 from history_check.judge.report import report
 from history_check.load.client import ROUTES, Client
 from history_check.load.wire import Wire
-from history_check.load.workload import OwnStore, Workload
+from history_check.load.workload import OwnStore, Terms, Workload
 from history_check.record import Recorder, read_record
 
 
@@ -28,6 +28,7 @@ def main() -> int:
     parser.add_argument("--ballast", action="store_true", help="also write a few megabytes a second")
     parser.add_argument("--merges-soon", action="store_true", help="merge-age is well below --settle, so wait for it")
     parser.add_argument("--clock-error", type=float, default=0.1, help="most seconds between any two clocks (0.1)")
+    parser.add_argument("--history", type=float, default=7 * 3600, help="the nodes' setting, in seconds (7 hours)")
     parser.add_argument("--store", help="s3://BUCKET/PREFIX of a cluster with no other tables: it must end up empty")
     parser.add_argument("--retention", type=float, default=3600, help="with --store, the nodes' in seconds (3600)")
     options = parser.parse_args()
@@ -56,4 +57,4 @@ def _record(options: argparse.Namespace) -> None:
             raise ValueError(f"no node serves this client: {reply.get('message')}")
         signal.signal(signal.SIGTERM, lambda *_: client.stopping.set())
         workload = Workload(client, options.splits, store, options.ballast, options.merges_soon)
-        workload.run(options.seconds, options.settle, options.clock_error)
+        workload.run(options.seconds, options.settle, Terms(options.clock_error, options.history))

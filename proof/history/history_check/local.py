@@ -16,7 +16,7 @@ from history_check.faults import Faults
 from history_check.judge.report import report
 from history_check.load.client import Client
 from history_check.load.wire import Wire
-from history_check.load.workload import OwnStore, Workload
+from history_check.load.workload import OwnStore, Terms, Workload
 from history_check.record import Recorder, read_record
 
 TIDEWATER = str(Path(__file__).resolve().parents[3] / "tidewater")
@@ -43,7 +43,8 @@ def main() -> int:
 
     folder = Path(tempfile.mkdtemp(prefix="tidewater-history-"))
     record = folder / "history.jsonl.gz"
-    quick = [*QUICK_CLEAN_UP, f"retention={options.retention}s"]
+    history = 7 * 3600 if options.default_settings else 20
+    quick = [*QUICK_CLEAN_UP, f"retention={options.retention}s", f"history={history}s"]
     settings = ([] if options.default_settings else [*quick, FEW_WORKERS]) + options.set
     flags = ["--nodes", str(options.nodes), "--port", options.port, "--blob-profile", options.blob_profile]
     flags += [f"--set={each}" for each in settings]
@@ -54,7 +55,7 @@ def main() -> int:
         store = OwnStore(os.environ["TIDEWATER_STORE"], options.retention) if can_empty else None
         workload = Workload(client, options.splits, store, options.ballast, not options.default_settings)
         try:
-            workload.run(options.seconds, SETTLE_SECONDS, 0.1, faults.start)
+            workload.run(options.seconds, SETTLE_SECONDS, Terms(0.1, history), faults.start)
         finally:
             faults.stop()
     passed = report(read_record(record))

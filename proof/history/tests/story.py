@@ -5,6 +5,7 @@ from typing import Any
 from history_check.record import Event, Json
 
 TABLE = {"table": "web.clicks", "table_id": "clicks-id"}
+TERMS = {"clock_error_seconds": 0, "history_seconds": 3600}
 DROPPED = {"table": "web.gone", "table_id": "gone-id"}
 FIRST, SECOND, UNKNOWN, FENCED, REFUSED = [1, 2, 2, 11], [2, 3, 3, 22], [3, 1, 1, 33], [4, 1, 1, 44], [5, 1, 1, 55]
 
@@ -22,11 +23,14 @@ def receipt(location: str, mark: int) -> Json:
 
 
 def version(location: str, snapshots: int) -> Json:
-    history = [
+    history: list[Json] = [
         {"id": 101, "sequence": 1, "rows": 2, "added": "0:1-1", "totals": "0:1"},
         {"id": 102, "sequence": 2, "rows": 5, "added": "0:2-2,0:3-3", "totals": "0:3"},
         {"id": 103, "sequence": 3, "rows": 5, "added": "", "totals": "0:3"},
     ]
+    for each, added_rows in zip(history, [2, 3, 5], strict=True):
+        operation = "append" if each["added"] else "replace"
+        each.update(parent=each["id"] - 1, made_millis=0, operation=operation, added_rows=added_rows)
     return {
         "result": "version",
         "table_id": "clicks-id",
@@ -47,7 +51,7 @@ class Story(dict[str, Event]):
     """Each event ends before the next is sent."""
 
     def __init__(self) -> None:
-        self._add("start", "start", {"at_millis": 0, "clock_error_seconds": 0, "reader": "a test"})
+        self._add("start", "start", {"at_millis": 0, "reader": "a test"} | TERMS)
         self._write_and_checkpoint()
         self._replace_the_writer()
         self._change_owner_and_schema()
@@ -64,7 +68,7 @@ class Story(dict[str, Event]):
         self._append("first append", FIRST, 0, {"result": "appended", "next_offset": 2})
         self._add("first checkpoint", "checkpoint", TABLE | {"resumed": False}, self._progress("v1", 1))
         self._add("first version", "version", receipt("v1", 1), rows(FIRST))
-        self._add("first look-up", "lookup", {"table": "web.clicks", "fresh": False}, version("v1", 1))
+        self._add("first look-up", "lookup", {"table": "web.clicks", "fresh": False, "whole": True}, version("v1", 1))
         self._append("second append", SECOND, 2, {"result": "appended", "next_offset": 5})
         for place, (name, batch, offset) in enumerate([("first copy", FIRST, 0), ("second copy", SECOND, 2)]):
             reply = {"result": "appended", "next_offset": offset + batch[1]}
@@ -77,9 +81,10 @@ class Story(dict[str, Event]):
         streams = {"result": "streams", "streams": [{"name": "s", "next_offset": 5}]}
         self._add("streams", "listed_stream", TABLE | {"stream": "s", "offset": 5}, streams)
         self._add("outdated open", "outdated_open", TABLE, error("stream_fenced"))
+        self._add("late open", "late_open", TABLE, error("stream_fenced"))
         self._add("seal", "seal", TABLE | {"tablet": 0}, {"result": "sealed", "generation": 3} | TABLE)
         self._add("second seal", "seal", TABLE | {"tablet": 0}, {"result": "sealed", "generation": 3} | TABLE)
-        self._add("fresh look-up", "lookup", {"table": "web.clicks", "fresh": True}, version("v2", 2))
+        self._add("fresh look-up", "lookup", {"table": "web.clicks", "fresh": True, "whole": True}, version("v2", 2))
         self._add("checkpoint", "checkpoint", TABLE | {"resumed": False}, self._progress("v2", 3))
         self._add("version", "version", receipt("v2", 3), rows(FIRST, SECOND))
         picked = {"picked": 2, "picked_batches": [SECOND]}
@@ -89,7 +94,11 @@ class Story(dict[str, Event]):
         self._scan("base scan", FIRST, SECOND, base_only=True)
         self._add("resumed", "checkpoint", TABLE | {"resumed": True}, self._progress("v2", 3))
         self._add("forged", "watch", TABLE | {"forged": True}, error("bad_ticket"))
-        self._add("look-up", "lookup", {"table": "web.clicks", "fresh": False}, version("v3", 3))
+        self._add("old look-up", "lookup", {"table": "web.clicks", "fresh": False, "whole": True}, version("v3", 3))
+        for short in self["old look-up"].reply["snapshots"][:2]:
+            del short["rows"], short["added"]
+        self._add("merged look-up", "merged_lookup", TABLE | {"merged": 3}, version("v3", 3))
+        self._add("look-up", "lookup", {"table": "web.clicks", "fresh": False, "whole": True}, version("v3", 3))
 
     def _replace_the_writer(self) -> None:
         self._append("bad append", REFUSED, 5, error("bad_rows"), spoiled=True)

@@ -31,6 +31,14 @@ def snapshot(index: int, **fields: object) -> Lie:
     return lambda story: story["look-up"].reply["snapshots"][index].update(fields)
 
 
+def old_snapshot(index: int, **fields: object) -> Lie:
+    return lambda story: story["old look-up"].reply["snapshots"][index].update(fields)
+
+
+def forgets(index: int) -> Lie:
+    return lambda story: story["old look-up"].reply["snapshots"].pop(index)
+
+
 LIES: list[tuple[str, str, Lie]] = [
     ("AcknowledgedRowsAppearOnce", "a batch is lost", replies("scan", rows(FIRST))),
     ("AcknowledgedRowsAppearOnce", "a scan is empty", replies("scan", rows())),
@@ -77,6 +85,15 @@ LIES: list[tuple[str, str, Lie]] = [
     ("MergeCommitsAtMostOnce", "one snapshot adds it twice", snapshot(1, added="0:2-3,0:3-3")),
     ("MergeCommitsAtMostOnce", "a generation is skipped", snapshot(2, added="0:5-5", totals="0:5")),
     ("MaintenanceKeepsTheRows", "compaction doubles rows", snapshot(2, rows=7)),
+    ("HistoryIsWhole", "a snapshot is left out", forgets(1)),
+    ("HistoryIsWhole", "an old snapshot doubles rows", old_snapshot(1, added_rows=6)),
+    ("HistoryIsWhole", "an old snapshot's generations change", old_snapshot(0, totals="0:2")),
+    ("HistoryIsWhole", "an old append is called maintenance", old_snapshot(1, operation="replace")),
+    ("HistoryIsWhole", "another parent", old_snapshot(1, parent=7)),
+    ("HistoryIsKeptByTime", "a snapshot expires early", forgets(0)),
+    ("HistoryIsKeptByTime", "a whole history is refused to streams", old_snapshot(0, operation="overwrite")),
+    ("LookUpsShowEveryMerge", "a version is put off", replies("merged look-up", version("v1", 1))),
+    ("LateOpensAreFenced", "a former writer returns", says("late open", result="opened")),
     ("MarksNeverGoBack", "a seal goes back", says("second seal", generation=2)),
     ("MarksNeverGoBack", "a receipt goes back", says("resumed", receipt=receipt("v2", 2))),
     ("NoCheckpointState", "a saved ticket is forgotten", replies("resumed", error("bad_ticket"))),

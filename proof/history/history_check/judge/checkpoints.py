@@ -93,8 +93,8 @@ def base_never_goes_back(facts: Facts) -> Cases:
 
 
 def merge_commits_at_most_once(facts: Facts) -> Cases:
-    snapshots = {(table_id, snapshot["id"]): (event, snapshot) for table_id, event, snapshot in snapshots_seen(facts)}
-    by_sequence = {(table_id, snapshot["sequence"]): snapshot for (table_id, _), (_, snapshot) in snapshots.items()}
+    snapshots = {(table_id, each["id"]): (event, each) for table_id, event, each in whole_snapshots_seen(facts)}
+    by_sequence = {(table_id, each["sequence"]): each for table_id, _, each in snapshots_seen(facts)}
     additions = []
     for (table_id, _), (event, snapshot) in snapshots.items():
         added = _added(snapshot)
@@ -103,7 +103,7 @@ def merge_commits_at_most_once(facts: Facts) -> Cases:
             (table_id, snapshot["sequence"] - 1), {"totals": ""} if snapshot["sequence"] == 1 else None
         )
         if parent:
-            before, after = _totals(parent), _totals(snapshot)
+            before, after = totals_of(parent), totals_of(snapshot)
             grown = [
                 (tablet, generation)
                 for tablet in sorted(after)
@@ -116,7 +116,7 @@ def merge_commits_at_most_once(facts: Facts) -> Cases:
 
 def maintenance_keeps_the_rows(facts: Facts) -> Cases:
     """Compares counts. The rows themselves are compared whenever a later version is read."""
-    snapshots = {(table_id, each["sequence"]): (event, each) for table_id, event, each in snapshots_seen(facts)}
+    snapshots = {(table_id, each["sequence"]): (event, each) for table_id, event, each in whole_snapshots_seen(facts)}
     for (table_id, sequence), (event, snapshot) in snapshots.items():
         if not snapshot["added"] and (table_id, sequence - 1) in snapshots:
             _, parent = snapshots[table_id, sequence - 1]
@@ -162,9 +162,14 @@ def snapshots_seen(facts: Facts) -> Iterator[tuple[str, Event, Json]]:
             yield event.reply["table_id"], event, snapshot
 
 
+def whole_snapshots_seen(facts: Facts) -> Iterator[tuple[str, Event, Json]]:
+    """`HistoryIsWhole` judges those with short summaries."""
+    return (seen for seen in snapshots_seen(facts) if "rows" in seen[2])
+
+
 def _row_counts(facts: Facts) -> dict[str, int]:
     replies = [event.reply for event in facts.of("lookup", "version") + facts.of("pinned", "version")]
-    return {each["metadata_location"]: each["snapshots"][-1]["rows"] if each["snapshots"] else 0 for each in replies}
+    return {each["metadata_location"]: (each["snapshots"] or [{}])[-1].get("rows", 0) for each in replies}
 
 
 def _sightings(table: Table) -> list[tuple[Event, str]]:
@@ -184,5 +189,5 @@ def _added(snapshot: Json) -> list[tuple[int, int]]:
     return [(int(tablet), each) for tablet, first, last in ranges for each in range(int(first), int(last) + 1)]
 
 
-def _totals(snapshot: Json) -> dict[int, int]:
+def totals_of(snapshot: Json) -> dict[int, int]:
     return {int(tablet): int(total) for tablet, total in re.findall(r"(\d+):(\d+)", snapshot["totals"])}

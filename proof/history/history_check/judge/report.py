@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from history_check.judge import checkpoints, service, writes
+from history_check.judge import checkpoints, history, service, writes
 from history_check.judge.cases import Cases
 from history_check.judge.facts import Facts
 from history_check.record import PYTHON_CLIENT, UNKNOWN_OUTCOMES, Event
@@ -26,6 +26,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         writes.one_request_keeps_its_order,
         writes.streams_are_listed_exactly,
         writes.lower_epochs_are_fenced,
+        writes.late_opens_are_fenced,
         writes.jobs_resume_where_they_stopped,
     ],
     "2. A checkpoint puts every earlier write in the base table": [
@@ -36,10 +37,13 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         checkpoints.stock_filters_keep_their_rows,
         checkpoints.versions_never_change,
         checkpoints.base_never_goes_back,
+        history.look_ups_show_every_merge,
+        history.history_is_kept_by_time,
     ],
     "3. Checkpoints never lose or duplicate a row": [
         checkpoints.merge_commits_at_most_once,
         checkpoints.maintenance_keeps_the_rows,
+        history.history_is_whole,
         checkpoints.marks_never_go_back,
         checkpoints.no_checkpoint_state,
         checkpoints.false_tickets_fail,
@@ -134,7 +138,7 @@ def _coverage(facts: Facts) -> list[str]:
         "of them by PyIceberg": sum(1 for event in facts.of("version", "rows") if not event.node),
         "steps by the Python client": sum(1 for event in facts.events if event.node == PYTHON_CLIENT),
         "snapshots": len(snapshots),
-        "of them by maintenance": sum(1 for snapshot in snapshots.values() if not snapshot["added"]),
+        "of them by maintenance": sum(1 for snapshot in snapshots.values() if snapshot["operation"] == "replace"),
         "passes in the cluster": _growth(facts, "passes"),
         "packs mirrored": _growth(facts, "packs_mirrored"),
         "schema changes": sum(max(seen) - 1 for seen in schemas.values()),

@@ -28,6 +28,7 @@ ANSWERS = {
     "sample": {"rows", "no_such_table"},
     "count": {"count", "no_such_table"},
     "lookup": {"version", "no_such_table"},
+    "merged_lookup": {"version"},
     "page": {"tables"},
     "route_open": {"opened", "no_such_table"},
     "route_seal": {"sealed", "no_such_table"},

@@ -172,6 +172,11 @@ def lower_epochs_are_fenced(facts: Facts) -> Cases:
         yield f"{event} got {event.reply}" if event.outcome == "opened" else None
 
 
+def late_opens_are_fenced(facts: Facts) -> Cases:
+    for event in facts.of("late_open"):
+        yield f"{event} got {event.reply}" if event.outcome == "opened" else None
+
+
 def jobs_resume_where_they_stopped(facts: Facts) -> Cases:
     """A cursor that is too far on shows elsewhere, as acknowledged rows that no read holds."""
     stored = Frontier(((job.done, job.request["end"]) for job in facts.of("job", "appended")), max)

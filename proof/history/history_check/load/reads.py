@@ -63,8 +63,16 @@ def list_tables(client: Client, namespace: str) -> Json:
 
 
 def look_up(client: Client, table: str, fresh: bool) -> Json:
-    path = _catalog_path(table, fresh) + ("?snapshots=refs" if random.random() < 0.2 else "")
-    return client.fetch("lookup", {"table": table, "fresh": fresh}, path, None, _loaded)
+    whole = random.random() < 0.8
+    path = _catalog_path(table, fresh) + ("" if whole else "?snapshots=refs")
+    return client.fetch("lookup", {"table": table, "fresh": fresh, "whole": whole}, path, None, _loaded)
+
+
+def look_up_after_a_merge(client: Client, table: Table) -> None:
+    """Only if the table's one tablet has a merge that is in no version yet."""
+    if merges := client.call(table.request("read_tablet", tablet=0)).get("merges"):
+        request = table.request("lookup", merged=merges[-1]["to"])
+        client.fetch("merged_lookup", request, _catalog_path(table.name, fresh=False), None, _loaded)
 
 
 def look_up_pinned(client: Client, receipt: Json) -> Json:
@@ -122,14 +130,22 @@ def _loaded(content: bytes) -> Json:
         "result": "version",
         "table_id": metadata["table-uuid"],
         "metadata_location": body["metadata-location"],
-        "snapshots": [
-            {
-                "id": snapshot["snapshot-id"],
-                "sequence": snapshot["sequence-number"],
-                "rows": int(snapshot["summary"]["total-records"]),
-                "added": snapshot["summary"].get("tidewater.generations", ""),
-                "totals": snapshot["summary"].get("tidewater.total-generations", ""),
-            }
-            for snapshot in sorted(metadata.get("snapshots", []), key=lambda each: each["sequence-number"])
-        ],
+        "snapshots": sorted(map(_snapshot, metadata.get("snapshots", [])), key=lambda each: each["sequence"]),
     }
+
+
+def _snapshot(snapshot: Json) -> Json:
+    """`rows` and `added` are absent where the summary is a short one."""
+    summary = snapshot["summary"]
+    short = {
+        "id": snapshot["snapshot-id"],
+        "parent": snapshot.get("parent-snapshot-id"),
+        "sequence": snapshot["sequence-number"],
+        "made_millis": snapshot["timestamp-ms"],
+        "operation": summary["operation"],
+        "added_rows": int(summary["added-records"]),
+        "totals": summary["tidewater.total-generations"],
+    }
+    if "total-records" not in summary:
+        return short
+    return short | {"rows": int(summary["total-records"]), "added": summary.get("tidewater.generations", "")}

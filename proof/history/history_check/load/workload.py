@@ -34,6 +34,14 @@ class OwnStore:
     retention_seconds: float
 
 
+@dataclass
+class Terms:
+    """What the judge must be told about the cluster."""
+
+    clock_error_seconds: float
+    history_seconds: float
+
+
 class Workload:
     def __init__(self, client: Client, splits: int, store: OwnStore | None, ballast: bool, merges_soon: bool) -> None:
         """`merges_soon` says that the nodes' `merge-age` is short enough to wait for."""
@@ -59,6 +67,8 @@ class Workload:
         self._crowd = [
             tables.with_more_columns(self._table(f"crowd_{index}", 1 + index % 2), 4) for index in range(CROWD)
         ]
+        # Looked up only once it is seen to have put a version off.
+        self._unread = self._table("unread", 1)
         self._recycled = self._table("recycled", 2)
         self._abandoned = self._table("abandoned", 2)
         self._saved: deque[Ticket] = deque(maxlen=50)
@@ -69,7 +79,7 @@ class Workload:
         self,
         seconds: float,
         settle_seconds: float,
-        clock_error_seconds: float,
+        terms: Terms,
         loaded: Callable[[], None] = lambda: None,
     ) -> None:
         """Faults must end within `seconds`. `loaded` is called once the tables exist."""
@@ -79,7 +89,7 @@ class Workload:
             at_millis=(time.time() - client.recorder.now()) * 1000,
             namespace=self._namespace,
             reader=self._versions.describe(),
-            clock_error_seconds=clock_error_seconds,
+            **vars(terms),
         )
         for table in self._all():
             self._start(f"creating {table.name}", partial(tables.create, client, table))
@@ -98,14 +108,14 @@ class Workload:
         if self._settle(settle_seconds):
             self._start("dropping the tables", self._drop_all)
             if self._settle(settle_seconds) and self._store:
-                self._await_empty(self._store, settle_seconds + clock_error_seconds)
+                self._await_empty(self._store, settle_seconds + terms.clock_error_seconds)
         client.recorder.note("end")
 
     def _table(self, name: str, tablets: int, partition_by: list[str] | None = None) -> Table:
         return Table(f"{self._namespace}.{name}", tablets, partition_by or [])
 
     def _all(self) -> list[Table]:
-        return [*self._heavily_written(), *self._crowd]
+        return [*self._heavily_written(), *self._crowd, self._unread]
 
     def _heavily_written(self) -> list[Table]:
         return [*self._busy, self._unhurried, self._recycled]
@@ -140,7 +150,7 @@ class Workload:
     def _start_actors(self, seconds: float) -> None:
         for table in self._heavily_written():
             self._start_writers(table)
-        for table in self._crowd:
+        for table in [*self._crowd, self._unread]:
             for index in range(table.tablets):
                 self._start(f"writing to {table.name}", Writer(self._client, table, f"stream-{index}", 1.5).run)
         self._repeat("bursts of checkpoints", 1, 12, self._burst)
@@ -150,6 +160,7 @@ class Workload:
         self._repeat("scans", 4, 0.6, self._scan)
         self._repeat("counts", 4, 0.1, self._count)
         self._repeat("look-ups", 2, 0.4, partial(self._client.impatiently, self._look_up))
+        self._repeat("look-ups after merges", 1, 4, partial(reads.look_up_after_a_merge, self._client, self._unread))
         self._repeat("asking every node who owns a tablet", 1, 0.2, self._ask_owners)
         self._repeat("schema changes", 1, 2, self._change_schema)
         self._repeat("rival creations", 1, 6, self._contest_a_name)

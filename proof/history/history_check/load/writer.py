@@ -37,6 +37,7 @@ class Writer:
         self._epochs = itertools.count(1) if self._counts_epochs else itertools.repeat(0)
         self._life = 0
         self._sent: list[Call] = []
+        self._opens: list[Json] = []
 
     def run(self) -> None:
         """Writes until the load stops or the table is dropped, then settles the stream with a last open."""
@@ -62,7 +63,9 @@ class Writer:
         elif 0.2 <= draw < 0.22:
             self._list(session)
         elif 0.22 <= draw < 0.24 and self._counts_epochs:
-            self._open_as_an_earlier_attempt()
+            self._open_in_vain("outdated_open", self._request("open_stream", writer=uuid.uuid4().hex[:12], epoch=0))
+        elif 0.24 <= draw < 0.27 and len(self._opens) > 1:
+            self._open_in_vain("late_open", random.choice(self._opens[:-1]))
         elif not (self._write_or_give_up(session) if draw > 0.75 else self._write(session)):
             return self._open(self._life)
         return session
@@ -122,11 +125,10 @@ class Writer:
         reply = self._client.call(self._table.request("list_streams", tablet=self._table.tablet_of(self._stream)))
         self._client.recorder.add("listed_stream", sent, self._request("list_streams", offset=session.offset), reply)
 
-    def _open_as_an_earlier_attempt(self) -> None:
+    def _open_in_vain(self, kind: str, request: Json) -> None:
         """Only the first answer is judged: a late copy may find the stream deleted."""
         sent = self._client.recorder.now()
-        request = self._request("open_stream", writer=uuid.uuid4().hex[:12], epoch=0)
-        self._client.recorder.add("outdated_open", sent, request, self._client.call(request, {"life": -1}))
+        self._client.recorder.add(kind, sent, request, self._client.call(request, {"life": -1}))
 
     def _delete(self, old: Session) -> Session | None:
         session = self._open(self._life)
@@ -145,6 +147,7 @@ class Writer:
             reply = self._client.call(request, {"life": life})
             if outcome(reply) == "opened":
                 stream = reply["stream"]
+                self._opens = [*self._opens[-3:], request]
                 self._client.recorder.note("session", writer=writer, stream=stream)
                 return Session(writer, life, stream["token"], stream["next_offset"])
             if outcome(reply) != "stream_fenced":

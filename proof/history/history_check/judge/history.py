@@ -1,0 +1,60 @@
+"""What the catalog says of a table's past: docs/catalog.md, "Following a table"."""
+
+from collections.abc import Iterator
+from itertools import pairwise
+
+from history_check.judge.cases import Cases, never_differs
+from history_check.judge.checkpoints import totals_of
+from history_check.judge.facts import Facts
+from history_check.record import Event, Json
+
+
+def history_is_whole(facts: Facts) -> Cases:
+    """Holds older snapshots, whose summaries are short, to the same account as those with whole ones."""
+    told: list[tuple[tuple[str, int], Event, object]] = []
+    for event in facts.of("lookup", "version") + facts.of("pinned", "version"):
+        snapshots = event.reply["snapshots"]
+        if not snapshots:
+            continue
+        yield next((f"{event}: {child} does not follow {parent}" for parent, child in _breaks(snapshots)), None)
+        rows = snapshots[-1].get("rows", -1)
+        for each in reversed(snapshots):
+            if rows < 0 or each.get("rows", rows) != rows:
+                yield f"{event}: {each} should hold {rows} rows, by what the later ones added"
+            told.append(((event.reply["table_id"], each["id"]), event, (rows, each["added_rows"], each["totals"])))
+            rows -= 0 if each["operation"] == "replace" else each["added_rows"]
+        if snapshots[0]["sequence"] == 1 and rows:
+            yield f"{event} holds {rows} rows that no snapshot added"
+    yield from filter(None, never_differs("the summary", told))
+
+
+def _breaks(snapshots: list[Json]) -> Iterator[tuple[Json, Json]]:
+    for parent, child in pairwise(snapshots):
+        before, after = totals_of(parent), totals_of(child)
+        linked = child["sequence"] == parent["sequence"] + 1 and child["parent"] == parent["id"]
+        kept = all(after.get(tablet, 0) >= total for tablet, total in before.items())
+        if not (linked and kept and child["operation"] == ("replace" if after == before else "append")):
+            yield parent, child
+
+
+def history_is_kept_by_time(facts: Facts) -> Cases:
+    """No snapshot goes before its time, and a consumer that has missed one is told so by an `overwrite`."""
+    start = facts.of("start")[0].request
+    for event in facts.of("lookup", "version"):
+        if event.request["whole"] and event.reply["snapshots"] and start["history_seconds"]:
+            oldest = event.reply["snapshots"][0]
+            age = event.done + start["clock_error_seconds"] - (oldest["made_millis"] - start["at_millis"]) / 1000
+            if oldest["sequence"] > 1 and age < start["history_seconds"]:
+                yield f"{event} lacks a snapshot that was replaced {age:.1f} s before"
+            else:
+                marked = (oldest["operation"] == "overwrite") == (oldest["sequence"] > 1)
+                yield None if marked else f"{event} begins with {oldest}"
+
+
+def look_ups_show_every_merge(facts: Facts) -> Cases:
+    """A table of one tablet may put its versions off, but a look-up waits for one, for up to 3 s."""
+    for event in facts.of("merged_lookup", "version"):
+        snapshots, merged = event.reply["snapshots"], event.request["merged"]
+        shown = totals_of(snapshots[-1]).get(0, 0) if snapshots else 0
+        if event.done - event.sent < 3 and event.reply["table_id"] == event.request["table_id"]:
+            yield f"{event} shows {shown} generations, after {merged} were merged" if shown < merged else None
