@@ -234,16 +234,16 @@ public final class LocalCluster implements AutoCloseable {
         return Stream.concat(Cores.pinTo(cpus).stream(), command.stream()).toList();
     }
 
-    private String heapLimit(int cores) {
+    private List<String> heapLimit(int cores) {
         // Two fifths are left for buffers, code and stacks outside the heap.
         return cores > 0
-                ? "-Xmx" + cores * MEBIBYTES_A_CORE * 3 / 5 + "m"
-                : "-XX:MaxRAMPercentage=" + Math.clamp(60 / (options.nodes() + 1), 1, 25);
+                ? List.of("-XX:MaxRAM=" + cores * MEBIBYTES_A_CORE + "m", "-XX:MaxRAMPercentage=60")
+                : List.of("-XX:MaxRAMPercentage=" + Math.clamp(60 / (options.nodes() + 1), 1, 25));
     }
 
     /** Its heap holds only an index and the bodies in flight, so more cores bring no more of it. */
     private List<String> blobJvmFlags() {
-        var flags = new ArrayList<>(List.of(heapLimit(Math.min(options.blobCores(), 3))));
+        var flags = new ArrayList<>(heapLimit(Math.min(options.blobCores(), 3)));
         if (options.blobCores() > 0) {
             // It is being measured against, and like a node must not stop to compile when a burst comes.
             flags.addAll(Jvm.nodeFlags());
@@ -253,10 +253,10 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     private List<String> nodeJvmFlags() {
-        var flags = new ArrayList<>(List.of(heapLimit(options.nodeCores())));
+        var flags = new ArrayList<>(heapLimit(options.nodeCores()));
         if (options.nodeCores() > 0) {
             // A heap that starts small is collected in the middle of a burst, again and again, before it has grown.
-            flags.add("-Xms" + options.nodeCores() * MEBIBYTES_A_CORE / 3 + "m");
+            flags.add("-Xms" + Math.min(options.nodeCores(), 4) * MEBIBYTES_A_CORE / 3 + "m");
         }
         credentials().map(Credentials::trustFlags).ifPresent(flags::addAll);
         flags.addAll(options.nodeJvmFlags());

@@ -60,6 +60,13 @@ class ServerSettingsTest {
     }
 
     @Test
+    void theDefaultHeapHasRoomForAPackIntervalOfTheReferenceLoad() {
+        assertThat(Sizing.of("row-memory", 6656L << 20, () -> dir)).contains(2L << 30);
+        assertThat(Sizing.of("row-memory", 1000L << 20, () -> dir)).contains(200L << 20);
+        assertThat(Sizing.of("row-memory", 20L << 30, () -> dir)).contains(4L << 30);
+    }
+
+    @Test
     void budgetsFollowTheHeapAndTheCacheFollowsTheDisk() {
         var settings = ServerSettings.resolve(
                 Map.of("dir", dir.resolve("not/made/yet").toString(), "metadata-memory", "1MiB"), Map.of());
