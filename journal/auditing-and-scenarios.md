@@ -44,7 +44,7 @@ All on virtual machines of 8 cores. The first `churn` runs ever made passed, as 
 | 13050 | 10.2 s | 5.0 / 24.7 s | 11.5 s | 5.0 |
 | 2272 | 9.5 s | 4.4 / 25.7 s | 8.5 s | 4.7 |
 
-The later three, and the scenarios' figures, are in [Guarantees](../docs/guarantees.md). We did not find out what makes the
+The later three, and the scenarios' figures, are in [the first release's](first-release.md#churn). We did not find out what makes the
 slowest append wait 20 s or more. The pause lasts 20 s and preempted jobs stay down for up to 15 s, and both count in that wait.
 
 Seed 68910 had twice the checkpoint p99 of any other, because of one burst. With one node frozen, a second sat at its 2 cores for 30 s with up to 650

@@ -1,9 +1,10 @@
+Superseded by [the first release's figures](first-release.md).
+
 # The baseline
 
-Commit 4d818e5, tagged `baseline`, is the first at which `./tidewater demo` and `scripts/test` passed from a fresh clone,
+Commit 4d818e5 is the first at which `./tidewater demo` and `scripts/test` passed from a fresh clone,
 the flight and airport files gave their known facts through kills and through PyIceberg, and the four workloads below
-finished with nothing lost, doubled or unfinished. Later versions are measured against it, in
-[Performance](../docs/performance.md).
+finished with nothing lost, doubled or unfinished. [The first release](first-release.md) was measured against it.
 
 Three nodes of 4 cores, the `s3` profile, default settings, one run each on a shared AMD EPYC machine:
 

@@ -1,3 +1,5 @@
+Superseded in part by [one connection](one-connection.md) and [connections to the store](store-connections.md).
+
 # What a burst spent its cores on, besides merging
 
 ## The problem

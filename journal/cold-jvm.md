@@ -3,7 +3,7 @@
 ## The problem
 
 Ingest goes on all the time, so its code is compiled. A burst, a takeover and a replay come rarely, and a node that has
-just restarted has compiled nothing. In [the lake alone](../docs/base-tables.md#figures), 2,000 commits take three times
+just restarted has compiled nothing. In [the lake alone](first-release.md#parquet-and-iceberg-alone), 2,000 commits take three times
 the CPU in a fresh JVM. Nobody had timed what a client feels of that.
 
 ## Options

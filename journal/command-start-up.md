@@ -74,4 +74,4 @@ Medians of 21 alternating runs on an 8-core VM, with the `s3` store profile:
 This VM was faster than the one above, so only the pairs compare. A command now sends its first request after about 0.17 s,
 of which the JVM's own start is 0.07 s. The rest is the store: `table list` waits for a log write by each of twelve shards
 (rule R6), and a small `append` for four in a row. On a machine whose cores were all taken, no variant stayed under 0.4 s.
-[The command line](../docs/cli.md#speed) has the current figures.
+[The first release's figures](first-release.md#the-command-line) time each command.

@@ -122,3 +122,20 @@ The new side also has the new connection and scheduler, so the gain is not this 
 
 The worst burst is the first beside the backfill, while its code is compiled. From the third on they are as before it. The price
 is one more trip to the store for such a batch, and a PUT.
+
+## The lake alone, afterwards
+
+`LakeBenchmark`: CPU time of one thread, without garbage collection or JIT compilation, on an AMD EPYC shared with other work; runs
+differ by up to 30%. Rows have ten columns and about 200 bytes, half of them free text.
+
+| `merge` | 1 row | 100 | 1,500 | 40,000 |
+| --- | --- | --- | --- | --- |
+| Encoding, from logged rows | 0.04 ms | 0.2 ms | 1.6 ms | 42 ms |
+| File | 1.5 kB | 13 kB | 132 kB | 3.2 MB |
+
+A commit (manifest, list and metadata) takes 0.06 ms in a tight loop, and 0.4 ms between merges.
+
+| `burst`: 2,000 merges, 13.3 million packed rows | Making files | Commits |
+| --- | --- | --- |
+| In a fresh JVM | 3.6 s | 2.0 s |
+| Warm | 2.8 s | 0.8 s |

@@ -4,7 +4,7 @@ Scans no longer keep a thread or a fixed share of memory: see [scans that wait](
 
 ## The problem
 
-A large scan should be no slower than reading the table with Iceberg's Java reader. On [one thread, in memory](../docs/base-tables.md#figures),
+A large scan should be no slower than reading the table with Iceberg's Java reader. On [one thread, in memory](first-release.md#parquet-and-iceberg-alone),
 ours was twice as fast. But a client's scan also waits for the store, is encoded again by the node, crosses HTTP and is
 decoded a second time, and the stock reader does only the first of those.
 

@@ -28,7 +28,7 @@ It showed three things that did not.
    after 17 minutes, with every stack sample in that look. Above 32 nodes it now waits for the tick, and growth
    simulates in under five.
 
-[Scaling](../docs/scaling.md#300-nodes) has the counts as they stand. The price is time: 30 frozen nodes of 300 are replaced in
+The price is time: 30 frozen nodes of 300 are replaced in
 11 s, against 3 s for 4 of 40. Past a few hundred nodes the first row of the table is the better design.
 
 ## Jobs × nodes

@@ -1,3 +1,5 @@
+Superseded in part by [one scheduler](one-scheduler.md). Niceness stays.
+
 # Keeping appends quick while passes take every core
 
 ## The problem

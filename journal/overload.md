@@ -1,3 +1,5 @@
+Superseded in part by [one connection](one-connection.md) and [one scheduler](one-scheduler.md).
+
 # Overload that ends
 
 ## The problem

@@ -38,6 +38,11 @@ better: the gain is in the checkpoints, which no longer share the cores and the 
 up to `metadata-memory` of heap. Its effect on a burst that nobody reads was not measured. On a busy shared machine the same
 comparison showed nothing but the GETs.
 
+## Two slow runs, unexplained
+
+Two runs of earlier builds, under a profiler and on separate virtual machines, took 62 s and 23 s until read. In both the nodes
+stayed at about 2.5 of their 4 cores, so something other than their CPU held them. The cause was not found, and so is not known to be gone.
+
 ## What is left
 
 - A job costs a node 16 ms, where the parts above add up to about 11. The optimizing compiler took a fifth of the CPU around

@@ -1,6 +1,8 @@
+Superseded by [measuring a real deployment](deployed-bench.md).
+
 # Where the remaining time goes
 
-[Performance](../docs/performance.md) has the figures. This is the account of each target that they miss. The step times
+This is the account of each target that [the first release](first-release.md) missed. The step times
 come from node logs and profiles of several runs, and are rounded.
 
 ## The floor of a burst

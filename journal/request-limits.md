@@ -1,3 +1,5 @@
+Superseded in part by [one connection](one-connection.md): credits replaced admission.
+
 # What a node refuses, and where
 
 ## A missing field is not zero

@@ -1,3 +1,5 @@
+Superseded in part by [one rule for placement](offered-load.md).
+
 # Thirty nodes, and four that never caught up
 
 ## The problem

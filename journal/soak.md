@@ -22,7 +22,7 @@ and about 107 objects each.
 | 73 minutes, half the size, on shared cores | the same | The live heap by quarter: 73, 101, 118 and 130 MB. Heap dumps gave the cause |
 | 61 minutes, with that fixed | the same | All level but resident memory, which gained 0.6 MB a minute |
 | 104 minutes, with native memory given back; cut short | the same | The live heap level at 110 to 125 MB from minute 20, and memory outside it level |
-| 121 minutes | the same | In [Operations](../docs/operations.md#the-soak) |
+| 121 minutes | the same | In [the first release's figures](first-release.md#the-soak) |
 
 ![The third round, whose heap does not level off](soak-leaking.png)
 

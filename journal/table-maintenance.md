@@ -1,3 +1,5 @@
+Superseded in part by [history by time](history-by-time.md), for when snapshots expire.
+
 # Maintaining 30,000 tables on a request budget
 
 ## The problem
