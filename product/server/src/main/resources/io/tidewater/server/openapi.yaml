@@ -673,13 +673,15 @@ components:
         address: {type: string}
     NodeStatus:
       type: object
-      required: [address, run, started_at_millis, beat, steady, draining, store_reachable, shards, pool, stalled, format]
+      required: [address, run, started_at_millis, beat, steady, failed_lately, lagging, draining, store_reachable, shards, pool, stalled, format]
       properties:
         address: {type: string}
         run: {type: string}
         started_at_millis: {type: integer, format: int64}
         beat: {type: integer, format: int64}
         steady: {type: boolean}
+        failed_lately: {type: boolean}
+        lagging: {type: boolean}
         draining: {type: boolean}
         store_reachable: {type: boolean}
         format: {type: integer, description: The newest stored format that its release knows.}

@@ -12,6 +12,8 @@ import org.jspecify.annotations.Nullable;
  * @param beat rises with every status that this run gives out
  * @param format the newest stored format that its release knows, or 0 if that is the first
  * @param steady whether it may be handed shards: work does not queue there, and it has not failed lately
+ * @param failedLately it is not even to inherit shards, if others can
+ * @param lagging a ping would wait there, or be turned away, so one that goes unanswered is no sign of a cut
  * @param capacity the load that would keep all its cores busy, or less if it has failed to keep up
  */
 public record NodeStatus(
@@ -20,6 +22,8 @@ public record NodeStatus(
         long startedAtMillis,
         long beat,
         boolean steady,
+        boolean failedLately,
+        boolean lagging,
         boolean draining,
         boolean storeReachable,
         @Nullable Long capacity,

@@ -91,6 +91,8 @@ class DiagnosisTest {
                 1,
                 true,
                 false,
+                false,
+                false,
                 storeReachable,
                 null,
                 List.of(shard),

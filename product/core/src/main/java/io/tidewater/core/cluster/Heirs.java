@@ -44,10 +44,15 @@ public final class Heirs {
         return owners;
     }
 
-    /** The taker of each shard of a node that has failed. An heir that is full passes its turn. */
+    /**
+     * The taker of each shard of a node that has failed. An heir that has itself failed lately passes its turn. One that
+     * is only full does not: in a burst all are, by turns, and any other node would have to replay the log.
+     */
     Map<String, String> of(NodeStatus failed) {
         List<NodeStatus> heirs = heirsOf(failed.address());
-        List<NodeStatus> fit = Placement.targetsAmong(heirs);
+        List<NodeStatus> sound =
+                heirs.stream().filter(heir -> !heir.failedLately()).toList();
+        List<NodeStatus> fit = 2 * sound.size() >= heirs.size() ? sound : heirs;
         Map<String, NodeStatus> dealt = deal(shardsOf(failed), heirs, _ -> 0);
         dealt.putAll(deal(
                 dealt.keySet().stream()

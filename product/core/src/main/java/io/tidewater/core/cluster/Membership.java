@@ -21,6 +21,8 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
@@ -43,6 +45,7 @@ public final class Membership {
     private final Supplier<NodeStatus> ownStatus;
     private final Runnable onChange;
     private final Witness witness;
+    private final Lag lag;
     private final TreeMap<String, Peer> peers = new TreeMap<>();
     private int restarts;
     private List<String> formerShards = List.of();
@@ -52,9 +55,10 @@ public final class Membership {
     private long lastTickNanos;
     private long lastHeartbeatNanos;
     private long nextDiscoveryNanos;
-    private long connectedNanos;
-    private long strainedNanos;
-    private boolean isolated;
+
+    /** How long it has been out of touch with most peers, leaving out the time for which somebody's lag explains that. */
+    private long cutNanos;
+
     private boolean joined;
     private volatile boolean left;
 
@@ -68,6 +72,7 @@ public final class Membership {
         this.ownStatus = ownStatus;
         this.onChange = onChange;
         this.witness = new Witness(env.store());
+        this.lag = new Lag(loop, timing);
     }
 
     /** Announces this node and finds the others. Gives the count of its recent restarts. */
@@ -92,11 +97,7 @@ public final class Membership {
                 .thenCompose(_ -> discover())
                 .thenApply(_ -> {
                     lastTickNanos = loop.nanoTime();
-                    connectedNanos = lastTickNanos;
                     joined = true;
-                    // After a cold start its peers may not have opened their ports yet.
-                    strainedNanos = lastTickNanos
-                            - (formerShards.isEmpty() ? timing.oblivion().toNanos() : 0);
                     return restarts;
                 });
     }
@@ -127,17 +128,26 @@ public final class Membership {
         return Duration.ofNanos(latenessNanos);
     }
 
+    /** Names a queue that pings pass through. May be called from any thread. */
+    public void watchForLag(Executor queue) {
+        lag.watch(queue);
+    }
+
+    public boolean isLagging() {
+        return lag.isLagging();
+    }
+
     public void tick() {
         long now = loop.nanoTime();
         if (now - lastTickNanos > timing.suspicion().toNanos()) {
             // It was this node that stood still, so the others' silence means nothing.
             peers.values().stream().filter(peer -> !peer.dead).forEach(peer -> peer.aliveNanos = now);
-            connectedNanos = now;
         }
         latenessNanos = Math.max(0, now - lastTickNanos - timing.tick().toNanos());
         slownessNanos = Math.max(
                 slownessNanos - slownessNanos / 8,
                 Math.min(latenessNanos, timing.suspicion().toNanos()));
+        lag.tick(lateness());
         lastTickNanos = now;
         if (ringChanged) {
             chooseWatched();
@@ -164,28 +174,20 @@ public final class Membership {
         if (now - nextDiscoveryNanos >= 0) {
             discover();
         }
-        if (reachesMost()) {
-            connectedNanos = now;
-        }
-        judgeIsolation(now);
+        judgeCut();
     }
 
     /**
-     * Nodes that are swamped miss each other's pings just as if they were cut off, and one that then gave up its shards
-     * would sink the others. So a cut that came with a death, a burst or a full node has to last much longer.
+     * Nodes that are swamped miss each other's pings, and one that then gave up its shards would sink the others. So
+     * silence counts towards a cut only while both ends say, in their heartbeats, that a ping would not wait there.
      */
-    private void judgeIsolation(long now) {
-        long limit = timing.isolation().toNanos();
-        boolean cameWithStrain = connectedNanos - strainedNanos < limit;
-        isolated = now - connectedNanos
-                > (cameWithStrain && !isolated ? timing.isolationUnderStrain().toNanos() : limit);
-    }
-
-    private NodeStatus noteStrain(NodeStatus status) {
-        if (!status.steady() || status.pool().triggered() > 0) {
-            strainedNanos = loop.nanoTime();
+    private void judgeCut() {
+        if (isMost(peer -> !isSuspect(peer))) {
+            cutNanos = 0;
+        } else if (!ownStatus.get().lagging()
+                && !isMost(peer -> !isSuspect(peer) || (peer.status != null && peer.status.lagging()))) {
+            cutNanos += timing.tick().toNanos() + latenessNanos;
         }
-        return status;
     }
 
     /** The neighbours among all nodes, who are the heirs, and the nearest live ones in case those have all died. */
@@ -267,7 +269,7 @@ public final class Membership {
 
     /** Whether this node has long been cut from most live nodes, so that its tablets cannot reach their homes. */
     public boolean isIsolated() {
-        return isolated;
+        return cutNanos > timing.isolation().toNanos();
     }
 
     /** Whether the node at the address is known to be dead. An unknown one is watched from now on. */
@@ -327,11 +329,11 @@ public final class Membership {
     }
 
     /** Of two equal sides of a cut, the one with the lowest address counts as the larger. */
-    private boolean reachesMost() {
+    private boolean isMost(Predicate<Peer> onThisSide) {
         List<Peer> live = peers.values().stream().filter(peer -> !peer.dead).toList();
-        long side = 1 + live.stream().filter(peer -> !isSuspect(peer)).count();
+        long side = 1 + live.stream().filter(onThisSide).count();
         boolean withLowest =
-                live.isEmpty() || address.compareTo(live.getFirst().address) < 0 || !isSuspect(live.getFirst());
+                live.isEmpty() || address.compareTo(live.getFirst().address) < 0 || onThisSide.test(live.getFirst());
         return 2 * side + (withLowest ? 1 : 0) > live.size() + 1;
     }
 
@@ -346,7 +348,7 @@ public final class Membership {
         }
         NodeStatus before = peer.dead ? null : peer.status;
         peer.note(status);
-        witness.saw(noteStrain(status));
+        witness.saw(status);
         peer.aliveNanos = loop.nanoTime();
         if (peer.dead) {
             peer.dead = false;
@@ -383,9 +385,9 @@ public final class Membership {
                         pingInterval(peer).toNanos(),
                         peer.dead ? timing.failureTimeout().toNanos() : 0)
                 - timing.tick().toNanos() / 2;
+        // Even a late answer shows that there is no cut.
         CompletableFuture<List<Reply>> sent = loop.cancelAfter(
-                timing.failureTimeout(),
-                env.transport().send(peer.address, List.of(new Call.Ping(noteStrain(ownStatus.get())))));
+                timing.isolation(), env.transport().send(peer.address, List.of(new Call.Ping(ownStatus.get()))));
         sent.whenCompleteAsync(
                 (replies, failure) -> {
                     peer.pinging = false;
@@ -458,7 +460,6 @@ public final class Membership {
         if (!peer.dead) {
             LOG.info("node {} counts as dead: {}", peer.address, why);
             peer.dead = true;
-            strainedNanos = loop.nanoTime();
             ringChanged = true;
             onChange.run();
         }

@@ -95,7 +95,12 @@ public final class Standing {
 
     /** Whether it may be given shards. */
     public boolean isSteady() {
-        return !full && loop.nanoTime() - trustedAtNanos >= 0;
+        return !full && !hasFailedLately();
+    }
+
+    /** Whether it has lately crashed again and again, lost a claim, or been slow among peers that were not. */
+    public boolean hasFailedLately() {
+        return loop.nanoTime() - trustedAtNanos < 0;
     }
 
     /** Each spell of trouble doubles the wait for new shards, until one has been long in coming. */

@@ -63,10 +63,6 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.multipliedBy(4);
     }
 
-    Duration isolationUnderStrain() {
-        return isolation().multipliedBy(6);
-    }
-
     /** When a dead node's heartbeat is deleted, and a restart no longer counts as flapping. */
     public Duration oblivion() {
         return failureTimeout.multipliedBy(250);

@@ -35,6 +35,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
@@ -154,6 +155,11 @@ public final class Node {
     /** After {@link #start}: completes once the shards that the node's last run died with are served, or after 12 s. */
     public CompletableFuture<Void> recovered() {
         return steward().recovered();
+    }
+
+    /** Names a queue that peers' pings pass through, so that the node can tell being swamped from being cut off. */
+    public void watchForLag(Executor queue) {
+        membership.watchForLag(queue);
     }
 
     public RouteFeed routes() {

@@ -103,6 +103,8 @@ final class Steward implements Claims.Listener {
                 startedAtMillis,
                 ++beat,
                 standing.isSteady(),
+                standing.hasFailedLately(),
+                membership.isLagging() || !recovered().isDone(),
                 draining || membership.isIsolated(),
                 storeReachable,
                 standing.capacity(),

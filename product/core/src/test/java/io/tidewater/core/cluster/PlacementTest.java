@@ -28,6 +28,7 @@ class PlacementTest {
 
     private final Map<String, List<ShardId>> owned = new TreeMap<>();
     private final Map<String, Long> capacities = new HashMap<>();
+    private final Set<String> failedLately = new HashSet<>();
     private final Set<String> full = new HashSet<>();
     private final TreeMap<Long, Long> loadByPosition = new TreeMap<>();
 
@@ -83,9 +84,9 @@ class PlacementTest {
     }
 
     @Test
-    void aFullNodeIsGivenNothingByAMoveADrainOrADeath() {
+    void aNodeThatFailedLatelyIsGivenNothingByAMoveADrainOrADeath() {
         growTo(3);
-        full.add("n1");
+        failedLately.add("n1");
         owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
         NodeStatus leaver = statuses().getFirst();
         List<NodeStatus> others = statuses().subList(1, 3);
@@ -99,6 +100,22 @@ class PlacementTest {
         assertThat(new Heirs(others, List.of("n0")).of(leaver).values())
                 .hasSize(4)
                 .containsOnly("n2");
+    }
+
+    @Test
+    void aFullNodeInheritsWhatItHasFollowedAndIsGivenNothingElse() {
+        growTo(3);
+        full.add("n1");
+        List<NodeStatus> others = statuses().subList(1, 3);
+        assertThat(new Heirs(others, List.of("n0")).of(statuses().getFirst()).values())
+                .containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+        assertThat(new Placement(others, ROOTS, false).evacuate(statuses().getFirst(), others))
+                .extracting(move -> move.to().address())
+                .containsOnly("n2");
+
+        owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
+        assertThat(new Placement(statuses(), ROOTS, false).moves())
+                .noneMatch(move -> move.to().address().equals("n1"));
     }
 
     @Test
@@ -181,7 +198,9 @@ class PlacementTest {
                         "run",
                         0,
                         0,
-                        !full.contains(node.getKey()),
+                        !full.contains(node.getKey()) && !failedLately.contains(node.getKey()),
+                        failedLately.contains(node.getKey()),
+                        false,
                         false,
                         true,
                         capacities.getOrDefault(node.getKey(), CAPACITY),

@@ -36,6 +36,8 @@ final class Visibility {
                         node.startedAtMillis(),
                         node.beat(),
                         node.steady(),
+                        node.failedLately(),
+                        node.lagging(),
                         node.draining(),
                         node.storeReachable(),
                         node.capacity(),

@@ -123,6 +123,12 @@ public final class Machine {
                 .thenRunAsync(this::kill, stopping);
     }
 
+    /** Gives the node a socket thread that runs nothing until {@code relief} completes. */
+    public void swampUntil(CompletableFuture<?> relief) {
+        tell("is swamped");
+        node.watchForLag(relief::thenRun);
+    }
+
     public void pause() {
         tell("is paused");
         host.pause();

@@ -5,24 +5,43 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
 import io.tidewater.simulator.cluster.Machine;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that reaches the store, but whose pings go unanswered. */
 class IsolationTest {
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void survivorsThatMissEachOthersPingsKeepTheirShardsWhileEitherIsSwamped(int swamped) {
+        try (var story = new Story(Settings.builder(), 1)) {
+            story.pass(10);
+            story.cluster.machines().getFirst().kill();
+            story.pass(1);
+            var relief = new CompletableFuture<Void>();
+            story.cluster.machines().get(swamped).swampUntil(relief);
+            cutOff(story, story.cluster.machines().getLast());
+            story.pass(60);
+            assertThat(story.count(Counters.Count.CLAIMS_LOST)).isZero();
+
+            relief.complete(null);
+            story.pass(7);
+            assertThat(story.count(Counters.Count.CLAIMS_LOST))
+                    .as("once nothing but a cut explains it")
+                    .isEqualTo(6);
+        }
+    }
+
     @Test
-    void survivorsThatMissEachOthersPingsAfterADeathKeepTheirShards() {
+    void aCutThatComesWithADeathIsActedOnAsSoonAsAnyOther() {
         try (var story = new Story(Settings.builder(), 1)) {
             story.pass(10);
             story.cluster.machines().getFirst().kill();
             story.pass(1);
             cutOff(story, story.cluster.machines().getLast());
-            story.pass(15);
-            assertThat(story.count(Counters.Count.CLAIMS_LOST)).isZero();
-
-            story.pass(20);
-            assertThat(story.count(Counters.Count.CLAIMS_LOST))
-                    .as("once it has lasted")
-                    .isEqualTo(6);
+            story.pass(6);
+            assertThat(story.count(Counters.Count.CLAIMS_LOST)).isEqualTo(6);
         }
     }
 
