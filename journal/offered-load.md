@@ -76,3 +76,34 @@ on each side, and inherit from the six before them. Heirs of one node then watch
 | until a far node lists the dead as silent | 11 s | 15 s |
 
 The last row is the price. It delays only the status: a hand-over first pings its target.
+
+## Counts at 300 nodes
+
+These counts come from the real nodes in the [simulator](../docs/simulator.md):
+`mvn -pl proof/simulator -am test -Dtest=ScaleTest -Dnodes=300 -Dsurefire.failIfNoSpecifiedTests=false`. Each is the worst second's.
+
+| phase | takes | pings from a node | heartbeat reads | heartbeat writes |
+| --- | --- | --- | --- | --- |
+| growing from 3 nodes | 20 s | 424 | 594 | 300 |
+| at rest | | 140 | 0 | about 100, by arithmetic |
+| 149 pairs cut from each other | | 190 | 537 | 336 |
+| 30 nodes frozen | 1.9 s until every shard has a new claim, 15 s until every node lists them as silent | 213 | 3,408 | 192 |
+| draining back to 3 | 32 s until the three have noticed | 238 | 656 | 3 |
+
+A node is watched by twelve others at any size, and those take its shards, so a failure is mended as quickly as in a small cluster.
+
+## A hundred times the main load
+
+That is 600,000 jobs, 40 million rows a second, 3 million tables and 200,000 checkpoints at once. This is arithmetic, for 300 nodes
+and 1,200 shards.
+
+| what | at a hundred times | verdict |
+| --- | --- | --- |
+| a burst's uploads | 200,000 × 4 PUTs, at 3,500 a second for a bucket | 230 buckets for 1 s. They can be added as the cluster grows |
+| log writes | 1,200 × 10 a second, which cost $216 an hour | they stay in the first buckets, and need four. A cluster that began on one meets **the first wall** at about 80 nodes |
+| a node's connections | 9,900 from jobs, and up to 300 peers | fits 20,000 descriptors |
+| routes | about 90 KB, sent whole on each new connection: 60 MB from each node for a burst's 667 clients | fits, but grows with the cluster |
+| a frozen node | 1.9 s | fits |
+| the hot table | 5 million rows a second are 60 merges a second, all published by one home | not measured |
+
+The first wall gives way if S3 splits the bucket by prefix, as it does under lasting load. To be sure, create such a cluster on four buckets or more.

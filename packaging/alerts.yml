@@ -66,4 +66,4 @@ groups:
       - alert: TidewaterShardsChangingHands
         expr: sum(increase(tidewater_claims_lost_total[30m])) > 20 or sum(increase(tidewater_sheds_total[30m])) > 4
         labels: {severity: ticket}
-        annotations: {summary: "Live nodes keep losing or shedding shards. Look for long pauses or a bad network."}
+        annotations: {summary: "Live nodes keep losing shards, or handing them over under load. Look for long pauses, short CPU or a bad network."}

@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
-/** The outcome of a run. {@code docs/bench.md} defines each key. What could not be measured is null. */
+/** The outcome of a run. {@code workloads/REPORT.md} defines each key. What could not be measured is null. */
 @JsonInclude(JsonInclude.Include.ALWAYS)
 public record Report(
         String workload,
