@@ -10,8 +10,21 @@ from pathlib import Path
 from history_check.judge.report import report
 from history_check.load.client import ROUTES, Client
 from history_check.load.wire import Wire
-from history_check.load.workload import OwnStore, Terms, Workload
+from history_check.load.workload import Load, OwnStore, Terms, Workload
 from history_check.record import Recorder, read_record
+
+
+def add_load_options(parser: argparse.ArgumentParser) -> None:
+    parser.add_argument("--seconds", type=float, default=60, help="length of the load (60)")
+    parser.add_argument("--splits", type=int, default=4, help="shards to split, which cannot be undone (4)")
+    parser.add_argument("--ballast", action="store_true", help="also write a few megabytes a second")
+    parser.add_argument("--flood", type=int, default=0, metavar="N", help="also write N times 15,000 rows a second")
+    parser.add_argument("--break-tables", action="store_true", help="each flood ruins a table of its own in the store")
+    parser.add_argument("--most-wait", type=float, metavar="SECONDS", help="how long work may wait with no fault on")
+
+
+def load_in(options: argparse.Namespace, merges_soon: bool) -> Load:
+    return Load(options.seconds, options.splits, options.ballast, options.flood, options.break_tables, merges_soon)
 
 
 def main() -> int:
@@ -22,10 +35,11 @@ def main() -> int:
     parser.add_argument("--token-file", type=Path, help="holds an admin token; or set TIDEWATER_TOKEN")
     parser.add_argument("--ca-file", help="PEM certificates to trust for https")
     parser.add_argument("--record", type=Path, default=Path("history.jsonl.gz"), help="default: %(default)s")
-    parser.add_argument("--seconds", type=float, default=60, help="length of the load (60); SIGTERM ends it early")
+    add_load_options(parser)
+    parser.add_argument(
+        "--faults", type=Path, help="read at the end: a line for each, as BEGAN ENDED NAME in Unix time"
+    )
     parser.add_argument("--settle", type=float, default=120, help="seconds that work may take after the load (120)")
-    parser.add_argument("--splits", type=int, default=4, help="shards to split, which cannot be undone (4)")
-    parser.add_argument("--ballast", action="store_true", help="also write a few megabytes a second")
     parser.add_argument("--merges-soon", action="store_true", help="merge-age is well below --settle, so wait for it")
     parser.add_argument("--clock-error", type=float, default=0.1, help="most seconds between any two clocks (0.1)")
     parser.add_argument("--history", type=float, default=7 * 3600, help="the nodes' setting, in seconds (7 hours)")
@@ -56,5 +70,8 @@ def _record(options: argparse.Namespace) -> None:
         if not any((reply := each)["result"] == "routes" for each in replies):
             raise ValueError(f"no node serves this client: {reply.get('message')}")
         signal.signal(signal.SIGTERM, lambda *_: client.stopping.set())
-        workload = Workload(client, options.splits, store, options.ballast, options.merges_soon)
-        workload.run(options.seconds, options.settle, Terms(options.clock_error, options.history))
+        terms = Terms(options.clock_error, options.history, options.most_wait)
+        Workload(client, load_in(options, options.merges_soon), store).run(options.settle, terms)
+        for line in options.faults.read_text().splitlines() if options.faults else []:
+            began, ended, name = line.split(maxsplit=2)
+            recorder.add_span("fault", float(began), float(ended), {"fault": name})

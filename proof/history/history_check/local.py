@@ -1,17 +1,17 @@
-"""Runs the history check against `tidewater dev` while killing, freezing, stopping and wiping its processes."""
+"""Runs the history check against a cluster on this machine, while killing, freezing, stopping and wiping its nodes."""
 
 import argparse
 import importlib.util
 import os
-import shlex
 import shutil
-import subprocess
+import signal
+import sys
 import tempfile
-import time
-from collections.abc import Iterator
-from contextlib import closing, contextmanager
+from contextlib import closing
 from pathlib import Path
 
+from history_check.cli import add_load_options, load_in
+from history_check.cluster import Cluster, Shape
 from history_check.faults import Faults
 from history_check.judge.report import report
 from history_check.load.client import Client
@@ -19,43 +19,43 @@ from history_check.load.wire import Wire
 from history_check.load.workload import OwnStore, Terms, Workload
 from history_check.record import Recorder, read_record
 
-TIDEWATER = str(Path(__file__).resolve().parents[3] / "tidewater")
+CHECKOUT = Path(__file__).resolve().parents[3]
 SETTLE_SECONDS = 120
 QUICK_CLEAN_UP = ["pack-interval=1s", "pack-retention=2s", "merge-age=4s", "sweep-interval=1s"]
-FEW_WORKERS = "workers=3"  # so that checkpoints queue, and passes copy pages
+QUICK_HISTORY_SECONDS = 20
 
 
 def main() -> int:
-    parser = argparse.ArgumentParser(prog="proof/history/check-local", description=__doc__)
-    parser.add_argument("--seconds", type=float, default=60, help="length of the load (60)")
-    parser.add_argument("--nodes", type=int, default=3, help="default: %(default)s")
-    parser.add_argument("--splits", type=int, default=4, help="shards to split (4)")
-    parser.add_argument("--port", default="0", help="as for tidewater dev; by default, free ports")
-    parser.add_argument("--blob-profile", default="none", help="none, s3 or s3-bad")
-    parser.add_argument("--longest-freeze", type=float, default=15, metavar="SECONDS", help="default: %(default)s")
-    parser.add_argument("--retention", type=int, default=8, metavar="SECONDS", help="default: %(default)s")
-    parser.add_argument("--default-settings", action="store_true", help="keep the usual waiting periods and workers")
-    parser.add_argument("--ballast", action="store_true", help="also write a few megabytes a second")
-    parser.add_argument("--skip-deletion", action="store_true", help="do not wait for an empty bucket at the end")
-    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for every node")
-    parser.add_argument("--keep", action="store_true", help="keep the record, logs and bucket even if the run passes")
-    options = parser.parse_args()
-
+    options = _options()
     folder = Path(tempfile.mkdtemp(prefix="tidewater-history-"))
     record = folder / "history.jsonl.gz"
-    history = 7 * 3600 if options.default_settings else 20
-    quick = [*QUICK_CLEAN_UP, f"retention={options.retention}s", f"history={history}s"]
-    settings = ([] if options.default_settings else [*quick, FEW_WORKERS]) + options.set
-    flags = ["--nodes", str(options.nodes), "--port", options.port, "--blob-profile", options.blob_profile]
-    flags += [f"--set={each}" for each in settings]
-    with _dev_cluster(folder, flags), closing(Recorder(record)) as recorder:
-        client = Client(Wire(os.environ["TIDEWATER_URL"].split(","), None, None), recorder)
-        faults = Faults(client, folder, options.longest_freeze)
-        can_empty = not (options.default_settings or options.skip_deletion) and importlib.util.find_spec("pyiceberg")
-        store = OwnStore(os.environ["TIDEWATER_STORE"], options.retention) if can_empty else None
-        workload = Workload(client, options.splits, store, options.ballast, not options.default_settings)
+    quick = not options.default_settings
+    settings = [*QUICK_CLEAN_UP, f"retention={options.retention}s"] if quick else []
+    history_seconds = QUICK_HISTORY_SECONDS if quick else 7 * 3600
+    if options.upgrade_from:
+        history_seconds = 0  # release 0.1 has no such setting, and expires snapshots by their number
+        sys.path.insert(0, str(options.upgrade_from / "python" / "src"))
+    else:
+        settings.append(f"history={history_seconds}s")
+    if quick and not options.flood:
+        settings.append("workers=3")  # so that checkpoints queue
+    shape = Shape(
+        options.nodes, options.buckets, options.tls, options.blob_profile, options.heap, settings + options.set
+    )
+    cluster = Cluster(folder, shape, options.build, options.upgrade_from or options.build)
+    os.environ.update(cluster.variables("client"))
+    signal.signal(signal.SIGTERM, signal.default_int_handler)
+    with cluster.running(), closing(Recorder(record)) as recorder:
+        client = Client(Wire(cluster.urls, cluster.token, cluster.ca_file), recorder)
+        faults = Faults(client, cluster, options.longest_freeze, options.seconds / 2 if options.upgrade_from else None)
+        if not faults.await_service(SETTLE_SECONDS):
+            raise SystemExit(f"error: the cluster did not start: see its logs in {folder}")
+        print(f"The cluster is at {','.join(cluster.urls)}, its store at {cluster.endpoint}.", file=sys.stderr)
+        can_empty = quick and not options.skip_deletion and importlib.util.find_spec("pyiceberg")
+        store = OwnStore(cluster.store, options.retention) if can_empty else None
+        terms = Terms(0.1, history_seconds, options.most_wait, upgraded=bool(options.upgrade_from))
         try:
-            workload.run(options.seconds, SETTLE_SECONDS, Terms(0.1, history), faults.start)
+            Workload(client, load_in(options, merges_soon=quick), store).run(SETTLE_SECONDS, terms, faults.start)
         finally:
             faults.stop()
     passed = report(read_record(record))
@@ -66,18 +66,27 @@ def main() -> int:
     return 0 if passed else 1
 
 
-@contextmanager
-def _dev_cluster(folder: Path, flags: list[str]) -> Iterator[None]:
-    """Starts the cluster, and puts its variables in this process's environment."""
-    command = [TIDEWATER, "dev", "--dir", str(folder), *flags]
-    with (folder / "dev.log").open("w") as log, subprocess.Popen(command, stdout=log, stderr=log) as dev:
-        try:
-            while "ready at" not in (output := (folder / "dev.log").read_text()):
-                if dev.poll() is not None:
-                    raise SystemExit(f"error: tidewater dev did not start:\n{output}")
-                time.sleep(0.1)
-            words = shlex.split((folder / "env").read_text())
-            os.environ.update(dict(word.split("=", 1) for word in words if "=" in word))
-            yield
-        finally:
-            dev.terminate()
+def _options() -> argparse.Namespace:
+    parser = argparse.ArgumentParser(prog="proof/history/check-local", description=__doc__)
+    add_load_options(parser)
+    parser.add_argument("--nodes", type=int, default=3, help="default: %(default)s")
+    parser.add_argument("--heap", default="2g", help="each process's largest (2g)")
+    parser.add_argument(
+        "--tls", action="store_true", help="tokens, and TLS to the nodes, between them and to the store"
+    )
+    parser.add_argument("--buckets", type=int, default=1, help="default: %(default)s")
+    parser.add_argument("--blob-profile", default="none", help="none, s3, s3-strict or s3-bad")
+    parser.add_argument("--build", type=Path, default=CHECKOUT, help="another checkout, or an unpacked tarball")
+    parser.add_argument(
+        "--upgrade-from",
+        type=Path,
+        metavar="CHECKOUT",
+        help="its nodes run until halfway, its Python client throughout",
+    )
+    parser.add_argument("--longest-freeze", type=float, default=15, metavar="SECONDS", help="default: %(default)s")
+    parser.add_argument("--retention", type=int, default=8, metavar="SECONDS", help="default: %(default)s")
+    parser.add_argument("--default-settings", action="store_true", help="keep the usual waiting periods and workers")
+    parser.add_argument("--skip-deletion", action="store_true", help="do not wait for an empty bucket at the end")
+    parser.add_argument("--set", action="append", default=[], metavar="KEY=VALUE", help="a setting for every node")
+    parser.add_argument("--keep", action="store_true", help="keep the record, logs and bucket even if the run passes")
+    return parser.parse_args()

@@ -46,14 +46,15 @@ class Event:
 class Recorder:
     """Appends events from any thread."""
 
-    def __init__(self, path: Path) -> None:
+    def __init__(self, path: Path, origin: float | None = None) -> None:
+        self.path = path
+        self.origin = origin or time.monotonic()
         self._file = gzip.open(path, "wt", compresslevel=3)  # noqa: SIM115 - it lives until close()
         self._lock = threading.Lock()
         self._open: dict[int, Event] = {}
-        self._start = time.monotonic()
 
     def now(self) -> float:
-        return time.monotonic() - self._start
+        return time.monotonic() - self.origin
 
     def begin(self, kind: str, request: Json, node: str, direct: bool = False) -> Event:
         """Call it before sending, since a request may take effect though its reply never comes."""
@@ -74,6 +75,18 @@ class Recorder:
 
     def note(self, kind: str, **details: Any) -> None:
         self.add(kind, self.now(), details, {})
+
+    def absorb(self, other: Path) -> None:
+        """Moves in the events of a closed record that has the same origin."""
+        with gzip.open(other, "rt") as lines, self._lock:
+            self._file.writelines(lines)
+        other.unlink()
+
+    def add_span(self, kind: str, began: float, ended: float, request: Json) -> None:
+        """For what happened elsewhere, at these times of the wall clock."""
+        shift = self.now() - time.time()
+        with self._lock:
+            self._file.write(_line(Event(kind, began + shift, ended + shift, request)))
 
     def close(self) -> None:
         unanswered = {"result": NO_REPLY, "message": "still open at the end"}

@@ -5,7 +5,7 @@ from typing import Any
 from history_check.record import Event, Json
 
 TABLE = {"table": "web.clicks", "table_id": "clicks-id"}
-TERMS = {"clock_error_seconds": 0, "history_seconds": 3600}
+TERMS = {"clock_error_seconds": 0, "history_seconds": 3600, "most_wait_seconds": 10, "upgraded": False}
 DROPPED = {"table": "web.gone", "table_id": "gone-id"}
 FIRST, SECOND, UNKNOWN, FENCED, REFUSED = [1, 2, 2, 11], [2, 3, 3, 22], [3, 1, 1, 33], [4, 1, 1, 44], [5, 1, 1, 55]
 
@@ -51,13 +51,14 @@ class Story(dict[str, Event]):
     """Each event ends before the next is sent."""
 
     def __init__(self) -> None:
-        self._add("start", "start", {"at_millis": 0, "reader": "a test"} | TERMS)
+        self._add("start", "start", {"at_millis": 0, "namespace": "web", "reader": "a test"} | TERMS)
         self._write_and_checkpoint()
         self._replace_the_writer()
         self._change_owner_and_schema()
         self._drop_a_table()
         self._add("job", "job", TABLE | {"end": 4}, {"result": "appended", "resumed_at": 0})
         self._add("next job", "job", TABLE | {"end": 6}, {"result": "appended", "resumed_at": 4})
+        self._add("retried", "retried", {"op": "seal"})
         self._add("task", "task", {"name": "writing", "finished": True})
         self._add("leftovers", "leftovers", {}, {"result": "keys", "keys": []})
         self._add("end", "end", {})
@@ -81,7 +82,7 @@ class Story(dict[str, Event]):
         streams = {"result": "streams", "streams": [{"name": "s", "next_offset": 5}]}
         self._add("streams", "listed_stream", TABLE | {"stream": "s", "offset": 5}, streams)
         self._add("outdated open", "outdated_open", TABLE, error("stream_fenced"))
-        self._add("late open", "late_open", TABLE, error("stream_fenced"))
+        self._add("late open", "late_open", TABLE | {"writer": "old"}, error("stream_fenced"))
         self._add("seal", "seal", TABLE | {"tablet": 0}, {"result": "sealed", "generation": 3} | TABLE)
         self._add("second seal", "seal", TABLE | {"tablet": 0}, {"result": "sealed", "generation": 3} | TABLE)
         self._add("fresh look-up", "lookup", {"table": "web.clicks", "fresh": True, "whole": True}, version("v2", 2))

@@ -10,7 +10,7 @@ from story import FENCED, FIRST, REFUSED, SECOND, UNKNOWN, Story, error, receipt
 
 from history_check.judge.facts import Facts
 from history_check.judge.report import Verdict, judge, report
-from history_check.record import Json, Recorder, read_record
+from history_check.record import Event, Json, Recorder, read_record
 
 Lie = Callable[[Story], object]
 
@@ -105,6 +105,7 @@ LIES: list[tuple[str, str, Lie]] = [
     ("RoutesCoverEveryPosition", "a half is left out", says("routes", routes=[{"start": 0, "end": 7}])),
     ("EverythingFinishes", "a writer hangs", lambda story: story["task"].request.update(finished=False)),
     ("EverythingFinishes", "the record is cut short", lambda story: story.pop("end")),
+    ("WaitsEndWithTheFault", "a call lingers", lambda story: setattr(story["retried"], "sent", 0)),
     ("FailuresAreExplicit", "a reply makes no sense", replies("describe", {"result": "malformed"})),
     ("FailuresAreExplicit", "the catalog breaks", replies("look-up", error("internal"))),
     ("FailuresAreExplicit", "good rows are refused", replies("fenced append", error("bad_rows"))),
@@ -173,6 +174,14 @@ def test_an_expired_receipt_may_be_unreadable() -> None:
     story["version again"].reply = {"result": "missing_file"}
     story["version again"].request["readable_until_millis"] = story["version again"].sent * 1000
     assert failed(story) == []
+
+
+@pytest.mark.parametrize(("began", "ended", "passes"), [(5, 25, True), (5, 15, False), (15, 40, False)])
+def test_only_a_fault_excuses_a_wait(began: int, ended: int, passes: bool) -> None:
+    story = Story()
+    story["retried"] = replace(story["retried"], sent=0, done=30)
+    story["fault"] = Event("fault", began, ended, {"fault": "freeze"})
+    assert (failed(story) == []) == passes
 
 
 def test_a_saved_record_gets_its_verdict(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:

@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from history_check.judge import checkpoints, history, service, writes
+from history_check.judge import checkpoints, history, service, waits, writes
 from history_check.judge.cases import Cases
 from history_check.judge.facts import Facts
 from history_check.record import PYTHON_CLIENT, UNKNOWN_OUTCOMES, Event
@@ -51,6 +51,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
     "4. A node that has lost its claim commits nothing": [service.lost_claim_commits_nothing, service.splits_stick],
     "5. Everything finishes, and nothing is silently dropped": [
         service.everything_finishes,
+        waits.waits_end_with_the_fault,
         service.failures_are_explicit,
         service.routes_cover_every_position,
         service.tables_exist_until_dropped,
@@ -136,6 +137,11 @@ def _coverage(facts: Facts) -> list[str]:
         "look-ups": sum(len(table.lookups) for table in tables),
         "versions read": sum(len(table.versions) for table in tables),
         "of them by PyIceberg": sum(1 for event in facts.of("version", "rows") if not event.node),
+        "of them with every node down": sum(
+            down.sent < read.sent and read.done < down.done
+            for down in facts.of("all_down")
+            for read in facts.of("version", "rows")
+        ),
         "steps by the Python client": sum(1 for event in facts.events if event.node == PYTHON_CLIENT),
         "snapshots": len(snapshots),
         "of them by maintenance": sum(1 for snapshot in snapshots.values() if snapshot["operation"] == "replace"),
@@ -143,12 +149,14 @@ def _coverage(facts: Facts) -> list[str]:
         "packs mirrored": _growth(facts, "packs_mirrored"),
         "schema changes": sum(max(seen) - 1 for seen in schemas.values()),
         "tables dropped": len({event.request["table_id"] for event in facts.of("drop_table", "done")}),
+        "broken for good": len(facts.of("broken")),
         "splits": len({event.request["shard"] for event in facts.of("split_shard", "done")}),
         "changes of owner seen": len(claims) - len({shard for shard, _ in claims}),
     }
     return [
         "Record: " + ", ".join(f"{count:,} {name}" for name, count in counts.items()),
         f"Unknown outcomes: {dict(unknown)}",
+        f"Waits with no fault on (median / p99 / most): {waits.describe_waits(facts)}",
         f"Faults: {dict(faults) or 'none made by this command'}",
         f"Receipts were read with {facts.of('start')[0].request['reader']}.",
     ]

@@ -125,8 +125,10 @@ def one_creation_wins(facts: Facts) -> Cases:
 
 
 def listings_are_complete(facts: Facts) -> Cases:
+    namespace = facts.of("start")[0].request["namespace"]
+    tables = [table for table in facts.tables.values() if table.name.startswith(f"{namespace}.")]
     for event in facts.of("listing", "tables"):
-        names, tables = event.reply["names"], facts.tables.values()
+        names = event.reply["names"]
         certain = {table.name for table in tables if table.created < event.sent and event.done < table.drop_sent}
         possible = {table.name for table in tables if table.create_sent < event.done and event.sent < table.dropped}
         exact = certain <= set(names) <= possible and len(set(names)) == len(names)

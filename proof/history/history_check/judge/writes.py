@@ -173,8 +173,13 @@ def lower_epochs_are_fenced(facts: Facts) -> Cases:
 
 
 def late_opens_are_fenced(facts: Facts) -> Cases:
+    """Release 0.1 did not promise it, so after an upgrade it holds for the writers that began since."""
+    upgrades = [event.done for event in facts.of("fault") if event.request["fault"] == "upgrade"]
+    since = min(upgrades, default=inf) if facts.of("start")[0].request["upgraded"] else 0
+    earlier = {event.request["writer"] for event in facts.of("open_stream") if event.sent < since}
     for event in facts.of("late_open"):
-        yield f"{event} got {event.reply}" if event.outcome == "opened" else None
+        if event.request["writer"] not in earlier:
+            yield f"{event} got {event.reply}" if event.outcome == "opened" else None
 
 
 def jobs_resume_where_they_stopped(facts: Facts) -> Cases:

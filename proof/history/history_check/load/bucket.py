@@ -1,6 +1,7 @@
 """Reaches the store, with the keys in the AWS_* variables and no others."""
 
 import os
+from typing import Any
 
 
 def iceberg_properties() -> dict[str, str] | None:
@@ -20,12 +21,31 @@ def iceberg_properties() -> dict[str, str] | None:
 
 def table_objects(store: str, properties: dict[str, str]) -> list[str]:
     """Lists the packs, data files, metadata and trash under a cluster's prefix."""
-    from pyarrow.fs import FileSelector
+    files, prefix = _open(store.rstrip("/"), properties)
+    return [key for name in ("objects", "trash") for key in _keys(files, f"{prefix}/{name}")]
+
+
+def ruin_folder_of(location: str, properties: dict[str, str]) -> bool:
+    """Overwrites every object beside this one, and says whether the store let it."""
+    files, folder = _open(location.rpartition("/")[0], properties)
+    try:
+        for key in _keys(files, folder):
+            with files.open_output_stream(key) as ruined:
+                ruined.write(b"ruined")
+    except OSError:
+        return False
+    return True
+
+
+def _open(location: str, properties: dict[str, str]) -> tuple[Any, str]:
     from pyiceberg.io.pyarrow import PyArrowFileIO
 
-    scheme, bucket, prefix = PyArrowFileIO.parse_location(store.rstrip("/"))
-    files = PyArrowFileIO(properties).fs_by_scheme(scheme, bucket)
-    selectors = (
-        FileSelector(f"{prefix}/{name}", allow_not_found=True, recursive=True) for name in ("objects", "trash")
-    )
-    return [entry.path for selector in selectors for entry in files.get_file_info(selector) if entry.is_file]
+    scheme, bucket, path = PyArrowFileIO.parse_location(location)
+    return PyArrowFileIO(properties).fs_by_scheme(scheme, bucket), path
+
+
+def _keys(files: Any, folder: str) -> list[str]:
+    from pyarrow.fs import FileSelector
+
+    entries = files.get_file_info(FileSelector(folder, allow_not_found=True, recursive=True))
+    return [entry.path for entry in entries if entry.is_file]

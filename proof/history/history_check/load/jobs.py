@@ -12,6 +12,7 @@ from multiprocessing.connection import Connection
 from typing import TYPE_CHECKING, Any
 
 from history_check.load.rows import summarize
+from history_check.load.wire import Wire
 from history_check.record import NO_REPLY, Json
 
 if TYPE_CHECKING:
@@ -26,6 +27,16 @@ class Access:
     url: str
     token: str | None
     ca_file: str | None
+
+    @staticmethod
+    def of(wire: Wire) -> "Access":
+        return Access(",".join(wire.nodes), wire.token, wire.ca_file)
+
+
+def receipt_reply(receipt: "tidewater.Receipt") -> Json:
+    fields = {name: getattr(receipt, name) for name in ("table", "table_id", "metadata_location", "published")}
+    until = {"readable_until_millis": receipt.readable_until.timestamp() * 1000}
+    return {"result": "progress", "receipt": fields | until}
 
 
 class Job:
@@ -58,13 +69,7 @@ class Job:
             self._receipt = self._client.finish(self._client.seal(table))
         else:
             self._receipt = self._client.checkpoint(table)
-        return {
-            "result": "progress",
-            "receipt": {
-                "metadata_location": self._receipt.metadata_location,
-                "readable_until_millis": self._receipt.readable_until.timestamp() * 1000,
-            },
-        }
+        return receipt_reply(self._receipt)
 
     def read_receipt(self) -> Json:
         return {"result": "rows", "batches": summarize(self._receipt.to_arrow().to_pylist())}

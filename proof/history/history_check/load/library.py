@@ -17,10 +17,6 @@ def is_installed() -> bool:
     return all(importlib.util.find_spec(name) for name in ("tidewater", "pyarrow", "aiohttp"))
 
 
-def _new_process(client: Client) -> JobProcess:
-    return JobProcess(Access(",".join(client.wire.nodes), client.wire.token, client.wire.ca_file))
-
-
 @dataclass
 class Part:
     """One table's share of a page, and the append that stands for it in the record."""
@@ -40,7 +36,7 @@ class Feed:
         self._lock = threading.Lock()
 
     def copy(self, pause_seconds: float) -> None:
-        process = _new_process(self._client)
+        process = JobProcess(Access.of(self._client.wire))
         while self._client.pause(pause_seconds):
             self._run_job(process)
 
@@ -71,7 +67,7 @@ class Feed:
 
 def checkpoint_and_read(client: Client, tables: list[Table]) -> None:
     recorder = client.recorder
-    process = _new_process(client)
+    process = JobProcess(Access.of(client.wire))
     while client.pause(0.5):
         table, other = random.sample(tables, 2)
         sent = recorder.now()
@@ -84,4 +80,4 @@ def checkpoint_and_read(client: Client, tables: list[Table]) -> None:
         if "receipt" in reply:
             sent = recorder.now()
             rows = process.run(Job.read_receipt, preemptible=False)
-            recorder.add("version", sent, table.request("version", **reply["receipt"]), rows, PYTHON_CLIENT)
+            recorder.add("version", sent, reply["receipt"], rows, PYTHON_CLIENT)

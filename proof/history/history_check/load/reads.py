@@ -39,7 +39,7 @@ def count(client: Client, table: Table) -> Json:
 
 
 def scan_pinned(client: Client, receipt: Json) -> Json:
-    return client.fetch("version", receipt, f"/v1/tables/{_pinned_name(receipt)}/scan", {"format": "jsonl"}, _scanned)
+    return client.fetch("version", receipt, f"/v1/tables/{pinned_name(receipt)}/scan", {"format": "jsonl"}, _scanned)
 
 
 def list_tables(client: Client, namespace: str) -> Json:
@@ -76,7 +76,7 @@ def look_up_after_a_merge(client: Client, table: Table) -> None:
 
 
 def look_up_pinned(client: Client, receipt: Json) -> Json:
-    return client.fetch("pinned", receipt, _catalog_path(_pinned_name(receipt), fresh=False), None, _loaded)
+    return client.fetch("pinned", receipt, _catalog_path(pinned_name(receipt), fresh=False), None, _loaded)
 
 
 def count_passes(client: Client) -> Json:
@@ -84,7 +84,7 @@ def count_passes(client: Client) -> Json:
     return client.fetch("passes", {}, "/metrics", None, _passes)
 
 
-def _pinned_name(receipt: Json) -> str:
+def pinned_name(receipt: Json) -> str:
     version = receipt["metadata_location"].rpartition("objects/")[2].removesuffix(".metadata.json")
     return f"{receipt['table']}@{version.replace('/', '~')}"
 

@@ -4,20 +4,29 @@ import importlib.metadata
 import importlib.util
 import multiprocessing
 import random
+from collections.abc import Callable
 from concurrent.futures import ProcessPoolExecutor
+from typing import Any
 
 from history_check.load import bucket
 from history_check.load.client import Client
 from history_check.load.rows import summarize
 from history_check.record import NO_REPLY, UNREADABLE, Json
 
+Summarizer = Callable[[Any], list[list[int]]]  # of an Arrow table
+
+
+def _by_row(rows: Any) -> list[list[int]]:
+    return summarize(rows.to_pylist())
+
 
 class VersionReader:
-    def __init__(self, client: Client) -> None:
+    def __init__(self, client: Client, summarizer: Summarizer = _by_row, processes: int = 2) -> None:
+        self._summarizer = summarizer
         self._client = client
         self._properties = bucket.iceberg_properties() if importlib.util.find_spec("pyiceberg") else None
         # In other processes, so that Arrow neither slows the load nor meets its short-lived threads.
-        self._pool = ProcessPoolExecutor(2, multiprocessing.get_context("spawn"))
+        self._pool = ProcessPoolExecutor(processes, multiprocessing.get_context("spawn"))
 
     @property
     def available(self) -> bool:
@@ -31,26 +40,32 @@ class VersionReader:
     def read(self, version: Json) -> Json:
         """Reads a receipt's version, or one that the catalog gave."""
         sent = self._client.recorder.now()
-        reply = self._pool.submit(_rows, version["metadata_location"], self._properties or {}).result()
+        reply = self._pool.submit(
+            _rows, version["metadata_location"], self._properties or {}, self._summarizer
+        ).result()
         request = {key: version.get(key) for key in ("table", "table_id", "metadata_location", "readable_until_millis")}
         self._client.recorder.add("version", sent, request, reply)
         return reply
 
     def list_objects(self, store: str) -> list[str]:
-        return self._pool.submit(bucket.table_objects, store, self._properties or {}).result()
+        return [
+            key
+            for each in store.split(",")
+            for key in self._pool.submit(bucket.table_objects, each, self._properties or {}).result()
+        ]
 
 
-def _rows(location: str, properties: dict[str, str]) -> Json:
+def _rows(location: str, properties: dict[str, str], summarizer: Summarizer) -> Json:
     from pyiceberg.table import StaticTable
 
     try:
         table = StaticTable.from_metadata(location, properties)
-        rows = table.scan().to_arrow().to_pylist()
-        batch = random.choice(rows)["batch"] if rows else 0
-        picked = table.scan(f"batch = {batch}").to_arrow().to_pylist()
+        rows = table.scan().to_arrow()
+        batch = random.choice(rows["batch"]).as_py() if len(rows) else 0
+        picked = table.scan(f"batch = {batch}").to_arrow()
     except Exception as failure:  # noqa: BLE001 - recorded, and judged by its kind
         return {"result": _kind_of(failure), "message": repr(failure)[:300]}
-    return {"result": "rows", "batches": summarize(rows), "picked": batch, "picked_batches": summarize(picked)}
+    return {"result": "rows", "batches": summarizer(rows), "picked": batch, "picked_batches": summarizer(picked)}
 
 
 def _kind_of(failure: Exception) -> str:

@@ -2,7 +2,6 @@
 
 import random
 import sys
-import threading
 import time
 import uuid
 from collections import deque
@@ -11,6 +10,7 @@ from dataclasses import dataclass
 from functools import partial
 
 from history_check.load import checkpoints, library, reads, tables
+from history_check.load.actors import Actors
 from history_check.load.checkpoints import Ticket
 from history_check.load.client import ROUTES, Client
 from history_check.load.rows import next_batch_id
@@ -40,16 +40,26 @@ class Terms:
 
     clock_error_seconds: float
     history_seconds: float
+    most_wait_seconds: float | None
+    upgraded: bool = False
+
+
+@dataclass
+class Load:
+    seconds: float
+    splits: int
+    ballast: bool
+    floods: int
+    breaks_tables: bool
+    merges_soon: bool  # the nodes' `merge-age` is short enough to wait for
 
 
 class Workload:
-    def __init__(self, client: Client, splits: int, store: OwnStore | None, ballast: bool, merges_soon: bool) -> None:
-        """`merges_soon` says that the nodes' `merge-age` is short enough to wait for."""
-        self._ballast = ballast
-        self._merges_soon = merges_soon
+    def __init__(self, client: Client, load: Load, store: OwnStore | None) -> None:
+        self._load = load
         self._store = store
         self._client = client
-        self._splits = splits
+        self._splits = load.splits
         self._versions = VersionReader(client)
         if store and not self._versions.available:
             raise ValueError("listing the store needs PyIceberg and the AWS_* keys")
@@ -73,16 +83,15 @@ class Workload:
         self._abandoned = self._table("abandoned", 2)
         self._saved: deque[Ticket] = deque(maxlen=50)
         self._receipts: list[Json] = []
-        self._running: dict[threading.Thread, str] = {}
+        self._actors = Actors(client)
 
     def run(
         self,
-        seconds: float,
         settle_seconds: float,
         terms: Terms,
         loaded: Callable[[], None] = lambda: None,
     ) -> None:
-        """Faults must end within `seconds`. `loaded` is called once the tables exist."""
+        """Faults must end with the load. `loaded` is called once the tables exist."""
         client = self._client
         client.recorder.note(
             "start",
@@ -92,22 +101,23 @@ class Workload:
             **vars(terms),
         )
         for table in self._all():
-            self._start(f"creating {table.name}", partial(tables.create, client, table))
-        if not self._settle(settle_seconds):
+            self._actors.start(f"creating {table.name}", partial(tables.create, client, table))
+        if not self._actors.settle(settle_seconds):
             return
-        self._start_actors(seconds)
+        self._start_actors()
+        floods = self._start_floods(settle_seconds)
         print("The load has begun.", file=sys.stderr)
         loaded()
-        client.stopping.wait(seconds)
+        client.stopping.wait(self._load.seconds)
         client.stopping.set()
         print("The load has ended. Waiting for its work to finish.", file=sys.stderr)
-        self._settle(settle_seconds)
+        self._actors.settle(settle_seconds)
         for table in self._all():
-            self._start(f"the last reads of {table.name}", partial(self._conclude, table))
-        self._start("a merge that nobody waits for", self._walk_away)
-        if self._settle(settle_seconds):
-            self._start("dropping the tables", self._drop_all)
-            if self._settle(settle_seconds) and self._store:
+            self._actors.start(f"the last reads of {table.name}", partial(self._conclude, table))
+        self._actors.start("a merge that nobody waits for", self._walk_away)
+        if self._actors.settle(settle_seconds) & floods.settle(3 * settle_seconds):
+            self._actors.start("dropping the tables", self._drop_all)
+            if self._actors.settle(settle_seconds) and self._store:
                 self._await_empty(self._store, settle_seconds + terms.clock_error_seconds)
         client.recorder.note("end")
 
@@ -126,66 +136,58 @@ class Workload:
     def _draw_checkpointed(self) -> Table:
         return random.choice([*self._busy, self._recycled])
 
-    def _start(self, name: str, work: Callable[[], object]) -> None:
-        self._running[self._client.spawn(work)] = name
+    def _start_floods(self, settle_seconds: float) -> Actors:
+        floods = Actors(self._client)
+        for index in range(self._load.floods):
+            from history_check.load import flood  # it needs Arrow and the Python client
 
-    def _repeat(self, name: str, copies: int, pause_seconds: float, step: Callable[[], object]) -> None:
-        def loop() -> None:
-            while self._client.pause(pause_seconds):
-                step()
+            namespace, breaks = f"{self._namespace}_flood_{index}", self._load.breaks_tables
+            floods.start("a flood", partial(flood.run, self._client, flood.Plan(namespace, breaks, settle_seconds)))
+        return floods
 
-        for _ in range(copies):
-            self._start(name, loop)
-
-    def _settle(self, seconds: float) -> bool:
-        deadline = time.monotonic() + seconds
-        finished = True
-        while self._running:
-            thread, name = self._running.popitem()
-            thread.join(max(0, deadline - time.monotonic()))
-            self._client.recorder.note("task", name=name, finished=not thread.is_alive())
-            finished &= not thread.is_alive()
-        return finished
-
-    def _start_actors(self, seconds: float) -> None:
+    def _start_actors(self) -> None:
         for table in self._heavily_written():
             self._start_writers(table)
         for table in [*self._crowd, self._unread]:
             for index in range(table.tablets):
-                self._start(f"writing to {table.name}", Writer(self._client, table, f"stream-{index}", 1.5).run)
-        self._repeat("bursts of checkpoints", 1, 12, self._burst)
-        self._repeat("counting passes", 1, 0.5, partial(self._client.impatiently, reads.count_passes))
-        self._repeat("checkpoints", 8, 0.3, self._checkpoint)
-        self._repeat("resumed checkpoints", 1, 0.5, self._resume)
-        self._repeat("scans", 4, 0.6, self._scan)
-        self._repeat("counts", 4, 0.1, self._count)
-        self._repeat("look-ups", 2, 0.4, partial(self._client.impatiently, self._look_up))
-        self._repeat("look-ups after merges", 1, 4, partial(reads.look_up_after_a_merge, self._client, self._unread))
-        self._repeat("asking every node who owns a tablet", 1, 0.2, self._ask_owners)
-        self._repeat("schema changes", 1, 2, self._change_schema)
-        self._repeat("rival creations", 1, 6, self._contest_a_name)
-        self._repeat("dropping and creating", 1, 10, self._recycle)
-        self._repeat("splits", 1, 1.5 * seconds / (self._splits + 1), self._split)
-        self._repeat("asking for the routes", 1, 0.5, partial(self._client.impatiently, Client.attempt, ROUTES))
-        self._repeat("reading receipts", 2, 0.3, self._read_receipt)
-        self._repeat("checkpoints by the table routes", 2, 1, self._checkpoint_by_route)
-        self._repeat("listings", 1, 0.5, partial(self._client.impatiently, reads.list_tables, self._namespace))
-        self._repeat("scans with a limit", 1, 1, self._sample)
-        if self._ballast:
-            self._repeat("ballast", 1, 0, self._carry_ballast)
+                self._actors.start(f"writing to {table.name}", Writer(self._client, table, f"stream-{index}", 1.5).run)
+        self._actors.repeat("bursts of checkpoints", 1, 12, self._burst)
+        self._actors.repeat("counting passes", 1, 0.5, partial(self._client.impatiently, reads.count_passes))
+        self._actors.repeat("checkpoints", 8, 0.3, self._checkpoint)
+        self._actors.repeat("resumed checkpoints", 1, 0.5, self._resume)
+        self._actors.repeat("scans", 4, 0.6, self._scan)
+        self._actors.repeat("counts", 4, 0.1, self._count)
+        self._actors.repeat("look-ups", 2, 0.4, partial(self._client.impatiently, self._look_up))
+        self._actors.repeat(
+            "look-ups after merges", 1, 4, partial(reads.look_up_after_a_merge, self._client, self._unread)
+        )
+        self._actors.repeat("asking every node who owns a tablet", 1, 0.2, self._ask_owners)
+        self._actors.repeat("schema changes", 1, 2, self._change_schema)
+        self._actors.repeat("rival creations", 1, 6, self._contest_a_name)
+        self._actors.repeat("dropping and creating", 1, 10, self._recycle)
+        self._actors.repeat("splits", 1, 1.5 * self._load.seconds / (self._splits + 1), self._split)
+        self._actors.repeat("asking for the routes", 1, 0.5, partial(self._client.impatiently, Client.attempt, ROUTES))
+        self._actors.repeat("reading receipts", 2, 0.3, self._read_receipt)
+        self._actors.repeat("checkpoints by the table routes", 2, 1, self._checkpoint_by_route)
+        self._actors.repeat("listings", 1, 0.5, partial(self._client.impatiently, reads.list_tables, self._namespace))
+        self._actors.repeat("scans with a limit", 1, 1, self._sample)
+        if self._load.ballast:
+            self._actors.repeat("ballast", 1, 0, self._carry_ballast)
         if library.is_installed():
             feed = library.Feed(self._client, [self._busy[-1], *self._crowd[:3]])
-            self._start("a job that writes with the Python client", partial(feed.copy, 0.2))
-            self._start("its rival", partial(feed.copy, 4))
-            self._start(
+            self._actors.start("a job that writes with the Python client", partial(feed.copy, 0.2))
+            self._actors.start("its rival", partial(feed.copy, 4))
+            self._actors.start(
                 "a job that checkpoints with it", partial(library.checkpoint_and_read, self._client, self._busy)
             )
 
     def _start_writers(self, table: Table) -> None:
         for index in range(table.tablets + 2):
-            self._start(f"writing to {table.name}", Writer(self._client, table, f"stream-{index}", 0.3).run)
+            self._actors.start(f"writing to {table.name}", Writer(self._client, table, f"stream-{index}", 0.3).run)
         # Named after the table's id, since a late open may reach the next table of this name.
-        self._start(f"writing to {table.name} by its routes", RouteWriter(self._client, table, table.id, 0.3).run)
+        self._actors.start(
+            f"writing to {table.name} by its routes", RouteWriter(self._client, table, table.id, 0.3).run
+        )
 
     def _at_once(self, steps: list[Callable[[], object]]) -> None:
         for thread in [self._client.spawn(step) for step in steps]:
@@ -240,7 +242,7 @@ class Workload:
         client = self._client
         table = tables.create(client, Table(f"{self._namespace}.ballast", BALLAST_TABLETS, [], BALLAST_ROW_BYTES))
         for index in range(2 * table.tablets):
-            self._start(f"writing to {table.name}", Writer(client, table, f"stream-{index}", 0.3).run)
+            self._actors.start(f"writing to {table.name}", Writer(client, table, f"stream-{index}", 0.3).run)
         end = time.monotonic() + 25
         while time.monotonic() < end and client.pause(3):
             newest = next_batch_id()
@@ -265,7 +267,7 @@ class Workload:
         readable = [receipt for receipt in self._receipts if receipt["readable_until_millis"] > soon]
         if readable:
             receipt = random.choice([readable[-1], readable[-1], random.choice(readable), readable[0]])
-            self._client.impatiently(reads.look_up_pinned, receipt)
+            self._client.spawn(partial(reads.look_up_pinned, self._client, receipt))
             self._read_version(receipt)
 
     def _read_version(self, receipt: Json) -> None:
@@ -325,7 +327,7 @@ class Workload:
     def _conclude(self, table: Table) -> None:
         client = self._client
         client.insist(partial(reads.scan, client, table.name, False))
-        if table is self._unhurried and self._merges_soon:
+        if table is self._unhurried and self._load.merges_soon:
             self._await_background_merges(table)
         ticket = checkpoints.seal(client, table)
         receipt = ticket and checkpoints.finish(client, ticket)
