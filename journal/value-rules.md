@@ -27,8 +27,9 @@ CBOR has the tags, but would have been a new dependency for one call. Frames tra
 ## Where the three sets disagreed
 
 - **A number into a `string`.** JSON took it, and the rest refused. Refusing everywhere would break loading a file whose ids are
-  sometimes numbers, for which `--like` infers `string`. Taking it everywhere breaks nothing and loses no digit, so that is the rule. The
-  price is that a numeric column sent to a text column by mistake is no longer caught.
+  sometimes numbers, for which `--like` infers `string`. So integers and decimals are taken everywhere. The
+  price is that such a column sent to a text column by mistake is no longer caught. Floats were taken too at first, on the guess that
+  this loses no digit. But pandas reads ids with a gap as floats, and `501` was stored as `"501.0"` where 0.1.0 had refused it. They are refused again.
 - **Nanoseconds** are the one case with two outcomes. Both clients dropped them and files refused them, each by its documents.
   One outcome would either refuse `Instant.now()` or cut a file's digits in silence.
 - **NaN.** pandas writes it for any missing value, so it is null where no number belongs. An integer column still refuses it.
@@ -78,5 +79,7 @@ A job that never closed its stream lost its last batches and exited 0. An exit h
   the pool's lock, which would hang the parent. So a pool's worker waits for each append, unless it is in a `with` block.
 - asyncio looks names up in an executor that refuses work once the main thread has ended. The client's loop starts its own threads.
 
-What remains: pyarrow cannot import pandas after the main thread has ended, so a thread that first imports the client that late gets
-a traceback.
+Two more came from importing the client late, and both exited 0 without their rows.
+
+- After the main thread has ended, Python refuses to import its thread pools, which pandas needs. The client now imports them with the hook that they ask for run at once.
+- An exit handler that is registered by another is never called: one batch of three was stored. Python does drop it while threads still run, so its finalizer flushes.

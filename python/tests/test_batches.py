@@ -124,6 +124,8 @@ def test_a_value_changes_type_if_it_fits(fit: Fit, column: str, given: list[Any]
         ("day", datetime(2027, 1, 5, 12)),
         ("local", datetime(2027, 1, 5, tzinfo=UTC)),
         ("url", date(2027, 1, 5)),
+        ("url", 501.0),
+        ("tags", pd.DataFrame({"a": ["b"]})),
         ("count", np.timedelta64(5, "s")),
         ("count", 10**5000),
         ("local", np.datetime64("12000-01-01T00:00:00")),

@@ -154,8 +154,8 @@ def table(tw: Client) -> str:
     return tw.create_table(f"exits.t{uuid4().hex}", {"id": "int64"}).name
 
 
-def run(script: str, directory: Path, *arguments: str) -> subprocess.CompletedProcess[str]:
-    (directory / "job.py").write_text(PRELUDE + textwrap.dedent(script))
+def run(script: str, directory: Path, *arguments: str, prelude: str = PRELUDE) -> subprocess.CompletedProcess[str]:
+    (directory / "job.py").write_text(prelude + textwrap.dedent(script))
     environment = os.environ | {"PYTHONPATH": os.pathsep.join(sys.path)}
     command = [sys.executable, "-W", "ignore::DeprecationWarning", str(directory / "job.py"), *arguments]
     return subprocess.run(command, env=environment, capture_output=True, text=True, timeout=120, check=False)
@@ -169,6 +169,28 @@ def test_rows_are_stored(tw: Client, table: str, tmp_path: Path, name: str) -> N
 
     assert (done.returncode, done.stderr) == (0, "")
     assert sorted(tw.scan(table).to_arrow()["id"].to_pylist()) == sorted([0, 1, 2] * streams)
+
+
+@pytest.mark.parametrize("start", ["threading.Thread(target=work).start()", "atexit.register(work)"])
+def test_the_client_is_first_imported_after_the_main_thread_has_ended(
+    tw: Client, table: str, tmp_path: Path, start: str
+) -> None:
+    script = f"""
+        import atexit, sys, threading
+        def work():
+            if threading.current_thread() is not threading.main_thread():
+                threading.main_thread().join()
+            import tidewater
+            stream = tidewater.stream(sys.argv[1], "job")
+            for number in range(3):
+                stream.append([{{"id": str(number)}}])
+        {start}
+        """
+
+    done = run(script, tmp_path, table, prelude="")
+
+    assert (done.returncode, done.stderr) == (0, "")
+    assert sorted(tw.scan(table).to_arrow()["id"].to_pylist()) == [0, 1, 2]
 
 
 def test_a_failure_that_the_job_has_handled_is_its_own_affair(table: str, tmp_path: Path) -> None:

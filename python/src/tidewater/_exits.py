@@ -1,8 +1,10 @@
 """Keeps a process from ending well while rows that it appended are not stored."""
 
 import atexit
+import importlib
 import os
 import sys
+import threading
 from contextlib import suppress
 from typing import NoReturn
 
@@ -60,12 +62,36 @@ def fail(*reasons: str) -> NoReturn:
     _exit(1)
 
 
-@atexit.register
-def _at_exit() -> None:
-    """It runs once every thread but the daemons has ended. Ctrl-C must work while the cluster is down."""
-    if not isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) or hasattr(sys, "ps1"):
-        _store_or_fail()
+class _ExitHandler:
+    def __call__(self) -> None:
+        """It runs once every thread but the daemons has ended. Ctrl-C must work while the cluster is down."""
+        if not isinstance(getattr(sys, "last_value", None), KeyboardInterrupt) or hasattr(sys, "ps1"):
+            _store_or_fail()
 
+    def __del__(self) -> None:
+        """If another exit handler imported the client, Python drops this one uncalled, while threads still run."""
+        if Outbox.unsettled:
+            self()
+
+
+def _import_thread_pools() -> None:
+    """pyarrow imports pandas on demand, and pandas imports these, which Python refuses once the main thread has ended.
+
+    The import only asks for a hook to be run at that moment. If the moment has passed, the hook is run at once.
+    """
+    try:
+        importlib.import_module("concurrent.futures.thread")
+    except RuntimeError:
+        names = vars(threading)
+        register, names["_register_atexit"] = names["_register_atexit"], lambda hook: hook()
+        try:
+            importlib.import_module("concurrent.futures.thread")
+        finally:
+            names["_register_atexit"] = register
+
+
+_import_thread_pools()
+atexit.register(_ExitHandler())
 
 if hasattr(os, "register_at_fork"):
     # The parent answers for its own batches.

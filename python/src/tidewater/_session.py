@@ -2,9 +2,6 @@
 
 import asyncio
 import concurrent.futures
-
-# Libraries import this on demand, which fails in a thread that has outlived the main one.
-import concurrent.futures.thread
 import os
 import sys
 import threading

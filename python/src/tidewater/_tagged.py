@@ -71,7 +71,8 @@ def _other(value: Any, depth: int) -> Any:
         return _tagged(value._asdict(), depth + 1)
     if pandas and isinstance(value, pandas.Series) and value.index.inferred_type == "string":
         return ["map", *(_tagged(part, depth + 1) for pair in value.items() for part in pair)]
-    if isinstance(value, Iterable):
+    # A frame would give the names of its columns.
+    if isinstance(value, Iterable) and not hasattr(value, "columns"):
         return _tagged(list(value), depth + 1)
     return [f"Python {type(value).__name__}", str(value)[:100]]
 

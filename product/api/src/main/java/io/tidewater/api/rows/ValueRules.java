@@ -19,7 +19,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Which values go into which columns, and as what. Every input meets these rules: Java objects directly, and files, HTTP
- * bodies and Python's values once they are read. {@code proof/values/cases.json} is the table of their results.
+ * bodies and Python's values once they are read. {@code proof/values/cases.jsonl} is the table of their results.
  */
 public final class ValueRules {
     private ValueRules() {}
@@ -32,7 +32,9 @@ public final class ValueRules {
             case BOOLEAN -> text || isNumber(value) || value == Kind.BOOLEAN;
             case DATE, TIMESTAMP -> text || value == Kind.DATE || value == Kind.TIMESTAMP;
             case TIMESTAMPTZ -> value == Kind.TIMESTAMPTZ || takes(Kind.TIMESTAMP, value);
-            case STRING -> takes(Kind.UUID, value) || takes(Kind.BOOLEAN, value);
+            // A float has no digits of its own: pandas holds the id 501 as 501.0 if its column has a gap.
+            case STRING ->
+                value != Kind.FLOAT && value != Kind.DOUBLE && (takes(Kind.UUID, value) || takes(Kind.BOOLEAN, value));
             case BINARY -> text || value == Kind.BINARY;
             case UUID -> text || value == Kind.BINARY || value == Kind.UUID;
             case LIST, STRUCT -> value == column;
@@ -150,20 +152,11 @@ public final class ValueRules {
         return rounded == 1;
     }
 
-    /** Without an exponent over the range in which Python and JavaScript write none either. */
+    /** A decimal is written without an exponent, unless its zeros would be more than any column holds. */
     private static String toText(Number number) {
-        double size = Math.abs(number.doubleValue());
-        boolean plain = number instanceof BigDecimal decimal
-                ? Math.abs((long) decimal.scale()) <= Type.Decimal.MAX_PRECISION
-                : size >= 1e-4 && size < 1e16;
-        if (!plain || !number.toString().contains("E")) {
-            return number.toString();
-        }
-        if (number instanceof BigDecimal decimal) {
-            return decimal.toPlainString();
-        }
-        BigDecimal digits = Numbers.toDecimal(number).stripTrailingZeros();
-        return digits.setScale(Math.max(1, digits.scale())).toPlainString();
+        return number instanceof BigDecimal decimal && Math.abs((long) decimal.scale()) <= Type.Decimal.MAX_PRECISION
+                ? decimal.toPlainString()
+                : number.toString();
     }
 
     private static Object fromTime(LocalDateTime time, Kind to) {
