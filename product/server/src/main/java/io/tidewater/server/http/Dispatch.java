@@ -49,6 +49,10 @@ public final class Dispatch {
         this.budget = budget;
     }
 
+    long callsUnderWay() {
+        return budget.calls();
+    }
+
     /** Whether the sender says that it is a node, and may say so. */
     boolean isFromPeer(HttpServerRequest request) {
         try {

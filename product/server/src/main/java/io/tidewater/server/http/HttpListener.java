@@ -55,7 +55,7 @@ public final class HttpListener implements AutoCloseable {
     public HttpListener(
             InetSocketAddress address, @Nullable KeyCertOptions tls, int eventLoops, Connections connections) {
         vertx = Vertx.builder()
-                .withTransport(new PortTransport(connections, this::equip))
+                .withTransport(new PortTransport(connections, this::equip, this::callsUnderWay))
                 .with(new VertxOptions()
                         .setEventLoopPoolSize(eventLoops)
                         .setFileSystemOptions(new FileSystemOptions()
@@ -107,6 +107,11 @@ public final class HttpListener implements AutoCloseable {
         if (encryption != null) {
             encryption.close();
         }
+    }
+
+    private long callsUnderWay() {
+        Dispatch ready = dispatch;
+        return ready == null ? 0 : ready.callsUnderWay();
     }
 
     private void equip(Channel accepted) {

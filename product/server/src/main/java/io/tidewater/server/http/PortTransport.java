@@ -3,23 +3,29 @@ package io.tidewater.server.http;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelFactory;
+import io.netty.channel.EventLoopGroup;
 import io.netty.channel.IoHandlerFactory;
+import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.ServerChannel;
 import io.netty.channel.socket.DatagramChannel;
 import io.netty.channel.socket.InternetProtocolFamily;
 import io.vertx.core.net.TcpConfig;
 import io.vertx.core.spi.transport.Transport;
+import java.util.concurrent.ThreadFactory;
 import java.util.function.Consumer;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
-/** Epoll where there is one, and otherwise NIO, with a hook on accepting, which Vert.x's options lack. */
+/** Epoll where there is one, and otherwise NIO, with hooks on accepting and on polling, which Vert.x's options lack. */
 final class PortTransport implements Transport, io.vertx.core.transport.Transport {
     private final Transport base;
     private final Connections connections;
     private final Consumer<Channel> equip;
+    private final LongSupplier callsUnderWay;
 
     /** {@code equip} sees each accepted connection before Vert.x does. */
-    PortTransport(Connections connections, Consumer<Channel> equip) {
+    PortTransport(Connections connections, Consumer<Channel> equip, LongSupplier callsUnderWay) {
+        this.callsUnderWay = callsUnderWay;
         this.equip = equip;
         var preferred = io.vertx.core.transport.Transport.nativeTransport();
         this.base = (preferred != null && preferred.available() ? preferred : NIO).implementation();
@@ -30,6 +36,13 @@ final class PortTransport implements Transport, io.vertx.core.transport.Transpor
     public void configure(TcpConfig config, boolean domainSocket, ServerBootstrap bootstrap) {
         base.configure(config, domainSocket, bootstrap);
         bootstrap.handler(connections.newDoor(equip));
+    }
+
+    @Override
+    public EventLoopGroup eventLoopGroup(int type, int threads, ThreadFactory factory, int ioRatio) {
+        IoHandlerFactory plain = ioHandlerFactory();
+        IoHandlerFactory paced = executor -> new PacedPolling(plain.newHandler(executor), callsUnderWay);
+        return new MultiThreadIoEventLoopGroup(threads, factory, type == IO_EVENT_LOOP_GROUP ? paced : plain);
     }
 
     @Override
