@@ -47,9 +47,9 @@ public enum Envelope {
 
     /**
      * A log object lives for seconds and every row is in one, so it is compressed lightly: this level looks for matches
-     * only here and there, and codes no entropy. See journal/encoding-once.md.
+     * only here and there, and codes no entropy. See journal/steady-cpu.md.
      */
-    private static final int LOG_LEVEL = -50;
+    private static final int LOG_LEVEL = -200;
 
     private final byte kind;
 
