@@ -3,6 +3,7 @@ package io.tidewater.api.table;
 import io.tidewater.api.schema.Schema;
 import java.util.ArrayList;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a table is, apart from its rows.
@@ -10,11 +11,22 @@ import java.util.List;
  * @param id a UUID that is never reused
  * @param schemas every schema that the table has had; a schema's id is its index, and the last is current
  * @param partitionBy Iceberg transforms such as {@code day(at)}; empty when unpartitioned
+ * @param folderSalt moves the table's folder, if its bucket was failing when the table was created
  */
-public record TableDefinition(TableName name, String id, int tablets, List<Schema> schemas, List<String> partitionBy) {
+public record TableDefinition(
+        TableName name,
+        String id,
+        int tablets,
+        List<Schema> schemas,
+        List<String> partitionBy,
+        @Nullable Integer folderSalt) {
     public TableDefinition {
         schemas = List.copyOf(schemas);
         partitionBy = List.copyOf(partitionBy);
+    }
+
+    public TableDefinition(TableName name, String id, int tablets, List<Schema> schemas, List<String> partitionBy) {
+        this(name, id, tablets, schemas, partitionBy, null);
     }
 
     public int schemaId() {
@@ -32,6 +44,10 @@ public record TableDefinition(TableName name, String id, int tablets, List<Schem
     }
 
     public TableDefinition withSchemas(List<Schema> others) {
-        return new TableDefinition(name, id, tablets, others, partitionBy);
+        return new TableDefinition(name, id, tablets, others, partitionBy, folderSalt);
+    }
+
+    public TableDefinition withFolderSalt(int salt) {
+        return new TableDefinition(name, id, tablets, schemas, partitionBy, salt);
     }
 }

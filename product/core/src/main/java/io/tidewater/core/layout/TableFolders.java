@@ -8,6 +8,7 @@ import java.util.HexFormat;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -20,14 +21,25 @@ public record TableFolders(String stem) {
     /** What the keys in all tables' folders start with. */
     public static final String ALL = Keys.UPLOADS + "tables/";
 
+    private static final int MOST_SALTS = 64;
     private static final int HASH_DIGITS = 16;
     private static final int STEM_LENGTH = ALL.length() + HASH_DIGITS + 1;
 
     /** A client chooses the id. Only with the name is it known never to be used again, by the tombstone at its home. */
     public static TableFolders of(TableDefinition table) {
-        UUID digest = UUID.nameUUIDFromBytes((table.name() + "/" + table.id()).getBytes(UTF_8));
+        String salt = table.folderSalt() == null ? "" : "/" + table.folderSalt();
+        UUID digest = UUID.nameUUIDFromBytes((table.name() + "/" + table.id() + salt).getBytes(UTF_8));
         long hash = digest.getMostSignificantBits() ^ digest.getLeastSignificantBits();
         return new TableFolders(ALL + HexFormat.of().toHexDigits(hash) + "-");
+    }
+
+    /** A new table, salted if that takes its folder to a bucket that works. */
+    public static TableDefinition place(TableDefinition table, Buckets buckets, IntPredicate works) {
+        return IntStream.rangeClosed(0, MOST_SALTS)
+                .mapToObj(salt -> salt == 0 ? table : table.withFolderSalt(salt))
+                .filter(salted -> works.test(of(salted).bucketAmong(buckets.inUse())))
+                .findFirst()
+                .orElse(table);
     }
 
     /** The folders that this garbage stands for, if it is a stem and not a key. */
@@ -57,14 +69,18 @@ public record TableFolders(String stem) {
                 .toList();
     }
 
-    /** Each further bucket takes its share from all the earlier ones, and no table moves between those. */
     private String among(int count) {
+        return stem + bucketAmong(count) + "/";
+    }
+
+    /** Each further bucket takes its share from all the earlier ones, and no table moves between those. */
+    private int bucketAmong(int count) {
         long hash = HexFormat.fromHexDigitsToLong(stem, ALL.length(), STEM_LENGTH - 1);
         int bucket = count - 1;
         while (bucket > 0 && Long.remainderUnsigned(mix(hash + bucket), bucket + 1) != 0) {
             bucket--;
         }
-        return stem + bucket + "/";
+        return bucket;
     }
 
     /** The finalizer of SplitMix64. */

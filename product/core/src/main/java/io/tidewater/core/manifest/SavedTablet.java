@@ -21,6 +21,7 @@ record SavedTablet(
         int tablets,
         List<Integer> schemas,
         List<String> partitionBy,
+        @Nullable Integer folderSalt,
         @Nullable Home home,
         List<Streams.Entry> streams,
         List<FormerWriters.FormerWriter> formerWriters,
@@ -42,6 +43,7 @@ record SavedTablet(
                 table.tablets(),
                 schemas,
                 table.partitionBy(),
+                table.folderSalt(),
                 tablet.isHome() ? tablet.home() : null,
                 tablet.streams().entries(),
                 tablet.streams().formerWriters(),
@@ -60,6 +62,7 @@ record SavedTablet(
                 tablets,
                 schemas,
                 partitionBy,
+                folderSalt,
                 home,
                 streams,
                 formerWriters,
@@ -72,7 +75,7 @@ record SavedTablet(
 
     Tablet restore(List<Schema> allSchemas, Holdings holdings) {
         var definition = new TableDefinition(
-                table, tableId, tablets, schemas.stream().map(allSchemas::get).toList(), partitionBy);
+                table, tableId, tablets, schemas.stream().map(allSchemas::get).toList(), partitionBy, folderSalt);
         return new Tablet(
                 definition,
                 index,

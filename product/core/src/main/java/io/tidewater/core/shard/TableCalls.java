@@ -8,6 +8,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Environment;
+import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.log.ShardLog.Pace;
 import io.tidewater.core.log.Tenure;
@@ -18,6 +19,8 @@ import io.tidewater.core.merge.Publisher;
 import io.tidewater.core.merge.Waiters;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
+import io.tidewater.store.ObjectStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
@@ -51,7 +54,7 @@ final class TableCalls {
                 List.of(call.schema().validate()),
                 call.partitionBy());
         CompletableFuture<Void> logged = manifest.named(call.table(), 0) == null
-                ? logCreation(definition)
+                ? logCreation(placed(definition))
                 : tenure.log().barrier(Pace.NOW);
         return logged.thenCompose(_ -> {
             Tablet home = manifest.named(call.table(), 0);
@@ -64,6 +67,15 @@ final class TableCalls {
             }
             return home.hasIntent() ? describe(home.ref()) : CompletableFuture.completedFuture(views.table(home));
         });
+    }
+
+    /** A creation that meets a lost bucket is sent again, and by then the bucket is known to be silent. */
+    private TableDefinition placed(TableDefinition table) {
+        ObjectStore store = tenure.env().store();
+        Duration patience = new Timing(tenure.settings().failureTimeout()).storeTimeout();
+        List<Duration> silences = store.silences();
+        return TableFolders.place(
+                table, store.buckets(), bucket -> silences.get(bucket).compareTo(patience) < 0);
     }
 
     private CompletableFuture<Void> logCreation(TableDefinition definition) {

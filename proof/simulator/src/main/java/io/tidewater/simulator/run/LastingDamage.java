@@ -1,8 +1,6 @@
 package io.tidewater.simulator.run;
 
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Call;
 import io.tidewater.core.Settings;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardStriping;
@@ -14,14 +12,11 @@ import io.tidewater.simulator.cluster.Ending;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Dice;
 import io.tidewater.simulator.world.Fate;
-import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
 import io.tidewater.simulator.world.World;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
 
@@ -37,7 +32,6 @@ final class LastingDamage {
     private final Dice dice;
     private final Workload workload;
     private final Set<TableName> harmed = new HashSet<>();
-    private final Map<String, TableName> beingCreated = new HashMap<>();
 
     LastingDamage(Cluster cluster, Workload workload) {
         this.cluster = cluster;
@@ -106,17 +100,6 @@ final class LastingDamage {
                 harmed.add(table);
             }
         }
-        cluster.network().observe(new Network.Observer() {
-            @Override
-            public void arrived(Network.Request request) {
-                for (Call<?> call : request.calls()) {
-                    if (call instanceof Call.CreateTable create) {
-                        var table = new TableDefinition(create.table(), create.tableId(), 1, List.of(), List.of());
-                        beingCreated.put(TableFolders.of(table).stem(), create.table());
-                    }
-                }
-            }
-        });
         cluster.store().observe(new SimulatedStore.Observer() {
             @Override
             public void sent(StoreRequest request) {
@@ -137,11 +120,7 @@ final class LastingDamage {
 
     private boolean isFileOf(TableName table, String key) {
         Tablet home = cluster.auditors().history().manifestOf(table, 0).named(table, 0);
-        if (home == null) {
-            return beingCreated.entrySet().stream()
-                    .anyMatch(folders -> folders.getValue().equals(table) && key.startsWith(folders.getKey()));
-        }
-        return key.startsWith(TableFolders.of(home.definition()).stem());
+        return home != null && key.startsWith(TableFolders.of(home.definition()).stem());
     }
 
     private static int bucketOf(String key) {

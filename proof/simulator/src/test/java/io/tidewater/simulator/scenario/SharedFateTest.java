@@ -7,11 +7,14 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -76,6 +79,29 @@ class SharedFateTest {
             }
 
             assertThat(stuck).isNotDone();
+        }
+    }
+
+    @Test
+    void tablesThatAreCreatedBesideALostBucketKeepTheirFilesInAnother() {
+        try (var story = new Story(Story.hasty(), 1)) {
+            story.when(
+                    request -> ShardStriping.INSTANCE.stripeOf(request.key(), SimulatedStore.STRIPES) == 1,
+                    Fate.VANISHES);
+            List<TableName> tables = IntStream.range(0, 8)
+                    .mapToObj(i -> new TableName("shop", "new" + i))
+                    .toList();
+            tables.forEach(table -> assertEndsWithinSeconds(story, story.client.createTable(table, 2), 60));
+            story.write(1);
+            story.pass(5);
+            story.restartOwner();
+
+            for (TableName table : tables) {
+                story.await(story.client.open(table, "job").thenCompose(writer -> writer.append(3)));
+                assertEndsWithinSeconds(story, story.newClient().checkpoint(table), 5);
+            }
+            assertThat(story.manifest().tablets())
+                    .anyMatch(tablet -> tablet.definition().folderSalt() != null);
         }
     }
 
