@@ -3,6 +3,7 @@
 import time
 
 from frail import FrailCluster
+from harness import wait_until
 
 TABLE = "kept.notes"
 
@@ -40,3 +41,47 @@ def test_a_short_log_is_refused_until_its_loss_is_accepted(frail: FrailCluster) 
     append(frail, "later")
     frail.run("checkpoint", TABLE)
     assert notes(frail) == ["kept", "later"]
+
+
+def test_files_that_the_base_table_took_from_a_lost_log_are_not_swept(frail: FrailCluster) -> None:
+    settings = ("--pack-interval", "1000d", "--retention", "6s", "--sweep-interval", "200ms")
+    frail.start_nodes(*settings)
+    frail.run("table", "create", TABLE, "--columns", "note string", "--tablets", "4")
+    home, *others = (tablet["shard"] for tablet in frail.json("status", TABLE)["tablets"])
+    logs = f"shards/({'|'.join(set(others) - {home})})/log/"
+    kept = set(frail.keys(logs))
+    streams = [f"job-{n}" for n in range(4)]
+    for stream in streams:
+        append(frail, stream)
+    frail.run("checkpoint", TABLE)
+    time.sleep(4)  # For a heartbeat.
+    frail.kill_nodes()
+    for key in set(frail.keys(logs)) - kept:
+        frail.on_object("DELETE", key)
+    frail.run("accept-loss", "--yes")
+
+    frail.start_nodes(*settings)
+    time.sleep(2)  # For a sweep.
+    assert notes(frail) == streams
+
+
+def test_a_table_that_loses_all_that_a_snapshot_left_out_is_named_and_merges_on(frail: FrailCluster) -> None:
+    frail.start_nodes("--pack-interval", "1s")
+    frail.run("table", "create", TABLE, "--columns", "note string")
+    append(frail, "lost")
+    shard = f"shards/{frail.json('status', TABLE)['tablets'][0]['shard']}/"
+    wait_until(lambda: frail.keys(f"{shard}snapshots/"), "a snapshot")
+    frail.kill_nodes()
+    position = frail.keys(f"{shard}snapshots/")[-1].rpartition("/")[2]
+    for key in frail.keys(f"{shard}log/"):
+        if key.rpartition("/")[2] > position:
+            frail.on_object("DELETE", key)
+
+    assert frail.json("accept-loss", "--yes")["tables_with_holes"] == [TABLE]
+    frail.start_nodes()
+    frail.run("checkpoint", TABLE)
+    append(frail, "later")
+    frail.run("checkpoint", TABLE)
+    assert notes(frail) == ["later"]
+    frail.kill_nodes()
+    assert b"holds 1 rows, but its streams have acknowledged 2" in frail.run("verify", expect=1).stdout

@@ -3,6 +3,7 @@ package io.tidewater.cli.operate;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableName;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.Consent;
 import io.tidewater.cli.command.Exit;
@@ -14,6 +15,7 @@ import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
@@ -64,10 +66,14 @@ public final class AcceptLossCommand extends Action {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, "a node is running, so nothing was changed. Stop every node first.");
         }
-        salvage.accept(losses);
+        Set<TableName> holed = salvage.accept(losses);
+        String holes = holed.stream()
+                .map(table -> "\n" + table
+                        + " has lost rows from before its streams' offsets, which writers will not send again.")
+                .collect(Collectors.joining());
         return report(
                 terminal,
-                Map.of("accepted", losses),
-                "Gave up " + what + ". Start the nodes, and let writers open their streams again.");
+                Map.of("accepted", losses, "tables_with_holes", holed),
+                "Gave up " + what + ". Start the nodes, and let writers open their streams again." + holes);
     }
 }

@@ -3,6 +3,7 @@ package io.tidewater.core.claim;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.table.TableName;
 import io.tidewater.core.cluster.Heartbeat;
 import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.Keys;
@@ -16,6 +17,8 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.ForkJoinPool;
 import java.util.function.Predicate;
 
@@ -83,8 +86,13 @@ public final class Salvage {
         return position -> position <= most;
     }
 
-    /** Gives up the losses for good. If it is cut short it can be run again, since the shards that lost go last. */
-    public void accept(List<Loss> losses) {
+    /**
+     * Gives up the losses for good. If it is cut short it can be run again, since the shards that lost go last.
+     *
+     * @return the tables that have lost rows which their streams' offsets still count
+     */
+    public Set<TableName> accept(List<Loss> losses) {
+        var holed = new TreeSet<TableName>();
         var lost = new HashMap<String, Loss>();
         for (Loss loss : losses) {
             lost.put(loss.shard(), loss);
@@ -93,19 +101,23 @@ public final class Salvage {
             discardBeyond(shard, loss.kept());
             Manifest left = load(shard);
             if (Mending.lacksRows(left)) {
-                Mending.forgetMissingRows(left);
+                holed.addAll(Mending.forgetMissingRows(left));
                 save(left);
             }
         }
         var manifests = new ArrayList<Manifest>();
         new StoredCluster(store).forEachManifest(manifests::add);
-        new Mending(manifests).reconcile();
+        holed.addAll(new Mending(manifests).reconcile());
         manifests.sort(Comparator.comparing(
                 manifest -> lost.containsKey(manifest.shard().name())));
         for (Manifest manifest : manifests) {
+            if (lost.containsKey(manifest.shard().name())) {
+                Mending.forgetUploads(manifest);
+            }
             Mending.leap(manifest, witness.reached(manifest.shard()));
             save(manifest);
         }
+        return holed;
     }
 
     private void save(Manifest manifest) {

@@ -2,8 +2,11 @@ package io.tidewater.core.manifest;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
 import io.tidewater.core.record.LogRecord;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * Makes a whole cluster's manifests agree again after some have lost the end of their logs. It is the one change to a
@@ -14,6 +17,7 @@ public final class Mending {
     private static final long LEAP = 1_000_000;
 
     private final List<Manifest> manifests;
+    private final Set<TableName> holed = new TreeSet<>();
 
     public Mending(List<Manifest> manifests) {
         this.manifests = manifests;
@@ -25,9 +29,21 @@ public final class Mending {
                 .anyMatch(tablet -> tablet.generations().lacksRows());
     }
 
-    /** Gives those rows up. Their streams' offsets still count them. */
-    public static void forgetMissingRows(Manifest manifest) {
-        manifest.tablets().forEach(tablet -> tablet.generations().forgetMissingRows());
+    /** Gives those rows up, and names their tables. Their streams' offsets still count them. */
+    public static List<TableName> forgetMissingRows(Manifest manifest) {
+        List<Tablet> lacking = manifest.tablets().stream()
+                .filter(tablet -> tablet.generations().lacksRows())
+                .toList();
+        lacking.forEach(tablet -> tablet.generations().forgetMissingRows());
+        return lacking.stream().map(tablet -> tablet.ref().table()).toList();
+    }
+
+    /**
+     * The lost part may have committed files that a base table in another shard now holds. So the ledger no longer proves
+     * any of that epoch's uploads to be orphans (rule R12), and they are left alone.
+     */
+    public static void forgetUploads(Manifest manifest) {
+        manifest.ledger().forgetCurrentEpoch();
     }
 
     /** Carries the shard on from beyond any position that it is known to have reached. */
@@ -36,8 +52,12 @@ public final class Mending {
         manifest.tablets().forEach(tablet -> tablet.streams().skipTokens(LEAP));
     }
 
-    /** Brings each table's tablets level with whichever of them remembers most. */
-    public void reconcile() {
+    /**
+     * Brings each table's tablets level with whichever of them remembers most.
+     *
+     * @return the tables whose homes have lost versions with other tablets' rows, which those tablets' offsets still count
+     */
+    public Set<TableName> reconcile() {
         for (Manifest manifest : manifests) {
             for (Tablet tablet : List.copyOf(manifest.tablets())) {
                 TableDefinition table = tablet.definition();
@@ -54,6 +74,7 @@ public final class Mending {
                 .filter(tablet -> tablet.isHome() && !tablet.isDropped())
                 .toList()
                 .forEach(this::level);
+        return holed;
     }
 
     /** A tablet that numbered new rows as generations that are published already would see them retired unmerged. */
@@ -69,6 +90,9 @@ public final class Mending {
                 return;
             }
             tablet.generations().skipThrough(home.home().published().get(index));
+            if (tablet.generations().retiredThrough() > home.home().published().get(index)) {
+                holed.add(table.name());
+            }
             home.assumePublished(index, tablet.generations().retiredThrough());
         }
     }

@@ -75,6 +75,10 @@ public final class UploadLedger {
                     current,
                     new Epoch(current, next, List.copyOf(gaps), atMillis, false, hasTablets, List.copyOf(creating)));
         }
+        forgetCurrentEpoch();
+    }
+
+    void forgetCurrentEpoch() {
         current = null;
         next = 0;
         gaps.clear();

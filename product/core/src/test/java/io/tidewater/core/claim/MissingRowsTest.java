@@ -69,7 +69,7 @@ class MissingRowsTest {
         assertThatThrownBy(this::replay).hasMessageContaining(Keys.log(SHARD, 4) + " is missing");
 
         var salvage = new Salvage(store);
-        salvage.accept(salvage.losses());
+        assertThat(salvage.accept(salvage.losses())).containsExactly(TABLE.name());
 
         assertThat(replay().find(TABLET).generations().unmerged())
                 .singleElement()
