@@ -83,3 +83,15 @@ Two more came from importing the client late, and both exited 0 without their ro
 
 - After the main thread has ended, Python refuses to import its thread pools, which pandas needs. The client now imports them with the hook that they ask for run at once.
 - An exit handler that is registered by another is never called: one batch of three was stored. Python does drop it while threads still run, so its finalizer flushes.
+
+## Every kind of input
+
+One stream of rows with ten columns and about 200 bytes, in thousands of rows a second until the last is acknowledged. The job,
+three nodes and the store shared a noisy 8-core AMD EPYC. A range spans three or four runs, and a single figure is one run.
+
+| Rows in a batch | Arrow | Polars | pandas | Dicts | Dicts, 1% set aside | Dicts with a column to convert |
+| --- | --- | --- | --- | --- | --- | --- |
+| 1 | 1.6 | 0.9 | 0.4 | 2.0 | | |
+| 100 | 157 | 88 | 35 | 84-125 | 13-20 | 16-36 |
+| 10,000 | 875-1,554 | 1,045 | 1,236 | 259-493 | 179-272 | 193-265 |
+| 100,000 | 746-1,393 | 1,039 | 1,102 | 415 | 291 | |
