@@ -627,6 +627,7 @@ components:
         tablets: {type: integer, format: int32}
         schemas: {type: array, items: {$ref: '#/components/schemas/Schema'}}
         partition_by: {type: array, items: {type: string}}
+        folder_salt: {type: integer, format: int32, description: Moves the table's folder off a bucket that was failing at its creation.}
     BaseTable:
       type: object
       required: [metadata_key]
