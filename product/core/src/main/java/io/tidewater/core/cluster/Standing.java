@@ -60,12 +60,12 @@ public final class Standing {
     }
 
     /**
-     * Takes one look, once a tick. A node that stays full with little load, while most others are not, has less capacity
-     * than it seemed to, as on a slow link. Halving that lets the placement's one rule relieve it. When most nodes are
+     * Takes one look, once a tick. A node that stays full with little load, while nearly all others are not, has less capacity
+     * than it seemed to, as on a slow link. Halving that lets the placement's one rule relieve it. When many nodes are
      * full nothing is halved, so a cluster that is too small slows down and keeps its shards where they are.
      *
      * @param delay how long work is queueing here
-     * @param othersCope most other nodes are steady, and the store answers this one
+     * @param othersCope nearly all other nodes are at ease, and the store answers this one
      */
     public void observe(Duration delay, long load, boolean othersCope) {
         long now = loop.nanoTime();

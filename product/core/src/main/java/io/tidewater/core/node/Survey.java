@@ -26,12 +26,20 @@ record Survey(NodeStatus self, List<NodeStatus> live, List<String> silent, Place
                 self, live, silent, new Placement(live, map.roots(), directory.isAtRest()), new Heirs(live, silent));
     }
 
-    /** Whether most of the other nodes that can take shards are steady. */
+    /**
+     * Whether nine in ten of the other sound nodes are at ease. A majority is not enough: where all are short of cores
+     * each is full by turns, and relieving those that are full just now sinks the rest.
+     */
     boolean othersCope() {
         List<NodeStatus> others = placement.able().stream()
-                .filter(node -> !node.address().equals(self.address()))
+                .filter(node -> !node.address().equals(self.address()) && !node.failedLately())
                 .toList();
-        return 2 * others.stream().filter(NodeStatus::steady).count() > others.size();
+        long atEase = others.stream()
+                .filter(node -> node.steady() && !node.lagging() && node.pool().triggered() == 0)
+                .count();
+        // Without the last test, relieving one node after another could leave a few with everything.
+        return 10 * atEase >= 9L * others.size()
+                && 2 * atEase >= placement.able().size();
     }
 
     /** Whether no shard is about to move, or to split for lack of shards. */
