@@ -61,6 +61,9 @@ final class FaultyNode implements Service, AutoCloseable {
     public void check(Call<?> call) {}
 
     @Override
+    public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {}
+
+    @Override
     public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
         return () -> transport
                 .send(nodeUrl, List.of(changeCall.apply(call)))

@@ -165,8 +165,8 @@ public final class Budget {
             }
         }
 
-        /** Waits for room. {@code granted} runs once the bytes are held, on any thread. */
-        public void ask(long more, Runnable granted) {
+        /** Waits for room. {@code granted} runs once the bytes are held, on any thread. Gives true if it has run. */
+        public boolean ask(long more, Runnable granted) {
             Runnable now = null;
             synchronized (Budget.this) {
                 Account own = open();
@@ -182,6 +182,7 @@ public final class Budget {
             if (now != null) {
                 now.run();
             }
+            return now != null;
         }
 
         /** Holds the same bytes for another owner, now that it is known whose they are. */

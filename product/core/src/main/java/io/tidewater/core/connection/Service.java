@@ -15,4 +15,10 @@ public interface Service {
      * throw. Cancelling the future abandons the call.
      */
     Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call);
+
+    /**
+     * An append of this many bytes, to a stream that has passed {@link #check}, has found no room. {@code letIn} completes when it stops waiting: with true if it is let
+     * in, and with false if it is refused or given up.
+     */
+    void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn);
 }

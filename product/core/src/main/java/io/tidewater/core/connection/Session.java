@@ -34,6 +34,10 @@ public final class Session {
     private final StreamNumbers streams;
     private @Nullable Company company;
 
+    /** The routes as its client last heard them, or nothing if that is another node. */
+    Reply.@Nullable Routes told;
+
+    private boolean appendedLast;
     private long heardNanos;
     private long sentNanos;
     private long lookedNanos;
@@ -63,9 +67,19 @@ public final class Session {
         @Nullable
         CompletableFuture<?> reply;
 
+        /** For an append that has had to wait for credit. */
+        @Nullable
+        CompletableFuture<Boolean> letIn;
+
         Unanswered(int id, Budget.Share share) {
             this.id = id;
             this.share = share;
+        }
+
+        void stopWaiting(boolean goesOn) {
+            if (letIn != null) {
+                letIn.complete(goesOn);
+            }
         }
     }
 
@@ -82,6 +96,7 @@ public final class Session {
         this.pipe = pipe;
         this.service = service;
         this.streams = new StreamNumbers(service);
+        this.heardNanos = sessions.loop.nanoTime();
     }
 
     /** Bytes have come, whose frames follow. */
@@ -178,7 +193,7 @@ public final class Session {
         Unanswered entry = admit(ask.id(), sessions.port.clients(), shared.table(), 0);
         entry.stage = Stage.ASKING;
         entry.bytes = ask.bytes();
-        entry.share.ask(
+        boolean granted = entry.share.ask(
                 ask.bytes(),
                 () -> sessions.post(() -> {
                     if (isCurrent(entry)) {
@@ -187,6 +202,10 @@ public final class Session {
                         send(new Frame.Go(entry.id));
                     }
                 }));
+        if (!granted) {
+            entry.letIn = new CompletableFuture<>();
+            service.waits(shared, ask.bytes(), entry.letIn);
+        }
     }
 
     private void append(Frame.Append frame) {
@@ -194,10 +213,16 @@ public final class Session {
         Call.Append call = stream.complete(frame);
         Unanswered known = unanswered.get(frame.id());
         int bytes = frame.rows().length;
-        Unanswered entry = known != null && known.stage == Stage.AWAITED && bytes <= known.bytes
-                ? known
-                : admit(frame.id(), sessions.port.clients(), call.table(), bytes);
-        entry.share.passTo(call.table());
+        Unanswered entry;
+        try {
+            entry = known != null && known.stage == Stage.AWAITED && bytes <= known.bytes
+                    ? known
+                    : admit(frame.id(), sessions.port.clients(), call.table(), bytes);
+            entry.share.passTo(call.table());
+        } catch (TidewaterException noRoom) {
+            service.waits(stream.shared(), bytes, CompletableFuture.completedFuture(false));
+            throw noRoom;
+        }
         begin(entry, call);
         if (bytes > FrameReader.SMALL_BYTES || !stream.lastStart.isDone()) {
             appendAside(entry, call, stream);
@@ -246,6 +271,8 @@ public final class Session {
 
     private void begin(Unanswered entry, Call<?> call) {
         entry.stage = Stage.RUNNING;
+        entry.stopWaiting(true);
+        appendedLast = call instanceof Call.Append;
         entry.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
     }
 
@@ -288,6 +315,7 @@ public final class Session {
         if (entry != null) {
             unanswered.remove(entry.id);
             entry.share.release();
+            entry.stopWaiting(false);
             if (entry.company != null) {
                 entry.company.unanswered--;
             }
@@ -304,7 +332,12 @@ public final class Session {
         }
     }
 
-    private void flushSoon() {
+    /** A writer soon hears from the node anyway, and a client that is stuck asks again within the deadline. */
+    boolean mayAwaitRoutes(long now) {
+        return !appendedLast && now - heardNanos < DEADLINE_NANOS;
+    }
+
+    void flushSoon() {
         if (!flushDue) {
             flushDue = true;
             sessions.flushSoon(this);
@@ -316,6 +349,7 @@ public final class Session {
         unflushed = false;
         sentNanos = sessions.loop.nanoTime();
         if (!closed) {
+            sessions.addNews(this, pipe);
             pipe.flush();
         }
     }

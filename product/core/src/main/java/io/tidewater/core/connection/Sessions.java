@@ -8,6 +8,7 @@ import io.tidewater.api.wire.Reply;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Queue;
@@ -22,6 +23,9 @@ public final class Sessions {
     public static final int ALLOWANCE_BYTES = 256 << 10;
 
     private static final Duration TICK = Duration.ofMillis(50);
+
+    /** Up to this size so few shards change hands that every node can tell all its clients of each at once. */
+    private static final int FEW_NODES = 6;
 
     /**
      * What all of a node's connections share.
@@ -40,6 +44,7 @@ public final class Sessions {
     private final List<Session> written = new ArrayList<>();
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainDue = new AtomicBoolean();
+    private final IdentityHashMap<Reply.Routes, List<Route>> changesSince = new IdentityHashMap<>();
     private Reply.Routes routes;
     private boolean ticking;
 
@@ -57,6 +62,7 @@ public final class Sessions {
         var session = new Session(this, pipe, service);
         if (listens) {
             open.add(session);
+            session.told = routes;
         }
         session.send(new Frame.Hello(port.address(), port.allowanceBytes(), routes));
         flush();
@@ -113,18 +119,52 @@ public final class Sessions {
         flush();
     }
 
+    /**
+     * A write to each of a node's sockets costs as much as a second of their appends. If every node made one for every
+     * change, a few moves would swamp a large cluster. So there only the new owner does, and the others tell a writer
+     * with its next acknowledgement (journal/thirty-nodes-by-default.md).
+     */
+    @SuppressWarnings("ReferenceEquality") // The feed keeps one object until something changes.
     private void announce() {
         Reply.Routes before = routes;
         routes = port.routes().current();
-        if (!routes.routes().equals(before.routes())) {
-            Set<Route> known = new HashSet<>(before.routes());
-            List<Route> changed = routes.routes().stream()
-                    .filter(route -> route.address() != null && !known.contains(route))
-                    .toList();
-            if (!changed.isEmpty()) {
-                var news = new Frame.News(new Reply.Routes(changed, routes.nodes()));
-                List.copyOf(open).forEach(session -> session.send(news));
+        if (routes == before) {
+            return;
+        }
+        changesSince.clear();
+        List<Route> changed = changesSince(before);
+        if (changed.isEmpty()) {
+            return;
+        }
+        boolean toAll = routes.nodes().size() <= FEW_NODES
+                || changed.stream().anyMatch(route -> port.address().equals(route.address()));
+        long now = loop.nanoTime();
+        for (Session session : open) {
+            if (toAll || session.mayAwaitRoutes(now)) {
+                session.flushSoon();
             }
         }
+    }
+
+    /** Adds to a write the routes that its client has not been told. */
+    @SuppressWarnings("ReferenceEquality")
+    void addNews(Session session, Pipe pipe) {
+        Reply.Routes told = session.told;
+        if (told != null && told != routes) {
+            session.told = routes;
+            List<Route> changed = changesSince(told);
+            if (!changed.isEmpty()) {
+                pipe.write(new Frame.News(new Reply.Routes(changed, routes.nodes())));
+            }
+        }
+    }
+
+    private List<Route> changesSince(Reply.Routes older) {
+        return changesSince.computeIfAbsent(older, _ -> {
+            Set<Route> known = new HashSet<>(older.routes());
+            return routes.routes().stream()
+                    .filter(route -> route.address() != null && !known.contains(route))
+                    .toList();
+        });
     }
 }

@@ -152,6 +152,15 @@ public final class Node {
         };
     }
 
+    /** Counts an append that the port has no room for. See {@link io.tidewater.core.connection.Service#waits}. */
+    public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
+        inbox.runSoon(() -> {
+            if (started) {
+                steward().reception().waits(stream, bytes, letIn);
+            }
+        });
+    }
+
     /** After {@link #start}: completes once the shards that the node's last run died with are served, or after 12 s. */
     public CompletableFuture<Void> recovered() {
         return steward().recovered();

@@ -17,6 +17,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -62,6 +63,13 @@ final class Reception {
             case Claims.Refused(TidewaterException cause)
             when !cause.code().retryable() -> request.reply().complete(Reply.Failure.of(cause));
             case Claims.Serving _, Claims.Refused _, Claims.Taking _, Claims.Leaving _ -> hold(id, request);
+        }
+    }
+
+    /** Notes an append that waits at the port, if its shard is here. */
+    void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
+        if (claims.stateOf(map.shardAt(stream.position())) instanceof Claims.Serving(Shard shard)) {
+            shard.waiting().add(stream, bytes, letIn);
         }
     }
 

@@ -27,6 +27,7 @@ public final class OfferedLoad {
     private double nowBytes;
     private double nowRows;
     private double peak;
+    private long countedCost;
 
     // A weighted Boyer-Moore vote, which finds a dominant tablet without a counter for each.
     private long leader;
@@ -44,14 +45,25 @@ public final class OfferedLoad {
 
     /** Counts an append to the tablet at this position of the hash space. */
     void offered(long position, int bytes) {
-        double cost = bytes + APPEND_COST_BYTES;
-        recentBytes += cost;
-        nowBytes += cost;
-        lead += position == leader ? cost : -cost;
+        long counted = Math.min(countedCost, costOf(bytes));
+        countedCost -= counted;
+        long cost = costOf(bytes) - counted;
+        recentBytes += (double) cost;
+        nowBytes += (double) cost;
+        lead += (double) (position == leader ? cost : -cost);
         if (lead < 0) {
             leader = position;
             lead = -lead;
         }
+    }
+
+    /** An append that was counted while it waited at the port is about to arrive. */
+    void countedAlready(int bytes) {
+        countedCost += costOf(bytes);
+    }
+
+    private static long costOf(int bytes) {
+        return (long) bytes + APPEND_COST_BYTES;
     }
 
     void stored(int rows) {

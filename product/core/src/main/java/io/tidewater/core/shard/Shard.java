@@ -30,6 +30,7 @@ import org.jspecify.annotations.Nullable;
 public final class Shard {
     private final Tenure tenure;
     private final OfferedLoad load;
+    private final WaitingAppends waiting;
     private final Merger merger;
     private final Patrol patrol;
     private final Packer packer;
@@ -42,6 +43,7 @@ public final class Shard {
         tenure = new Tenure(
                 manifest, node.env(), node.settings(), node.counters(), node.caller(), node.stalls(), gather);
         load = new OfferedLoad(node.env().loop());
+        waiting = new WaitingAppends(node.env().loop(), load);
         node.stateBudget().include(tenure);
         node.backlog().include(tenure);
         manifest.tablets().forEach(node.checker()::remember);
@@ -115,6 +117,10 @@ public final class Shard {
         return load;
     }
 
+    public WaitingAppends waiting() {
+        return waiting;
+    }
+
     public int failingTablets() {
         return merger.causes().size();
     }
@@ -139,7 +145,8 @@ public final class Shard {
     /** A failing pass is often why appends are refused, so both are told. */
     private @Nullable String problem() {
         return Stream.concat(
-                        streams.refusal().stream(), merger.causes().stream().limit(1))
+                        streams.refusal().or(waiting::problem).stream(),
+                        merger.causes().stream().limit(1))
                 .reduce((refusal, cause) -> refusal + "; " + cause)
                 .orElse(null);
     }

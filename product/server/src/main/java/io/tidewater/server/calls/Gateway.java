@@ -58,6 +58,11 @@ public final class Gateway {
             }
 
             @Override
+            public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
+                node.waits(stream, bytes, letIn);
+            }
+
+            @Override
             public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
                 if (call instanceof Call.Append) {
                     check(call);

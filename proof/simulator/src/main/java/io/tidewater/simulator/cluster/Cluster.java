@@ -28,7 +28,7 @@ public final class Cluster {
     private final List<Machine> machines = new ArrayList<>();
     private final Set<TableName> unencodable = new HashSet<>();
     private final List<Runnable> starvedChores = new ArrayList<>();
-    private long budgetBytes = 1L << 40;
+    private long budgetBytes = 256 << 20;
     private int allowanceBytes = Sessions.ALLOWANCE_BYTES;
     private boolean choresStarve;
     private double slowestTaskMillis = QUICK_TASK_MILLIS;

@@ -48,6 +48,11 @@ final class NodePort implements Network.Port {
             public void check(Call<?> call) {}
 
             @Override
+            public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
+                node.waits(stream, bytes, letIn);
+            }
+
+            @Override
             public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
                 return () -> {
                     network.arrived(sender, host, call);

@@ -2,15 +2,21 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Host;
 import java.util.Collections;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
@@ -31,11 +37,12 @@ class LoadedPlacementTest {
     private static final double CAPACITY = 240e6 / BATCH.length;
 
     private final Story story = new Story(Settings.builder(), 1);
+    private final Transport writers = story.cluster.network().seenFrom(new Host(story.world, "writers"), true);
     private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
     private final Map<TableName, Double> shares = new LinkedHashMap<>();
     private final Map<Machine, Double> trueCapacities = new HashMap<>();
     private Set<String> overloaded = Set.of();
-    private Map<Machine, Double> loads = Map.of();
+    private Map<Machine, Double> loads = new LinkedHashMap<>();
 
     LoadedPlacementTest() {
         while (story.cluster.machines().size() < NODES) {
@@ -89,6 +96,34 @@ class LoadedPlacementTest {
         assertThat(offer(3, 60)).isZero();
     }
 
+    @Test
+    void appendsThatWaitForCreditAreCountedOnceAndShowInTheStatus() {
+        var table = new TableName("load", "greedy");
+        Machine owner = story.cluster.ownerOf(table, 0).orElseThrow();
+        var queue = story.hold(request -> request.puts() && request.key().contains("/log/"));
+        offer(table, 200);
+        story.pass(1);
+        // The load is a mean over 30 s, and the budget has let in a twelfth of these.
+        long load = 200L * BATCH.length / 30;
+        assertThat(busiestShardOf(owner).load()).isBetween(load * 9 / 10, load * 11 / 10);
+
+        story.pass(5);
+        assertThat(busiestShardOf(owner).problem()).contains("appends to load.greedy have waited");
+
+        queue.lift();
+        story.pass(3);
+        assertThat(busiestShardOf(owner).problem()).isNull();
+        assertThat(busiestShardOf(owner).load()).isBetween(load * 8 / 10, load * 11 / 10);
+    }
+
+    private ShardStatus busiestShardOf(Machine machine) {
+        return ((Reply.Status) story.await(story.ask(machine, new Call.GetStatus())))
+                .nodes().stream()
+                        .flatMap(node -> node.shards().stream())
+                        .max(Comparator.comparingLong(ShardStatus::load))
+                        .orElseThrow();
+    }
+
     /** Offers this share of the whole cluster's capacity, and gives the number of takeovers meanwhile. */
     private long offer(double share, int seconds) {
         long before = story.count(Counters.Count.TAKEOVERS);
@@ -119,7 +154,9 @@ class LoadedPlacementTest {
         }
         loads.merge(owner, batches, Double::sum);
         for (int sent = (int) (batches + random.nextDouble()); sent > 0; sent--) {
-            story.ask(owner, new Call.Append(table, "none", 0, "s", 1, 0, 1, 0, null, RowFormat.NATIVE, BATCH));
+            writers.send(
+                    owner.address(),
+                    List.of(new Call.Append(table, "none", 0, "s", 1, 0, 1, 0, null, RowFormat.NATIVE, BATCH)));
         }
     }
 }
