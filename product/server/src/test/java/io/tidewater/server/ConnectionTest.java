@@ -61,6 +61,9 @@ class ConnectionTest {
             assertThat(job.failure().message()).contains("table");
             job.send(new Frame.Append(6, 9, 0, 1, null, new byte[0]));
             assertThat(job.failure().message()).isEqualTo("no stream has the number 9");
+            job.sendRaw(2, 9, "{\"op\": \"" + "x".repeat(60_000) + "\"}");
+            job.send(new Frame.Append(6, 9, 0, 1, null, new byte[0]));
+            assertThat(job.failure().message()).startsWith("there is no op").hasSizeLessThan(1_000);
 
             job.send(new Frame.Append(7, 0, 0, 1, "first", Http.rows(0, 3).getBytes(UTF_8)));
             assertThat(job.next()).isEqualTo(new Frame.Answer(7, new Reply.Appended(3)));

@@ -12,6 +12,9 @@ import org.jspecify.annotations.Nullable;
 
 /** The streams to which one connection has given numbers. */
 final class StreamNumbers {
+    /** A refusal may quote all of a binding, and is kept outside any budget for as long as the connection lasts. */
+    private static final int LONGEST_REFUSAL = 512;
+
     private final Service service;
 
     /** For each number a {@link Bound}, or why it could not be bound. */
@@ -56,17 +59,22 @@ final class StreamNumbers {
             spoil(number, Reply.Failure.of(ErrorCode.BAD_REQUEST, "bind takes an append without rows or a cursor"));
             return;
         }
-        Object outcome = new Bound(shared);
         try {
             service.check(shared);
         } catch (TidewaterException wrong) {
-            outcome = Reply.Failure.of(wrong);
+            spoil(number, Reply.Failure.of(wrong));
+            return;
         }
-        put(number, outcome);
+        put(number, new Bound(shared));
     }
 
     void spoil(int number, Reply.Failure why) {
-        put(number, why);
+        String message = why.message();
+        put(
+                number,
+                message.length() <= LONGEST_REFUSAL
+                        ? why
+                        : Reply.Failure.of(why.code(), message.substring(0, LONGEST_REFUSAL) + "..."));
     }
 
     /** Throws what was wrong with the number's binding. */
