@@ -14,6 +14,7 @@ from pathlib import Path
 
 HOST = "127.0.0.1"
 STORE = "blob"
+ADDED_BUCKET = "s3://lake-added/history"
 
 
 @dataclass
@@ -40,6 +41,7 @@ class Cluster:
         self.endpoint = f"http://{HOST}:{store_port}"
         self._build, self._heap = build, shape.heap
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
+        self._has_added = False
         self._restarting = threading.Lock()
         self._closed = threading.Event()
 
@@ -85,6 +87,12 @@ class Cluster:
             for name in names:
                 self._processes[name].wait()
             yield
+
+    def add_bucket(self) -> None:
+        command = [str(self._build / "tidewater"), "bucket", "add", ADDED_BUCKET, f"--store={self.store}"]
+        if self.node_build == self._build and not self._has_added:
+            self._has_added = True
+            subprocess.run(command, check=True, stdout=subprocess.DEVNULL, env=os.environ | self.variables("client"))
 
     def upgrade(self) -> None:
         self.node_build = self._build

@@ -16,7 +16,19 @@ from urllib.parse import urlsplit
 from history_check.cluster import STORE, Cluster
 from history_check.load.client import Client
 
-QUICK = ["freeze", "kill", "cut", "stop", "wipe", "freeze", "kill the store", "cut", "freeze", "kill all"]
+QUICK = [
+    "freeze",
+    "kill",
+    "cut",
+    "stop",
+    "wipe",
+    "freeze",
+    "kill the store",
+    "cut",
+    "freeze",
+    "kill all",
+    "add a bucket",
+]
 # A shard's heir starts to follow it only once ownership has been still for some seconds.
 AFTER_A_CALM = ["stutter and kill", "outrun the heirs", "old disk", "stutter", "freeze", "torn disk", "cut", "stop"]
 CALM_SECONDS = 10
@@ -101,6 +113,8 @@ class Faults:
                     began = self._client.recorder.now()
                     self._client.stopping.wait(3)
                     self._client.recorder.add("all_down", began, {}, {})
+            case "add a bucket":
+                self._cluster.add_bucket()
             case "upgrade":
                 with self._cluster.down(random.choice([signal.SIGTERM, signal.SIGKILL]), self._nodes):
                     self._cluster.upgrade()

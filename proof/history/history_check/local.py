@@ -11,7 +11,7 @@ from contextlib import closing
 from pathlib import Path
 
 from history_check.cli import add_load_options, load_in
-from history_check.cluster import Cluster, Shape
+from history_check.cluster import ADDED_BUCKET, Cluster, Shape
 from history_check.faults import Faults
 from history_check.judge.report import report
 from history_check.load.client import Client
@@ -52,7 +52,7 @@ def main() -> int:
             raise SystemExit(f"error: the cluster did not start: see its logs in {folder}")
         print(f"The cluster is at {','.join(cluster.urls)}, its store at {cluster.endpoint}.", file=sys.stderr)
         can_empty = quick and not options.skip_deletion and importlib.util.find_spec("pyiceberg")
-        store = OwnStore(cluster.store, options.retention) if can_empty else None
+        store = OwnStore(f"{cluster.store},{ADDED_BUCKET}", options.retention) if can_empty else None
         terms = Terms(0.1, history_seconds, options.most_wait, upgraded=bool(options.upgrade_from))
         try:
             Workload(client, load_in(options, merges_soon=quick), store).run(SETTLE_SECONDS, terms, faults.start)

@@ -8,6 +8,7 @@ import multiprocessing
 import os
 import random
 import signal
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
@@ -57,13 +58,20 @@ def run(client: Client, plan: Plan) -> None:
 
 
 def _main(access: Access, plan: Plan, record: Path, origin: float, stopping: Signal) -> None:
+    def flood() -> None:
+        library = tidewater.connect(access.url, token=access.token, ca_file=access.ca_file, connect_timeout=120)
+        if Flood(client, library, plan.namespace).run(stopping, plan.settle_seconds, plan.breaks_a_table):
+            library.close()
+            finished.set()
+
+    finished = threading.Event()
     with closing(Recorder(record, origin)) as recorder:
         client = Client(Wire(access.url.split(","), access.token, access.ca_file), recorder)
-        library = tidewater.connect(access.url, token=access.token, ca_file=access.ca_file, connect_timeout=120)
-        Flood(client, library, plan.namespace).run(stopping, plan.settle_seconds, plan.breaks_a_table)
-    for each in multiprocessing.active_children():
-        each.kill()
-    os.kill(os.getpid(), signal.SIGKILL)  # the record is whole, and work that hangs must not keep the process
+        client.spawn(flood).join()
+    if not finished.is_set():  # the record says why, and work that hangs must not keep the process
+        for each in multiprocessing.active_children():
+            each.kill()
+        os.kill(os.getpid(), signal.SIGKILL)
 
 
 class Flood:
@@ -84,11 +92,11 @@ class Flood:
         self._streams: dict[str, tidewater.Stream] = {}
         self._offsets = dict.fromkeys((table.name for table in self._tables), 0)
 
-    def run(self, stopping: Signal, settle_seconds: float, breaks_a_table: bool) -> None:
+    def run(self, stopping: Signal, settle_seconds: float, breaks_a_table: bool) -> bool:
         actors, everything = self._actors, [*self._tables, self._broken]
         actors.start("opening a flood's streams", partial(self._for_each, self._open, everything))
         if not actors.settle(settle_seconds):
-            return
+            return False
         actors.start("a flood's appends", lambda: self._threads.submit(self._write).result())
         actors.start("a flood's bursts", self._burst)
         actors.repeat("a flood's scans", 1, 1, lambda: self._scan(random.choice(self._tables)))
@@ -96,10 +104,17 @@ class Flood:
             actors.start("breaking a table", lambda: self._threads.submit(self._break, properties).result())
         stopping.wait()
         self._client.stopping.set()
-        if actors.settle(settle_seconds):
-            actors.start("a flood's last reads", partial(self._for_each, self._conclude, self._tables))
-            actors.start("dropping a broken table", partial(self._client.call, self._broken.request("drop_table")))
-            actors.settle(settle_seconds)
+        if not actors.settle(settle_seconds):
+            return False
+        actors.start("a flood's last reads", partial(self._for_each, self._conclude, self._tables))
+        actors.start("dropping a broken table", self._drop_the_broken)
+        if finished := actors.settle(settle_seconds):
+            self._versions.close()
+        return finished
+
+    def _drop_the_broken(self) -> None:
+        self._streams[self._broken.name].close()
+        self._client.call(self._broken.request("drop_table"))
 
     def _for_each(self, step: Callable[[Table], object], each: list[Table]) -> None:
         list(self._threads.map(step, each))

@@ -47,6 +47,9 @@ class VersionReader:
         self._client.recorder.add("version", sent, request, reply)
         return reply
 
+    def close(self) -> None:
+        self._pool.shutdown()
+
     def list_objects(self, store: str) -> list[str]:
         return [
             key
