@@ -46,7 +46,8 @@ class Cluster:
         self._closed = threading.Event()
 
         store = ["blob", f"--listen={HOST}:{store_port}", f"--profile={shape.blob_profile}"]
-        node = ["node", f"--store={self.store}", *(f"--{each}" for each in shape.settings)]
+        last_given = {each.partition("=")[0]: f"--{each}" for each in shape.settings}
+        node = ["node", f"--store={self.store}", *last_given.values()]
         if shape.tls:
             keys = self._write_credentials()
             store += [f"--tls-listen={HOST}:{store_tls_port}", *keys]

@@ -184,6 +184,14 @@ def test_only_a_fault_excuses_a_wait(began: int, ended: int, passes: bool) -> No
     assert (failed(story) == []) == passes
 
 
+@pytest.mark.parametrize(("rival_sent", "passes"), [(1, False), (6, True), (10, False)])
+def test_an_open_by_route_is_fenced_only_by_a_rival_that_it_overlaps(rival_sent: int, passes: bool) -> None:
+    story, stream = Story(), {"table": "web.clicks", "stream": "s"}
+    story["slow open"] = Event("route_open", 5, 9, stream, error("stream_fenced"))
+    story["rival"] = Event("route_open", rival_sent, rival_sent + 1, stream, {"result": "opened"})
+    assert (failed(story) == []) == passes
+
+
 def test_a_saved_record_gets_its_verdict(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
     with closing(Recorder(tmp_path / "record.gz")) as recorder:
         recorder.note("start", **Story()["start"].request)

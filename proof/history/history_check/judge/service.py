@@ -78,10 +78,21 @@ def everything_finishes(facts: Facts) -> Cases:
 def failures_are_explicit(facts: Facts) -> Cases:
     for event in facts.events:
         if event.kind in ANSWERS:
-            yield None if _is_allowed(event) else f"{event} got {event.reply}"
+            yield None if _is_allowed(event) or _was_overtaken(facts, event) else f"{event} got {event.reply}"
         elif event.kind in ("version", "pinned") and event.node:
             allowed = event.outcome in {"rows", "version", "no_such_table"} | (UNKNOWN_OUTCOMES - BROKEN)
             yield None if allowed else f"{event} got {event.reply}"
+
+
+def _was_overtaken(facts: Facts, event: Event) -> bool:
+    """A node sends an open on again after a fault, and that retry is fenced if a rival's open has come between."""
+    return (event.kind, event.outcome) == ("route_open", "stream_fenced") and any(
+        rival is not event
+        and rival.request == event.request
+        and rival.sent < event.done
+        and (event.sent < rival.done or rival.outcome in UNKNOWN_OUTCOMES)
+        for rival in facts.of("route_open")
+    )
 
 
 def _is_allowed(event: Event) -> bool:

@@ -212,7 +212,9 @@ class RouteWriter(Writer):
         client, table = self._client, self._table
         sent = client.recorder.now()
         path = f"/v1/tables/{table.name}/streams/{self._stream}/open"
-        reply = client.insist(partial(client.fetch, "route_open", {"table": table.name}, path, {}, _opened))
+        copy = partial(client.fetch, "route_open", {"table": table.name, "stream": self._stream}, path, {}, _opened)
+        while outcome(reply := client.insist(copy)) == "stream_fenced":
+            pass  # each copy is a writer of its own, and another has overtaken this one
         if outcome(reply) != "opened" or outcome(client.call(table.request("read_tablet", tablet=0))) != "tablet":
             return None
         writer, stream = uuid.uuid4().hex[:12], reply["stream"]
