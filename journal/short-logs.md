@@ -39,6 +39,11 @@ My first run of the whole procedure left one table broken. Its owner had been id
 bucket. That covered the hole, and named metadata that was gone. A snapshot is now stored only if the log object at its position
 is there. The same run showed trash, filed by the lost part, that named files which were in use again.
 
+Once heirs followed their shards' logs, a real restore was acknowledged into again, with `status` healthy. The owner noticed and let
+go, but its heir held the lost part in memory and claimed the next position. The story had passed because its heir had not begun to
+follow. A replay that goes on from memory now lists the log from its snapshot instead of from its own end, and starts afresh unless every
+object is there. That is the same number of requests, with a few hundred more keys in one of them.
+
 ## Accepting the loss
 
 I first planned a call to the refusing node. But a frozen owner's next position is unknown, so nothing could fence it, and a

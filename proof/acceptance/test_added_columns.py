@@ -11,11 +11,15 @@ def test_a_large_batch_followed_by_many_columns(frail: FrailCluster) -> None:
     frail.start_nodes()
     rows = pa.table({"id": pa.array(range(1_000_000))})
     with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
-        client.create_table("grown.wide", rows.schema)
+        table = client.create_table("grown.wide", rows.schema)
         with client.stream("grown.wide", "load") as stream:
             stream.append(rows)
-        for column in range(100):
-            client.add_column("grown.wide", f"f{column}", "double")
+        # In one change, so that the columns are there before the node does anything more with the rows.
+        types = {"id": "long"} | {f"f{column}": "double" for column in range(300)}
+        fields = [{"id": n, "name": name, "required": False, "type": types[name]} for n, name in enumerate(types, 1)]
+        change = {"table": table.name, "table_id": table.id, "from_schema_id": 0}
+        altered = frail.call({"op": "alter_table", **change, "schema": {"type": "struct", "fields": fields}})
+        assert altered["result"] == "table"
 
         unmerged = client.scan("grown.wide", where="f99 is null").count()
         receipt = client.checkpoint("grown.wide", timeout=PATIENCE_S)

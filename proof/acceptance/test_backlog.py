@@ -7,7 +7,7 @@ import pyarrow as pa
 
 from flood import COLUMNS, flooding, other_tables_carry_on
 from frail import FrailCluster, StoreRequest, behave
-from harness import PATIENCE_S
+from harness import PATIENCE_S, wait_until
 
 
 def test_a_stalled_pool(frail: FrailCluster) -> None:
@@ -37,6 +37,17 @@ def test_one_table_whose_passes_fail(frail: FrailCluster) -> None:
         flood.await_retry_signal()
         other_tables_carry_on(frail)
         assert frail.env["AWS_SECRET_ACCESS_KEY"] not in frail.log() + frail.status()
+        frail.proxy.mischief = behave
+
+
+def test_one_greedy_writer_of_batches_that_are_packs_of_their_own(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    with flooding(frail) as flood:
+        frail.proxy.mischief = lambda request: time.sleep(3) if request.uploads(".pack") else None
+        flood.start()
+        wait_until(lambda: frail.metric("tidewater_request_bytes") > 14 << 20, "the writers to use up their credit")
+        other_tables_carry_on(frail)
+        assert not all(writer.done() for writer in flood.writers)
         frail.proxy.mischief = behave
 
 

@@ -33,7 +33,7 @@ TRANSFORMS = [
     *(f"{unit}({column})" for unit in ("year", "month", "day") for column in ("born", "wall", "seen")),
     *(f"hour({column})" for column in ("wall", "seen")),
     *(f"bucket(16, {column})" for column in PRIMITIVES if column not in ("flag", "single", "wide")),
-    *(f"truncate(4, {column})" for column in ("text", "bytes")),
+    *(f"truncate(4, {column})" for column in ("small", "large", "text", "bytes")),
     *(f"truncate(10, {column})" for column in ("small", "large")),
 ]
 

@@ -13,6 +13,7 @@ import io.tidewater.store.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.Collections;
 import java.util.Deque;
+import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -93,19 +94,24 @@ public final class Replay {
                 .thenApply(_ -> moved);
     }
 
-    /** Gives false, having fetched nothing, if a newer snapshot makes the rest of this log needless. */
+    /**
+     * Gives false, having fetched nothing, if a newer snapshot makes the rest of this log needless, or if the store no
+     * longer has all that the replay has read. A claim that went on from memory would serve a log with a hole.
+     */
     private CompletableFuture<Boolean> catchUp(Result result) {
         Manifest manifest = result.manifest();
-        CompletableFuture<Long> end = endOfLog(manifest.shard(), manifest.position());
-        return isOvertaken(result)
-                .thenCompose(overtaken -> overtaken
-                        ? CompletableFuture.completedFuture(false)
-                        : end.thenCompose(last -> apply(
-                                        manifest.shard(),
-                                        CompletableFuture.completedFuture(manifest),
-                                        manifest.position() + 1,
-                                        last))
-                                .thenApply(_ -> true));
+        ShardId shard = manifest.shard();
+        long start = result.snapshotPosition();
+        return newestSnapshot(shard)
+                .thenCombine(logAfter(shard, start), (newest, keys) -> {
+                    boolean sameStart = newest == start || (newest == 0 && result.inherited() != null);
+                    long last = lastOf(keys, start);
+                    return sameStart && last >= manifest.position() && last - start == keys.size()
+                            ? apply(shard, CompletableFuture.completedFuture(manifest), manifest.position() + 1, last)
+                                    .thenApply(_ -> true)
+                            : CompletableFuture.completedFuture(false);
+                })
+                .thenCompose(current -> current);
     }
 
     /** What {@link #load} would have given for a child at the moment of the split, from its parent's last state. */
@@ -203,14 +209,17 @@ public final class Replay {
     /** The log is listed and fetched while the snapshot is still on its way. */
     private CompletableFuture<Result> follow(
             ShardId shard, long position, CompletableFuture<Manifest> start, @Nullable Snapshot inherited) {
-        return endOfLog(shard, position)
-                .thenCompose(last -> apply(shard, start, position + 1, last))
+        return logAfter(shard, position)
+                .thenCompose(keys -> apply(shard, start, position + 1, lastOf(keys, position)))
                 .thenApply(manifest -> new Result(manifest, position, inherited));
     }
 
-    private CompletableFuture<Long> endOfLog(ShardId shard, long known) {
-        return store.list(Keys.logOf(shard), Keys.log(shard, known), Integer.MAX_VALUE)
-                .thenApply(keys -> keys.isEmpty() ? known : Keys.numberIn(keys.getLast()));
+    private CompletableFuture<List<String>> logAfter(ShardId shard, long position) {
+        return store.list(Keys.logOf(shard), Keys.log(shard, position), Integer.MAX_VALUE);
+    }
+
+    private static long lastOf(List<String> log, long ifEmpty) {
+        return log.isEmpty() ? ifEmpty : Keys.numberIn(log.getLast());
     }
 
     private CompletableFuture<Manifest> apply(ShardId shard, CompletableFuture<Manifest> start, long from, long last) {

@@ -10,6 +10,7 @@ import io.tidewater.simulator.world.Dice;
 import io.tidewater.simulator.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -60,6 +61,11 @@ final class Workload {
     private final List<Client.SavedTicket> tickets = new ArrayList<>();
     private final List<Operation> unfinished = new ArrayList<>();
     private final Map<TableName, Created> created = new HashMap<>();
+    private final Map<String, List<CompletableFuture<?>>> opens = new HashMap<>();
+
+    /** Opens that were under way beside another of the same stream. */
+    private final IdentityHashMap<CompletableFuture<?>, Boolean> contested = new IdentityHashMap<>();
+
     private int mostUnfinished = MOST_UNFINISHED;
     private int clientsMade;
     private boolean stopped;
@@ -147,14 +153,7 @@ final class Workload {
     private void act(Action action, Client client, TableName table) {
         switch (action) {
             case APPEND -> append(client, table);
-            case OPEN ->
-                // Few names, so that writers often preempt each other.
-                track(action, client, table, client.open(table, "s" + dice.between(0, 3)), writer -> {
-                    writers.add(new Held(client, writer));
-                    if (writers.size() > MOST_WRITERS) {
-                        writers.removeFirst();
-                    }
-                });
+            case OPEN -> open(client, table);
             case CHECKPOINT -> track(action, client, table, client.checkpoint(table));
             case SEAL -> track(action, client, table, client.seal(table), tickets::add);
             case FINISH_SAVED_TICKET -> {
@@ -185,6 +184,24 @@ final class Workload {
                 world.after(dice.millis(10, 10_000), client.host()::wake);
             }
         }
+    }
+
+    private void open(Client client, TableName table) {
+        // Few names, so that writers often preempt each other.
+        String stream = "s" + dice.between(0, 3);
+        CompletableFuture<Client.Writer> opened = client.open(table, stream);
+        List<CompletableFuture<?>> rivals = opens.computeIfAbsent(table + "/" + stream, _ -> new ArrayList<>());
+        rivals.removeIf(CompletableFuture::isDone);
+        rivals.add(opened);
+        if (rivals.size() > 1) {
+            rivals.forEach(rival -> contested.put(rival, true));
+        }
+        track(Action.OPEN, client, table, opened, writer -> {
+            writers.add(new Held(client, writer));
+            if (writers.size() > MOST_WRITERS) {
+                writers.removeFirst();
+            }
+        });
     }
 
     private void append(Client otherwiseOpener, TableName otherwiseTable) {
@@ -231,14 +248,14 @@ final class Workload {
             world.note(() -> what + " failed: " + failure.getMessage());
             world.coverage()
                     .count("failed " + action + " with " + failure.code().wireName());
-            if (!mayFail(action, table, named, failure.code())) {
+            if (!mayFail(action, table, named, contested.containsKey(outcome), failure.code())) {
                 world.fail(Promise.EverythingFinishes.broken(what + " failed: " + failure.getMessage())
                         .initCause(failure));
             }
         });
     }
 
-    private boolean mayFail(Action action, TableName table, long named, ErrorCode code) {
+    private boolean mayFail(Action action, TableName table, long named, boolean hadRival, ErrorCode code) {
         return switch (code) {
             case NO_SUCH_TABLE -> {
                 Created known = created.get(table);
@@ -249,7 +266,7 @@ final class Workload {
             case TABLE_EXISTS -> action == Action.CREATE;
             case SCHEMA_CONFLICT -> action == Action.ADD_COLUMN;
             // An open whose answer was lost is fenced if another writer opens before it is repeated.
-            case STREAM_FENCED -> action == Action.APPEND || action == Action.OPEN;
+            case STREAM_FENCED -> action == Action.APPEND || hadRival;
             // A reader that outlasts the retention period, or cannot reach the store, fails loudly.
             case UNAVAILABLE -> action == Action.SCAN || action == Action.SCAN_BASE;
             default -> false;

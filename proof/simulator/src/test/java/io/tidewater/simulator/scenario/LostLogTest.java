@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The store loses a log's newest objects. Each story puts them back, and nothing may have been written over them. */
 class LostLogTest {
@@ -53,9 +55,12 @@ class LostLogTest {
         assertAllComesBack(10);
     }
 
-    @Test
-    void anOwnerAcknowledgesNothingIntoABucketThatWasRestoredUnderIt() {
+    /** After the longer wait the shard's heir has followed its log, and holds the lost part in memory. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 20})
+    void noNodeAcknowledgesIntoABucketThatWasRestoredUnderIt(int seconds) {
         long kept = writeTwice();
+        story.pass(seconds);
         loseAfter(kept);
 
         var reply = story.ask(

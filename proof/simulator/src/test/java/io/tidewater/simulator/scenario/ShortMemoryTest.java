@@ -32,10 +32,11 @@ class ShortMemoryTest {
     }
 
     @Test
-    void pastHalfOfItAPackIsMadeEarly() {
+    void pastHalfOfItAPackIsMadeEarlyHoweverBusyTheProcessorsAre() {
         story.write(1);
         story.until(() -> !story.manifest().holdings().packs().isEmpty());
         var packs = story.when(Story.uploading(".pack"), Fate.SUCCEEDS);
+        story.cluster.starveChores();
 
         story.write(45);
         assertThat(story.manifest().holdings().loggedBytes()).isBetween(MEMORY_BYTES / 2 + 1, MEMORY_BYTES * 2 / 3);

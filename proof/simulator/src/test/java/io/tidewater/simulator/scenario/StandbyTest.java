@@ -116,17 +116,17 @@ class StandbyTest {
     @Test
     void aNodeThatIsNeitherOwnerNorHeirAnyMoreEvictsTheShardsPacks() {
         String pack = story.manifest().holdings().packs().getFirst().key();
+        Machine old = story.freezeOwner();
+        assertThat(old.disk().holds(pack)).isTrue();
 
-        // The heir is picked by a hash, so after enough moves each node has been the owner.
-        for (int move = 0; move < 4; move++) {
-            Machine old = story.freezeOwner();
-            old.wake();
-            story.pass(30);
+        // A node that cannot reach the store is nobody's heir.
+        story.when(sentBy(old), Fate.FAILS);
+        old.wake();
+        story.pass(60);
 
-            assertThat(story.cluster.machines())
-                    .filteredOn(machine -> machine.disk().holds(pack))
-                    .hasSizeBetween(1, 2);
-        }
+        assertThat(story.manifest().holdings().packs().getFirst().key()).isEqualTo(pack);
+        assertThat(story.owner()).isNotEqualTo(old);
+        assertThat(old.disk().holds(pack)).isFalse();
     }
 
     private static Predicate<StoreRequest> reading(String partOfKey) {
