@@ -93,6 +93,7 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 
 | entry | question | superseded |
 | --- | --- | --- |
+| [second-review](second-review.md) | What goes wrong where the rebuilt parts meet? | |
 | [simulator](simulator.md) | Why simulate the real classes? | |
 | [history-check](history-check.md) | Do the promises hold, seen from outside? | |
 | [auditing-and-scenarios](auditing-and-scenarios.md) | Can `verify` be trusted? | |
