@@ -90,7 +90,7 @@ class Cluster:
             yield
 
     def add_bucket(self) -> None:
-        command = [str(self._build / "tidewater"), "bucket", "add", ADDED_BUCKET, f"--store={self.store}"]
+        command = [str(self._build / "tidewater"), "bucket", "add", "--yes", ADDED_BUCKET, f"--store={self.store}"]
         if self.node_build == self._build and not self._has_added:
             self._has_added = True
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL, env=os.environ | self.variables("client"))
