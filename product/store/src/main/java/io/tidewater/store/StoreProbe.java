@@ -9,10 +9,13 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executors;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * Tests what safety rests on before a node uses a store. Some stores accept {@code If-None-Match} and overwrite anyway,
@@ -31,8 +34,16 @@ public final class StoreProbe {
 
     /** Blocks, and throws a {@link TidewaterException} that says what is wrong with the store. */
     public static void check(List<Bucket> stripes) {
-        for (int i = 0; i < stripes.size(); i++) {
-            check(stripes.get(i), placeOf(i, stripes));
+        // The first goes alone, so that a list of the wrong length marks no other bucket.
+        check(stripes.getFirst(), placeOf(0, stripes));
+        try (var threads = Executors.newVirtualThreadPerTaskExecutor()) {
+            IntStream.range(1, stripes.size())
+                    .mapToObj(i ->
+                            CompletableFuture.runAsync(() -> check(stripes.get(i), placeOf(i, stripes)), threads))
+                    .toList()
+                    .forEach(CompletableFuture::join);
+        } catch (CompletionException failed) {
+            throw TidewaterException.from(failed);
         }
     }
 

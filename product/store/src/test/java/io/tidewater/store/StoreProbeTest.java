@@ -1,5 +1,6 @@
 package io.tidewater.store;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -7,6 +8,9 @@ import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -42,6 +46,21 @@ class StoreProbeTest {
 
         assertThatThrownBy(() -> StoreProbe.check(List.of(limited)))
                 .hasMessageContainingAll(permission, "AccessDenied");
+    }
+
+    @Test
+    void bucketsAfterTheFirstAreTestedSideBySide() {
+        var bothAsked = new CountDownLatch(2);
+        Function<Bucket, Bucket> waitingForTheOther = real -> (Bucket) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {Bucket.class}, (_, method, arguments) -> {
+                    bothAsked.countDown();
+                    assertThat(bothAsked.await(1, TimeUnit.MINUTES)).isTrue();
+                    return method.invoke(real, arguments);
+                });
+        List<Bucket> stripes =
+                List.of(first, waitingForTheOther.apply(second), waitingForTheOther.apply(new MemoryBucket()));
+
+        assertThatNoException().isThrownBy(() -> StoreProbe.check(stripes));
     }
 
     @Test
