@@ -30,6 +30,11 @@ public final class EarlyReplay {
         return packs;
     }
 
+    /** Whether there is a state to go on from. Without one, any reading starts with the snapshot and the whole log. */
+    public boolean hasBegun() {
+        return state != null && !state.isCompletedExceptionally();
+    }
+
     /** The memory taken by rows that are not packed yet. */
     public long heldBytes() {
         return heldBytes;

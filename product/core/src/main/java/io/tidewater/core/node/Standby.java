@@ -31,6 +31,9 @@ final class Standby {
     /** After a death every survivor has new shards to stand by for, and reading them at once would slow the takeover. */
     private static final int TIMEOUTS_BEFORE_READING = 5;
 
+    /** A node that has a backlog has short lulls too. */
+    private static final int TIMEOUTS_OF_CALM = 2;
+
     /** A dead owner's shards are nobody's to inherit any more, just when they are about to be taken. */
     private static final int TIMEOUTS_OF_GRACE = 3;
 
@@ -71,8 +74,10 @@ final class Standby {
     private final Replay replay;
     private final PackMirror mirror;
     private final CacheSweeper sweeper;
+    private final BooleanSupplier busy;
     private final boolean enabled;
     private final Map<ShardId, Watch> watches = new LinkedHashMap<>();
+    private long calmAtNanos;
     private long nextPlanNanos;
     private long nextSweepNanos;
     private boolean packsChanged;
@@ -91,18 +96,20 @@ final class Standby {
         this.map = map;
         this.membership = membership;
         this.replay = replay;
-        this.mirror = new PackMirror(
-                env,
-                node.counters(),
-                () -> hurried.getAsBoolean() || node.backlog().aLogIsSlow());
+        this.busy = () -> hurried.getAsBoolean() || node.backlog().aLogIsSlow() || membership.isLagging();
+        this.mirror = new PackMirror(env, node.counters(), busy);
         this.sweeper = new CacheSweeper(env);
         this.enabled = node.settings().standby();
         this.nextPlanNanos = env.loop().nanoTime();
         this.nextSweepNanos = nextPlanNanos;
+        this.calmAtNanos = nextPlanNanos;
     }
 
     void tick(Heirs heirs, Directory directory, List<Shard> served) {
         long now = env.loop().nanoTime();
+        if (busy.getAsBoolean()) {
+            calmAtNanos = now + TIMEOUTS_OF_CALM * timeoutNanos;
+        }
         if (now - nextSweepNanos >= 0) {
             nextSweepNanos = now + TIMEOUTS_BETWEEN_SWEEPS * timeoutNanos;
             sweepCache(served);
@@ -150,6 +157,10 @@ final class Standby {
         }
         if (watch.start == null) {
             watch.start = new EarlyReplay(replay, shard);
+        }
+        if (!watch.start.hasBegun() && now - calmAtNanos < 0) {
+            // A replay from the start costs as much as a takeover, and clients are waiting for these cores.
+            return;
         }
         packsChanged |= !watch.packs.equals(watch.start.packs());
         watch.packs = watch.start.packs();

@@ -9,6 +9,7 @@ import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -43,6 +44,28 @@ class FollowingTest {
         assertThat(log.hits()).isZero();
         assertThat(snapshots.hits()).isZero();
         assertThat(story.rowsInBase()).isEqualTo(150);
+    }
+
+    @Test
+    void aSwampedHeirDoesNotBeginToFollowUntilItHasCaughtUp() {
+        var relief = new CompletableFuture<Void>();
+        Client.Writer writer = story.open("job");
+        story.cluster.machines().forEach(machine -> machine.swampUntil(relief));
+        Machine old = story.owner();
+        old.kill();
+        story.awaitOwnerOtherThan(old);
+        story.await(writer.append(1));
+        long end = story.manifest().position();
+        var log = story.when(
+                reading(Keys.logOf(story.manifest().shard())).and(request -> Keys.numberIn(request.key()) <= end),
+                Fate.SUCCEEDS);
+
+        story.pass(15);
+        assertThat(log.hits()).isZero();
+
+        relief.complete(null);
+        story.pass(5);
+        assertThat(log.hits()).isPositive();
     }
 
     private static Predicate<StoreRequest> reading(String prefix) {
