@@ -140,6 +140,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.add(openApi());
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.
         node.recovered().join();
+        listener.queues().forEach(node::watchForLag);
         listener.serve(new Dispatch(endpoints, exposure.gate(address), budget));
 
         // The port closes before what its last requests need, and after the drain, during which it still redirects.

@@ -2,16 +2,21 @@ package io.tidewater.server;
 
 import static io.tidewater.server.Http.quoted;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.Tidewater;
+import io.tidewater.core.connection.Budget;
+import io.tidewater.server.access.Gate;
 import io.tidewater.server.http.Connections;
+import io.tidewater.server.http.Dispatch;
 import io.tidewater.server.http.HttpListener;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.nio.ByteBuffer;
@@ -92,7 +97,7 @@ class TokensAndTlsTest {
     }
 
     @Test
-    void aNodeThatIsStartingHangsUpWithoutAHandshake() throws Exception {
+    void aNodeThatIsStartingKeepsTlsClientsWaitingUntilItServes() throws Exception {
         var tls = new PemKeyCertOptions()
                 .setCertPath(pem("CERTIFICATE", keys.getCertificate("node").getEncoded()))
                 .setKeyPath(pem(
@@ -100,9 +105,15 @@ class TokensAndTlsTest {
                         keys.getKey("node", "password".toCharArray()).getEncoded()));
         var loopback = InetAddress.getLoopbackAddress();
         try (var listener = new HttpListener(new InetSocketAddress(loopback, 0), tls, 1, new Connections(10));
-                var socket = new Socket(loopback, listener.port())) {
+                var socket = (SSLSocket)
+                        trusting(keys).sslContext().getSocketFactory().createSocket(loopback, listener.port())) {
+            socket.setSoTimeout(200);
+            assertThatThrownBy(socket::startHandshake).isInstanceOf(SocketTimeoutException.class);
+
+            listener.serve(new Dispatch(List.of(), Gate.forLoopback("https://127.0.0.1"), new Budget(1 << 20, 10)));
             socket.setSoTimeout(60_000);
-            assertThat(socket.getInputStream().read()).isEqualTo(-1);
+            socket.startHandshake();
+            assertThat(socket.getSession().getProtocol()).isEqualTo("TLSv1.3");
         }
     }
 

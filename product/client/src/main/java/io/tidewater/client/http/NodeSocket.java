@@ -68,6 +68,7 @@ final class NodeSocket extends FramePipe {
     }
 
     private void upgrade(Channel channel) {
+        channel.eventLoop().execute(receiver::accepted);
         channel.pipeline().addLast(new HttpClientCodec(), new HttpObjectAggregator(MAX_REFUSAL_BYTES), this);
         // Not through the pipeline, which may have been taken down by the time that the write fails.
         handshaker.handshake(channel).addListener(sent -> {

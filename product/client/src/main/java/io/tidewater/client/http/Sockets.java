@@ -80,13 +80,18 @@ final class Sockets {
                 .handler(new ChannelInitializer<>() {
                     @Override
                     protected void initChannel(Channel channel) {
-                        equip(channel, endpoint);
+                        equip(channel);
                     }
                 })
                 .connect(remote);
         Channel channel = connecting.channel();
         connecting.addListener(done -> {
             if (done.isSuccess()) {
+                // Not before, since every client keeps trying a node that is down, and an engine costs more than the
+                // try.
+                if (tls != null && endpoint.secure()) {
+                    channel.pipeline().addLast(tls.handlerFor(channel, endpoint));
+                }
                 connected.complete(channel);
             } else {
                 connected.completeExceptionally(Faults.ofConnection(address, done.cause()));
@@ -100,13 +105,10 @@ final class Sockets {
         });
     }
 
-    private void equip(Channel channel, Endpoint endpoint) {
+    private void equip(Channel channel) {
         // Unlike a bootstrap's options, these are passed over in silence on a system that lacks them.
         channel.config().setOption(ChannelOption.SO_KEEPALIVE, true);
         channel.config().setOption(NioChannelOption.of(ExtendedSocketOptions.TCP_KEEPIDLE), PROBE_AFTER_SECONDS);
-        if (tls != null && endpoint.secure()) {
-            channel.pipeline().addLast(tls.handlerFor(channel, endpoint));
-        }
         open.add(channel);
         channel.closeFuture().addListener(done -> open.remove(channel));
     }

@@ -4,8 +4,10 @@ import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
+import io.netty.handler.ssl.SslHandler;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.client.link.Dialer;
 import java.nio.file.Path;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
@@ -31,6 +33,8 @@ final class Tls {
     }
 
     ChannelHandler handlerFor(Channel channel, Endpoint endpoint) {
-        return context.newHandler(channel.alloc(), endpoint.host(), endpoint.port());
+        SslHandler handler = context.newHandler(channel.alloc(), endpoint.host(), endpoint.port());
+        handler.setHandshakeTimeoutMillis(Dialer.LONGEST_QUEUE.toMillis());
+        return handler;
     }
 }

@@ -39,6 +39,7 @@ final class Link implements Dialer.Receiver {
     private long pingNanos;
 
     private boolean pinging = true;
+    private boolean accepted;
     private boolean carriedSincePing;
     private boolean silent;
     private boolean flushDue;
@@ -70,6 +71,11 @@ final class Link implements Dialer.Receiver {
             }
         });
         transmit(outgoing);
+    }
+
+    @Override
+    public void accepted() {
+        accepted = true;
     }
 
     @Override
@@ -151,7 +157,8 @@ final class Link implements Dialer.Receiver {
     private void replaceIfLate(long now) {
         boolean midBatch = credits != null && !carriedSincePing && now - heardNanos < REPLACE_NANOS;
         long patience = midBatch ? links.patienceNanos.getOrDefault(address, REPLACE_NANOS) : REPLACE_NANOS;
-        if (now - pingNanos >= patience) {
+        boolean queued = accepted && credits == null;
+        if (now - pingNanos >= (queued ? Dialer.LONGEST_QUEUE.toNanos() : patience)) {
             if (midBatch) {
                 links.patienceNanos.put(address, 2 * patience);
             }

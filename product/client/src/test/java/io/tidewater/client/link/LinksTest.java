@@ -148,6 +148,27 @@ class LinksTest {
     }
 
     @Test
+    void aConnectionThatWasAcceptedKeepsItsPlaceInTheNodesQueue() {
+        var queueing = new Links(
+                (address, receiver) -> {
+                    if (address.equals("swamped")) {
+                        clock.execute(receiver::accepted);
+                    }
+                    return new Socket(receiver);
+                },
+                clock);
+        var accepted = queueing.send("swamped", List.of(new Call.GetStatus()));
+        var unreached = queueing.send("cut-off", List.of(new Call.GetStatus()));
+
+        clock.runFor(Duration.ofSeconds(6));
+        assertThat(unreached).isCompletedExceptionally();
+        clock.runFor(Duration.ofSeconds(13));
+        assertThat(accepted).isNotDone();
+        clock.runFor(Duration.ofSeconds(2));
+        assertThat(accepted).isCompletedExceptionally();
+    }
+
+    @Test
     void oneBatchGetsEverLongerOnASlowLinkButAConnectionThatCrawlsOnAfterItIsReplaced() {
         List<Long> lives = new ArrayList<>();
         for (int attempt = 0; attempt < 4; attempt++) {

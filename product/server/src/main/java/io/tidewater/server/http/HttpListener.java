@@ -1,12 +1,11 @@
 package io.tidewater.server.http;
 
 import io.netty.channel.Channel;
-import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelInboundHandlerAdapter;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.http.FramePipe;
+import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
 import io.vertx.core.Vertx;
@@ -23,6 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import javax.net.ssl.X509KeyManager;
@@ -48,10 +48,11 @@ public final class HttpListener implements AutoCloseable {
 
     private final Vertx vertx;
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
+    private final List<Executor> queues = new CopyOnWriteArrayList<>();
     private @Nullable PortTls encryption;
     private volatile @Nullable Dispatch dispatch;
 
-    /** Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses requests. */
+    /** Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses plain requests, and keeps TLS clients waiting. */
     public HttpListener(
             InetSocketAddress address, @Nullable KeyCertOptions tls, int eventLoops, Connections connections) {
         vertx = Vertx.builder()
@@ -73,6 +74,7 @@ public final class HttpListener implements AutoCloseable {
             if (tls != null) {
                 encryption = new PortTls(
                         (X509KeyManager) tls.getKeyManagerFactory(vertx).getKeyManagers()[0], eventLoops);
+                queues.add(encryption.behindHandshakes());
             }
             vertx.deployVerticle(oneLoop, new DeploymentOptions().setInstances(eventLoops))
                     .toCompletionStage()
@@ -94,6 +96,14 @@ public final class HttpListener implements AutoCloseable {
 
     public void serve(Dispatch ready) {
         dispatch = ready;
+        if (encryption != null) {
+            encryption.open();
+        }
+    }
+
+    /** The threads that a connection, and each call on it, has to wait for. */
+    public List<Executor> queues() {
+        return List.copyOf(queues);
     }
 
     /** Stops accepting, gives requests under way a moment to be answered, and closes every connection. */
@@ -115,18 +125,8 @@ public final class HttpListener implements AutoCloseable {
     }
 
     private void equip(Channel accepted) {
-        if (encryption == null) {
-            return;
-        }
-        // Until the node serves, a refusal in words would cost a handshake, and the client would need another.
-        accepted.pipeline().addFirst(dispatch == null ? new HangUp() : encryption.newHandler());
-    }
-
-    /** Closes a connection as soon as it has an event loop, before anything is read. */
-    private static final class HangUp extends ChannelInboundHandlerAdapter {
-        @Override
-        public void channelActive(ChannelHandlerContext context) {
-            context.close();
+        if (encryption != null) {
+            accepted.pipeline().addFirst(encryption.newHandler());
         }
     }
 
@@ -143,6 +143,8 @@ public final class HttpListener implements AutoCloseable {
                     connection.exceptionHandler(failure -> LOG.debug("A connection failed", failure));
                 });
         servers.add(server);
+        Context loop = vertx.getOrCreateContext();
+        queues.add(task -> loop.runOnContext(_ -> task.run()));
         return server;
     }
 

@@ -24,11 +24,11 @@ import java.security.PrivateKey;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.concurrent.ArrayBlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.ExecutorService;
+import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
-import java.util.concurrent.ThreadPoolExecutor;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Stream;
 import javax.crypto.Mac;
 import javax.crypto.spec.SecretKeySpec;
@@ -44,15 +44,13 @@ import org.slf4j.LoggerFactory;
  * new connections do not hold up the calls and pings of the old ones.
  */
 final class PortTls implements AutoCloseable {
-    /** A few seconds of signing. A connection that finds the queue full is closed, and its client tries again. */
-    private static final int MOST_WAITING = 8192;
-
     private static final int RECORD_HEADER_BYTES = 5;
     private static final int HANDSHAKE_RECORD = 22;
 
     private final SslContext current;
     private final SslContext older;
-    private final ThreadPoolExecutor signers;
+    private final ExecutorService signers;
+    private final HandshakeQueue queue;
 
     /** A handshake that is under way, and what to send for it. */
     private record Begun(SslHandler handler, byte[] answer) {}
@@ -72,13 +70,22 @@ final class PortTls implements AutoCloseable {
         if (current.sessionContext() instanceof OpenSslSessionContext sessions) {
             sessions.setTicketKeys(ticketKeyFrom(key));
         }
-        signers = new ThreadPoolExecutor(
-                threads,
-                threads,
-                0,
-                TimeUnit.SECONDS,
-                new ArrayBlockingQueue<>(MOST_WAITING),
-                Thread.ofPlatform().name("handshake-", 0).daemon().factory());
+        signers = Executors.newFixedThreadPool(
+                threads, Thread.ofPlatform().name("handshake-", 0).daemon().factory());
+        queue = new HandshakeQueue(signers, System::nanoTime);
+    }
+
+    /**
+     * Begins to answer. Until then connections are left waiting, since a client that was turned away would come back
+     * again and again, and its first try uses up the ticket that spares this node a signature.
+     */
+    void open() {
+        queue.open();
+    }
+
+    /** Runs a task once the handshakes that are waiting now have had their turns. */
+    Executor behindHandshakes() {
+        return signers;
     }
 
     /** The first handler of an accepted connection. */
@@ -170,7 +177,7 @@ final class PortTls implements AutoCloseable {
         private void handOver(ChannelHandlerContext context, byte[] hello) {
             try {
                 CompletableFuture.supplyAsync(
-                                () -> context.channel().isActive() ? begin(hello, context.alloc()) : null, signers)
+                                () -> context.channel().isActive() ? begin(hello, context.alloc()) : null, queue)
                         .whenCompleteAsync((begun, _) -> carryOn(context, begun), context.executor());
             } catch (RejectedExecutionException full) {
                 context.close();

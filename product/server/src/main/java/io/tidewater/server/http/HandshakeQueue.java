@@ -1,0 +1,62 @@
+package io.tidewater.server.http;
+
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.Deque;
+import java.util.concurrent.Executor;
+import java.util.concurrent.RejectedExecutionException;
+import java.util.function.LongSupplier;
+
+/**
+ * The handshakes that wait for a thread. None begins before {@link #open}. They go in order while the queue is short. Once
+ * it is long the newest goes first: the oldest are those whose clients are about to give up, and a node that served
+ * only them would be busy for ever and connect nobody. Thread-safe.
+ */
+final class HandshakeQueue implements Executor {
+    /** A few seconds of signing. A connection that finds the queue full is closed, and its client tries again. */
+    static final int MOST_WAITING = 8192;
+
+    /** Well within the 5 s that the least patient client waits. */
+    private static final Duration LONG_WAIT = Duration.ofSeconds(3);
+
+    private final Executor threads;
+    private final LongSupplier nanoTime;
+    private final Deque<Waiting> waiting = new ArrayDeque<>();
+    private boolean open;
+
+    private record Waiting(Runnable handshake, long sinceNanos) {}
+
+    HandshakeQueue(Executor threads, LongSupplier nanoTime) {
+        this.threads = threads;
+        this.nanoTime = nanoTime;
+    }
+
+    synchronized void open() {
+        if (!open) {
+            open = true;
+            for (int turns = waiting.size(); turns > 0; turns--) {
+                threads.execute(this::runNext);
+            }
+        }
+    }
+
+    @Override
+    public synchronized void execute(Runnable handshake) {
+        if (waiting.size() == MOST_WAITING) {
+            throw new RejectedExecutionException("too many handshakes are waiting");
+        }
+        waiting.add(new Waiting(handshake, nanoTime.getAsLong()));
+        if (open) {
+            threads.execute(this::runNext);
+        }
+    }
+
+    private void runNext() {
+        takeNext().handshake().run();
+    }
+
+    private synchronized Waiting takeNext() {
+        boolean isLong = nanoTime.getAsLong() - waiting.getFirst().sinceNanos() > LONG_WAIT.toNanos();
+        return isLong ? waiting.removeLast() : waiting.removeFirst();
+    }
+}
