@@ -172,6 +172,20 @@ class TableRoutesTest {
     }
 
     @Test
+    void aDottedNameAddsAFieldToAStruct() {
+        String table = "/v1/tables/routes.nested";
+        http.post("/v1/tables", quoted("{'table': 'routes.nested', 'columns': 'context struct<n int>'}"))
+                .ok();
+
+        http.send("PATCH", table, quoted("{'add_column': 'context.locale', 'type': 'string'}"))
+                .ok();
+
+        String row = quoted("{'context':{'n':1,'locale':'nb'}}");
+        http.append("routes.nested", "s", row);
+        assertThat(scan(http, "routes.nested", "{}").strip()).isEqualTo(row);
+    }
+
+    @Test
     void listingsArePagedAndSearched() {
         Stream.of("ant", "bee", "beetle").forEach(name -> http.createTable("paged." + name));
 
