@@ -71,10 +71,10 @@ public final class Patrol {
         return periodOf(tablet, millis, periodMillis(tenure.settings()));
     }
 
-    /** A little under the merge age, so that the walk, the queue and the pass fit within it too. */
+    /** A little under the merge age, so that the walk, the pass and a burst or a stalled upload fit within it too. */
     static long periodMillis(Settings settings) {
         long age = settings.mergeAge().toMillis();
-        return age - Math.min(age / 20, MOST_LEAD.toMillis());
+        return age - Math.min(age / 6, MOST_LEAD.toMillis());
     }
 
     static long periodOf(Tablet tablet, long millis, long age) {
