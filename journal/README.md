@@ -106,6 +106,7 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | entry | question | superseded |
 | --- | --- | --- |
 | [deployed-bench](deployed-bench.md) | What do TLS, partitions and a strict store cost? | |
+| [steady-cpu](steady-cpu.md) | Where does the CPU go between bursts? | |
 | [iceberg-peer](iceberg-peer.md) | How does buffered Iceberg compare? | |
 | [kafka-peer](kafka-peer.md) | How does Kafka with the Iceberg sink compare? | |
 | [blob-service](blob-service.md) | How does the stand-in for S3 keep up? | |

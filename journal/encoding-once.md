@@ -53,7 +53,7 @@ One log object of 3,759 rows, which is 209 bytes a row before compression.
 | -200 | 37 | 14 | 200 |
 
 A byte goes to the store once and comes back to the heir once, at about 1.1 ns each way over TLS on loopback. By that the best
-level is none at all, by about 60 ns. We took -50, which still finds long repeats, and leaves room for a real network's cost.
+level is none at all, by about 60 ns. We took -50 ([now -200](steady-cpu.md)), which still finds long repeats, and leaves room for a real network's cost.
 It sends 1.8 times the log's bytes that level 1 did: on a link that is short of bandwidth, that is the wrong choice.
 
 Reading an append by hand and not by reflection took its parsing from 170 to 300 ns a row down to 50 or 60. Writing it by hand

@@ -49,7 +49,7 @@ table, so we would have written credits anyway. And Python's aiohttp speaks only
 - So acknowledgements of appends that arrived together leave together. A limit of 150 ms was meant to leave the tail alone, but the median
   append takes longer than that, so it merged little. Waiting for the keep-alive takes 27% off the event loops and needs no timer of its own.
   It costs 65 ms at the median, which is where it was before. The version with the short limit is commit 19a8047.
-- Paced polling showed no gain, and is gone. `Inbox` was to go too, but without it both threads cost 10 to 30% more, so it stays.
+- Paced polling showed no gain, and went, until [a finer measurement](steady-cpu.md) brought it back. `Inbox` was to go too, but without it both threads cost 10 to 30% more, so it stays.
   `PortTransport` stays for its hook on accepting, which the limit on connections and TLS need.
 - **The aim of 0.15 cores from the socket to a logged record is missed.** The two kinds of thread went from 0.66 to 0.55 here, which would
   be about 0.31 where the old code took 0.37. What is left is flat: about a third of the event loops' time is the kernel's send, and the rest is
