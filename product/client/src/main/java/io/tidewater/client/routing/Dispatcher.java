@@ -193,7 +193,8 @@ final class Dispatcher implements Transport.Watcher {
     private void refused(Pending pending, String target, Reply.Failure refusal) {
         report(pending, refusal.toException());
         pending.refusals++;
-        if (refusal.route() != null && table.learn(refusal.route())) {
+        // An heir may be the last to notice a death. The news of it is told once, so its hint must not undo that.
+        if (refusal.route() != null && !nodes.isGone(refusal.route().address()) && table.learn(refusal.route())) {
             int excess = pending.refusals - HINTS_FOLLOWED_AT_ONCE;
             boolean moves = !Objects.equals(pending.owner, ownerOf(pending));
             if (!moves) {

@@ -20,6 +20,7 @@ final class Nodes {
     private final Set<String> silent = new HashSet<>();
     private final Map<String, Integer> failuresInARow = new HashMap<>();
     private final Set<String> refusing = new HashSet<>();
+    private final Set<String> gone = new HashSet<>();
     private List<String> live = List.of();
     private @Nullable String favourite;
     private boolean everAnswered;
@@ -37,7 +38,14 @@ final class Nodes {
     }
 
     void learn(List<String> liveNodes) {
+        gone.addAll(live);
+        liveNodes.forEach(gone::remove);
         live = liveNodes;
+    }
+
+    /** Whether the node was once listed as live, and no longer is. */
+    boolean isGone(@Nullable String address) {
+        return gone.contains(address);
     }
 
     void changed(String address, Health health) {

@@ -13,6 +13,7 @@ import io.tidewater.client.fake.FakeClock;
 import io.tidewater.client.fake.FakeNodes;
 import java.time.Duration;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 
@@ -57,6 +58,26 @@ class RouterTest {
                 .allMatch(request -> request.address().equals("b"))
                 .extracting(request -> ((Call.Append) request.calls().get(0)).offset())
                 .isEqualTo(LongStream.range(0, 300).boxed().toList());
+    }
+
+    @Test
+    void anHeirThatHasYetToNoticeTheDeathDoesNotSendCallsBackToTheFrozenOwner() {
+        Transport withAFrozen =
+                (address, calls) -> address.equals("a") ? new CompletableFuture<>() : nodes.send(address, calls);
+        var told = new Router(
+                List.of("a"), withAFrozen, clock, RouterOptions.defaults().straightToOwners());
+        told.learn(FakeNodes.allOn("a"));
+        var appended = told.call(append(0));
+        run(5);
+        told.learn(new Reply.Routes(FakeNodes.allOn("b").routes(), List.of("b")));
+        run(0);
+
+        nodes.last().answer(new Reply.Failure(ErrorCode.MOVED, "at a", 0L, new Route("all", 0, HashSpace.SIZE, "a")));
+        run(100);
+        nodes.last().answer(new Reply.Appended(1));
+        run(0);
+
+        assertThat(appended).isCompleted();
     }
 
     @Test

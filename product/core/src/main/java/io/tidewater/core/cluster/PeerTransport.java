@@ -2,17 +2,21 @@ package io.tidewater.core.cluster;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Environment;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /** How a node's own calls travel: to itself without the network, and round a cut through a node that it can reach. */
 public final class PeerTransport implements Transport {
+    private static final Duration LOOK_AT_RELAY = Duration.ofMillis(200);
+
     private final String address;
     private final Environment env;
     private final Membership membership;
@@ -43,12 +47,26 @@ public final class PeerTransport implements Transport {
             return env.transport().send(to, calls);
         }
         String relay = relays.get(env.loop().random().nextInt(relays.size()));
-        return env.transport()
+        CompletableFuture<List<Reply>> sent = env.transport()
                 .send(
                         relay,
                         calls.stream()
                                 .<Call<?>>map(call -> new Call.Relay(to, call))
                                 .toList());
+        watch(sent, relay, to);
+        return sent;
+    }
+
+    /** The caller hears when its target is replaced, but knows nothing of the relay, which may freeze too. */
+    private void watch(CompletableFuture<List<Reply>> sent, String relay, String to) {
+        env.loop().schedule(LOOK_AT_RELAY, () -> {
+            if (!membership.reaches(relay) && (membership.reaches(to) || membership.isDead(relay))) {
+                sent.completeExceptionally(
+                        new TidewaterException(ErrorCode.UNAVAILABLE, relay + " fell silent on the way to " + to));
+            } else if (!sent.isDone()) {
+                watch(sent, relay, to);
+            }
+        });
     }
 
     /** Carries another node's call, to a member only. */
