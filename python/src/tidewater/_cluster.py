@@ -41,6 +41,7 @@ class Nodes:
     def __init__(self, seeds: list[str], random: Random) -> None:
         self.seeds = seeds
         self.live: list[str] = []
+        self.gone: set[str] = set()
         self.connected: set[str] = set()
         self.silent: set[str] = set()
         self.ever_answered = False

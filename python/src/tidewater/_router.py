@@ -89,6 +89,7 @@ class Router:
             self._loop.call_soon(self._reconsider)
 
     def learned(self, greeter: str | None, routes: Message) -> None:
+        self._nodes.gone = self._nodes.gone.union(self._nodes.live).difference(routes["nodes"])
         self._nodes.live = routes["nodes"]
         if self._table.learn_all(routes["routes"]):
             for pending in self._calls:
@@ -187,7 +188,9 @@ class Router:
 
     def _refused(self, pending: _Pending, target: str, refusal: Message) -> None:
         pending.refusals += 1
-        is_news = refusal.get("route") is not None and self._table.learn(refusal["route"])
+        hint = refusal.get("route")
+        # An heir may be the last to notice a death. The news of it is told once, so its hint must not undo that.
+        is_news = hint is not None and hint.get("address") not in self._nodes.gone and self._table.learn(hint)
         if not is_news or pending.owner == self._owner_of(pending):
             self._pause_after(pending, target, refusal)
         if is_news:
