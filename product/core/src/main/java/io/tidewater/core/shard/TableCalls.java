@@ -116,10 +116,13 @@ final class TableCalls {
         }
     }
 
+    /** A schema may be added during the wait for a version, and must reach every tablet before a writer hears of it. */
     CompletableFuture<Reply> describe(TabletRef home) {
         return lookup.confirmed(home)
-                .thenCompose(
-                        tablet -> publisher.catchUp(tablet).thenApply(_ -> views.table(lookup.existing(tablet.ref()))));
+                .thenCompose(tablet -> publisher
+                        .catchUp(tablet)
+                        .thenCompose(_ -> lookup.expected(tablet.ref(), waited -> !waited.hasIntent())))
+                .thenApply(views::table);
     }
 
     CompletableFuture<Reply> alter(Call.AlterTable call) {

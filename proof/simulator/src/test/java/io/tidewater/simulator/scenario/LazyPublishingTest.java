@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.Counters.Count;
+import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
@@ -78,6 +79,31 @@ class LazyPublishingTest {
         for (int time = 0; time < times; time++) {
             story.await(writer.append(1));
             story.pass(2);
+        }
+    }
+
+    @Test
+    void aLookUpThatWaitedForAVersionTellsOfNoSchemaThatATabletLacks() {
+        try (var wide = new Story(Story.hasty(), 2)) {
+            wide.writeTo(0, 3);
+            var versions = wide.hold(Story.uploading(".metadata"));
+            wide.client.addColumn(ORDERS);
+            wide.untilHit(versions);
+            wide.newClient().checkpoint(ORDERS);
+            wide.until(() -> !wide.tablet(0).generations().merges().isEmpty());
+            var described = wide.owner().forwarder().call(new Call.DescribeTable(ORDERS));
+            wide.pass(1);
+
+            // The schema is logged while the look-up waits, and takes a while to reach the other tablet.
+            var installs = wide.hold(wide.logging(LogRecord.Install.class));
+            versions.lift();
+            wide.untilHit(installs);
+            wide.pass(3);
+            assertThat(described).isNotDone();
+
+            installs.lift();
+            assertThat(wide.await(described).definition().schemas())
+                    .isEqualTo(wide.tablet(1).definition().schemas());
         }
     }
 }
