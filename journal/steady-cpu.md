@@ -80,7 +80,7 @@ A fifth of that would have had nodes pack early for lack of memory, so `row-memo
 ### The merge age
 
 Tables are sealed a little before `merge-age`. That lead was a twentieth, so 3 s of a minute, and the oldest row reached 60.0 to 61.5 s in a burst or a
-hiccup, and up to 71 s on a VM that stalled for seconds. It is now a sixth, up to the same 10 s as before, which the default has always had. No load was run after that change.
+hiccup, and up to 71 s on a VM that stalled for seconds. It is now a sixth, up to the same 10 s as before, which the default has always had. In one run since, on one node and with a burst, the oldest row reached 51 s.
 
 ## What gained nothing, or was left
 
