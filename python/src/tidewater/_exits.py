@@ -8,6 +8,8 @@ import threading
 from contextlib import suppress
 from typing import NoReturn
 
+from tidewater._optional import if_imported
+
 from ._errors import TidewaterError
 from ._outbox import Outbox
 
@@ -17,7 +19,7 @@ _ending = False
 
 def in_pool_worker() -> bool:
     """A pool kills its workers when it is done, which leaves them no last chance to flush."""
-    multiprocessing = sys.modules.get("multiprocessing")
+    multiprocessing = if_imported("multiprocessing")
     return multiprocessing is not None and multiprocessing.current_process().daemon
 
 

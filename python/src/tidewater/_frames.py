@@ -1,11 +1,12 @@
 """Lays Arrow columns out anew, and tells which already hold a table's values. It changes no value and refuses none."""
 
-import sys
 from datetime import date
 from typing import Any
 
 import pyarrow as pa
 import pyarrow.compute as pc
+
+from tidewater._optional import if_imported
 
 _TEXT = (pa.string(), pa.large_string())
 _BYTES = (pa.binary(), pa.large_binary())
@@ -15,7 +16,7 @@ _MICROS_A_DAY = 86_400_000_000
 
 
 def is_frame_of(library: str, rows: Any) -> bool:
-    module = sys.modules.get(library)
+    module = if_imported(library)
     return module is not None and isinstance(rows, module.DataFrame)
 
 

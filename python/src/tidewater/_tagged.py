@@ -2,7 +2,6 @@
 
 import base64
 import json
-import sys
 import uuid
 from collections.abc import Iterable, Mapping
 from datetime import date, datetime
@@ -10,6 +9,8 @@ from decimal import Decimal
 from typing import Any
 
 import pyarrow as pa
+
+from tidewater._optional import if_imported
 
 _AS_THEY_ARE = frozenset({str, float, bool, type(None)})
 _LONG = range(-(2**63), 2**63)
@@ -45,7 +46,7 @@ def _tagged(value: Any, depth: int) -> Any:
 
 
 def _other(value: Any, depth: int) -> Any:
-    if (pandas := sys.modules.get("pandas")) and (value is pandas.NaT or value is pandas.NA):
+    if (pandas := if_imported("pandas")) and (value is pandas.NaT or value is pandas.NA):
         return None
     if pandas and isinstance(value, pandas.Timestamp) and value.tzinfo is not None:
         # pandas garbles the text of a time that has nanoseconds and an offset with seconds.
@@ -63,7 +64,7 @@ def _other(value: Any, depth: int) -> Any:
         return ["binary", base64.b64encode(bytes(value)).decode()]
     if isinstance(value, uuid.UUID):
         return ["uuid", str(value)]
-    if (numpy := sys.modules.get("numpy")) and isinstance(value, numpy.generic | numpy.ndarray) and not value.ndim:
+    if (numpy := if_imported("numpy")) and isinstance(value, numpy.generic | numpy.ndarray) and not value.ndim:
         return None if value is numpy.ma.masked else _from_numpy(numpy, value[()], depth)
     if isinstance(value, pa.Scalar):
         return _tagged(value.as_py(), depth + 1)
