@@ -72,7 +72,8 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | --- | --- | --- |
 | [offered-load](offered-load.md) | When does a shard move, and who watches whom? | |
 | [following-the-log](following-the-log.md) | How is a takeover kept short? | |
-| [cold-restart](cold-restart.md) | Why did restarting every node take minutes? | |
+| [cold-restart](cold-restart.md) | Why did restarting every node take minutes? | in part, by recovering |
+| [recovering](recovering.md) | What kept a recovery from ending? | |
 | [shards-per-node](shards-per-node.md) | How many logs should a node have? | |
 | [splits](splits.md) | How does a shard split under load? | |
 | [cold-takeover](cold-takeover.md) | Where does a new owner get its rows? | in part, by following-the-log |

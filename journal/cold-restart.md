@@ -1,3 +1,5 @@
+Superseded in part by [recovering](recovering.md): a starting node no longer hangs up, a cut is told by evidence, and a full heir inherits.
+
 # Why a cold restart took minutes
 
 ## How it was measured
