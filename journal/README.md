@@ -71,6 +71,7 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | entry | question | superseded |
 | --- | --- | --- |
 | [offered-load](offered-load.md) | When does a shard move, and who watches whom? | |
+| [thirty-nodes-by-default](thirty-nodes-by-default.md) | Why did thirty nodes with default settings fall behind? | |
 | [following-the-log](following-the-log.md) | How is a takeover kept short? | |
 | [cold-restart](cold-restart.md) | Why did restarting every node take minutes? | in part, by recovering |
 | [recovering](recovering.md) | What kept a recovery from ending? | |
