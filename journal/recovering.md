@@ -48,17 +48,22 @@ after a death is acted on within 6 s, and swamped nodes keep their shards for as
 ## A full heir
 
 In a burst each node is full by turns, so letting a full heir pass its turn gave a survivor shards that it had not followed. Now only one that has failed
-lately passes. In the whole run each survivor took two, in 0.4 to 1.1 s, where one had taken four in 2 to 9 s.
+lately passes. In the whole kill each survivor took two, in 0.4 to 1.1 s, where one had taken four in 2 to 9 s.
 
 | checkpoint p99, s | before | after |
 | --- | --- | --- |
 | killed: a third; a quarter | 3.1; 2.0 | 3.7; 1.4 |
 | frozen: a third; a quarter | 3.9; 3.6 | 4.3; 3.0 |
 | killed, whole | 24 and 31, on other VMs of 4 cores | 12.9 |
+| frozen, whole | 17.5, on other VMs of 4 cores | 30.4 |
 
-These are single runs, and the small ones show no gain: no heir had passed in them. In the whole run both survivors used nearly all their cores from the
+These are single runs, and the small ones show no gain: no heir had passed in them. In the whole kill both survivors used nearly all their cores from the
 moment of the burst. **1.5 s is missed by far.** Fourteen seconds after the kill one of them was silent for over 1.2 s, heartbeat included, and lost three shards. I suspect a
-collection, but had no log of those.
+collection, but had no log of those. In the frozen run they reached 0.76 s.
+
+**The frozen run shows a loop that is still there.** Four seconds before the freeze, one node had fallen behind, halved its capacity, and begun to hand on two of its shards. So it had "failed
+lately", and passed its turn. The other survivor took all five shards, in up to 11.8 s, and then served ten of the twelve. Sparing one of only two heirs sinks the other.
+I would try next: an heir passes only if more than half of the heirs are sound, and a full node is not halved when its cores are simply busy. Neither was tried.
 
 ## Two waits for a frozen node
 
@@ -69,3 +74,5 @@ the code another. I do not know which that run met.
    believed the later word. Both clients, and nodes, now ignore a hint to a node that has dropped out of the routes. That checkpoint went from 4.6 to 1.5 s of simulated time.
 2. **The go-between froze.** Pings are late in a burst, so nodes send calls through a third. Nothing watched that one, so the call waited 7 s for its connection to be
    replaced. It now fails and is sent again within a second (`FrozenRelayTest`).
+
+With both, two small runs gave a p99 of 3.7 and 3.5 s, and the hot table 4.1 and 3.7 s. That is no gain that such runs can show, and the aim of 2.5 s is missed.
