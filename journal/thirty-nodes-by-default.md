@@ -44,17 +44,17 @@ With no fault at all, the first minute went like this on the 24 nodes whose logs
 | change | for step |
 | --- | --- |
 | A node halves its capacity only while nine in ten others are steady, answer pings and have no checkpoints queued | 1 |
-| Time does not count towards a cut while nodes say that they lag: see [cold restart](cold-restart.md) | 2 |
+| Time does not count towards a cut while nodes say that they lag | 2 |
 | Above six nodes, only the new owner writes to every socket. The others tell a writer with its next acknowledgement, and tell at once a client whose last call was no append | 3 |
 
-The price of the third is that a job which is not connected to the heir learns of it up to a flush later, or when it asks. Neither later run left a
+The price of the third is that a job which is not connected to the heir learns of it up to a flush later, or when it asks. No status that I read in the later runs had a
 node without shards, and run 3 had 16 takeovers in its first 130 s. But their nodes had more cores, so **no change's own gain was measured.**
 
 ## What is left
 
 - **One slow bucket or link stalls its shards for good.** A shard's log is one PUT at a time to one bucket, and cannot move to another.
 - **A slow store draws more connections.** One blob service reached 20,000 descriptors while the others stayed under 5,400.
-- **A slow node is tried again too soon.** One was given a shard 22 s after it last gave one up, and stalled it.
+- **A slow node looks sound once it is relieved.** One that its host was starving was given two shards, and stalled both.
 - **Nodes held about 13,000 descriptors, where arithmetic gives 9,900.** By the code, a job keeps its first connection, and any that it opened to ask for routes.
 - **The load process that hung in run 2** seems never to have finished creating its tables. A blob service was then near its descriptor limit, under
   27,000 creates at once, and another logged two internal errors. I did not find the cause. Run 3 made 4,000 at once, and did not hang.
