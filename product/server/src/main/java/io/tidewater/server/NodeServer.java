@@ -35,6 +35,8 @@ import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.StreamsApi;
 import io.tidewater.server.tables.TablesApi;
 import io.tidewater.server.threads.NodeThreads;
+import io.tidewater.store.Bucket;
+import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.s3.S3Store;
 import java.io.IOException;
@@ -47,6 +49,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -58,6 +62,8 @@ public final class NodeServer implements AutoCloseable {
     private final Deque<AutoCloseable> opened;
 
     private final String address;
+    private final Path directory;
+    private final Node node;
     private final List<Endpoint> endpoints = new ArrayList<>();
 
     /**
@@ -65,32 +71,54 @@ public final class NodeServer implements AutoCloseable {
      * failed start throws a {@link TidewaterException} that says why, and leaves nothing open.
      */
     public static NodeServer start(ServerSettings settings) {
+        NodeServer server = start(settings, opened -> {
+            S3Store s3 = S3Store.open(
+                    settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null));
+            opened.push(s3);
+            s3.probe();
+            return new Storage(s3.bucket(ShardStriping.INSTANCE), s3.endpoint().orElse(null), s3.region());
+        });
+        LOG.info("Listening at {}, on the store {}", server.address, settings.get(Options.STORE));
+        server.own(new WarmUp(settings, server.directory, server.node));
+        return server;
+    }
+
+    /** A node of a cluster of its own, which ends with it. */
+    static NodeServer startInMemory(ServerSettings settings) {
+        return start(settings, _ -> new Storage(new MemoryBucket(), null, "none"));
+    }
+
+    /** The buckets, and how outside readers reach them. */
+    private record Storage(Bucket bucket, @Nullable URI endpoint, String region) {}
+
+    private static NodeServer start(ServerSettings settings, Function<Deque<AutoCloseable>, Storage> openStorage) {
         var opened = new ArrayDeque<AutoCloseable>();
         try {
-            return new NodeServer(settings, opened);
+            var exposure = new Exposure(settings);
+            return new NodeServer(settings, settings.protocol(), exposure, openStorage.apply(opened), opened);
         } catch (RuntimeException e) {
             closeAll(opened);
             throw TidewaterException.from(e);
         }
     }
 
-    private NodeServer(ServerSettings settings, Deque<AutoCloseable> opened) {
+    private NodeServer(
+            ServerSettings settings,
+            Settings protocol,
+            Exposure exposure,
+            Storage storage,
+            Deque<AutoCloseable> opened) {
         this.opened = opened;
-        Settings protocol = settings.protocol();
-        var exposure = new Exposure(settings);
-        S3Store s3 = own(S3Store.open(
-                settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null)));
-        s3.probe();
-
         var threads = own(new NodeThreads(settings.get(Options.SCANS)));
         var connections = new Connections(settings.find(Options.CONNECTIONS).orElseGet(Connections::affordable));
         var listener = own(new HttpListener(exposure.socket(), exposure.tls(), threads.eventLoops(), connections));
         address = exposure.address(listener.port());
-        var cache = own(openCache(settings, address));
+        directory = directoryOf(settings, address);
+        var cache = own(openCache(settings, directory));
         var peers = new PeerLinks(
                 own(new HttpTransport(exposure.towardsPeers(address))),
                 own(new HttpTransport(exposure.towardsPeers(address))));
-        var store = new RetryingStore(s3.bucket(ShardStriping.INSTANCE), threads.store());
+        var store = new RetryingStore(storage.bucket(), threads.store());
         var lake = new IcebergLake(
                 store,
                 threads.commits(),
@@ -99,7 +127,7 @@ public final class NodeServer implements AutoCloseable {
                 settings.get(Options.METADATA_MEMORY),
                 settings.get(Options.HISTORY));
         lake.holdRecentFiles(settings.get(Options.METADATA_MEMORY));
-        var node = new Node(
+        node = new Node(
                 address,
                 protocol,
                 new Environment(
@@ -134,7 +162,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
-        endpoints.addAll(new CatalogApi(client, lake, store, s3.endpoint().orElse(null), s3.region()).endpoints());
+        endpoints.addAll(new CatalogApi(client, lake, store, storage.endpoint(), storage.region()).endpoints());
         endpoints.addAll(new MonitoringApi(address, gateway::status, metrics, threads.store()).endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
@@ -148,7 +176,6 @@ public final class NodeServer implements AutoCloseable {
         own(listener);
         Duration drainTimeout = settings.get(Options.DRAIN_TIMEOUT);
         own((AutoCloseable) () -> drain(node, drainTimeout));
-        LOG.info("Listening at {}, on the store {}", address, settings.get(Options.STORE));
         if (exposure.sendsTokensInClear()) {
             LOG.warn("Tokens and rows cross the network unencrypted: set tls-cert and tls-key");
         }
@@ -194,10 +221,13 @@ public final class NodeServer implements AutoCloseable {
         }
     }
 
-    private static DiskPackCache openCache(ServerSettings settings, String address) {
+    private static Path directoryOf(ServerSettings settings, String address) {
         String name = URI.create(address).getAuthority().replaceAll("[^\\w.]+", "-");
-        Path directory = settings.find(Options.DIR)
+        return settings.find(Options.DIR)
                 .orElseGet(() -> Path.of(System.getProperty("user.home"), ".cache", "tidewater", name));
+    }
+
+    private static DiskPackCache openCache(ServerSettings settings, Path directory) {
         try {
             return new DiskPackCache(directory.resolve("packs"), settings.get(Options.CACHE_SIZE));
         } catch (IOException e) {

@@ -1,0 +1,81 @@
+package io.tidewater.server;
+
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.client.TableWriter;
+import io.tidewater.client.Tidewater;
+import io.tidewater.client.scan.Scan;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.UUID;
+import java.util.stream.IntStream;
+
+/** Appends to a hundred new tables, checkpoints them all at once and reads one, over and over. */
+final class PracticeBursts {
+    private static final int TABLES = 100;
+    private static final int BATCHES = 3;
+    private static final int ROWS = 40;
+    private static final Schema SCHEMA = Schema.parse(
+            "id long not null, at timestamptz not null, key uuid, amount double, ok boolean, kind string, text string");
+
+    private final Random random = new Random(0);
+    private final Tidewater client;
+    private final List<String> tables =
+            IntStream.range(0, TABLES).mapToObj(i -> "scratch.table_" + i).toList();
+    private final List<TableWriter> writers = new ArrayList<>();
+
+    PracticeBursts(Tidewater client) {
+        this.client = client;
+    }
+
+    /** Blocks for some seconds, and gives the rows that it read back from one table after the last burst. */
+    long play(int bursts) {
+        for (int i = 0; i < TABLES; i++) {
+            client.createTable(tables.get(i), SCHEMA, i % 25 == 1 ? 2 : 1, i % 4 == 3 ? List.of() : List.of("day(at)"));
+            writers.add(client.stream(tables.get(i), "writer"));
+        }
+        long read = 0;
+        for (int burst = 0; burst < bursts; burst++) {
+            for (int batch = 0; batch < BATCHES; batch++) {
+                RowBatch rows = someRows();
+                writers.stream().map(writer -> writer.append(rows)).toList().forEach(client::await);
+            }
+            client.checkpoint(tables);
+            read = rowsIn(tables.get(burst % TABLES));
+        }
+        return read;
+    }
+
+    private long rowsIn(String table) {
+        long rows = 0;
+        try (Scan scan = client.scan(table)) {
+            for (RowBatch batch : scan) {
+                rows += batch.rowCount();
+            }
+        }
+        return rows;
+    }
+
+    private RowBatch someRows() {
+        var batch = RowBatch.builder(SCHEMA);
+        for (int i = 0; i < ROWS; i++) {
+            var key = new UUID(random.nextLong(), random.nextLong());
+            Map<String, Object> row = new HashMap<>(Map.of(
+                    "id", random.nextLong(1_000_000),
+                    "at", Instant.ofEpochSecond(i),
+                    "key", key,
+                    "ok", random.nextBoolean(),
+                    "kind", "kind " + random.nextInt(10),
+                    "text", (key + " ").repeat(3)));
+            if (i % 5 != 0) {
+                row.put("amount", random.nextDouble());
+            }
+            batch.addRow(row);
+        }
+        return batch.build();
+    }
+}
