@@ -24,6 +24,10 @@ import org.jspecify.annotations.Nullable;
  * on to the base table. All that it knows is a hint: a new owner works it out again from the manifest.
  */
 public final class Merger {
+    /** About how fast one pass gets through its rows, uploads included, while a burst shares the cores. */
+    private static final long BYTES_A_MILLISECOND = 16 << 10;
+
+    private static final long LONGEST_HEAD_START_MILLIS = 750;
 
     private final Tenure tenure;
     private final WorkerPool pool;
@@ -69,6 +73,12 @@ public final class Merger {
         return tablet.generations().unmergedBytes() >= tenure.settings().mergeBytes() ? Duration.ZERO : Due.UNHURRIED;
     }
 
+    /** A large pass takes longer to encode and to store, so to end with a burst's small ones it must start before them. */
+    private Due latestStart(Tablet tablet) {
+        long millis = Math.min(LONGEST_HEAD_START_MILLIS, tablet.generations().unmergedBytes() / BYTES_A_MILLISECOND);
+        return tenure.dueNow(tablet.ref().table()).plus(Duration.ofMillis(-millis));
+    }
+
     /** How far the tablet has come with the generations through this one, given that they are not all published. */
     public Progress progressOf(Tablet tablet, long generation) {
         Work work = generation > tablet.generations().mergedThrough() ? works.get(tablet) : null;
@@ -108,7 +118,7 @@ public final class Merger {
         }
         Work work = works.get(tablet);
         if (work == null) {
-            work = new Work(tablet, tenure.dueNow(tablet.ref().table()).plus(slack));
+            work = new Work(tablet, latestStart(tablet).plus(slack));
             works.put(tablet, work);
             work.triggeredThrough = triggeredThrough;
             work.enqueue();
@@ -161,7 +171,7 @@ public final class Merger {
         void trigger(long through) {
             boolean promoted = !isTriggered();
             triggeredThrough = through;
-            latestDue = tenure.dueNow(tablet.ref().table());
+            latestDue = latestStart(tablet);
             due = latestDue.isBefore(due) ? latestDue : due;
             if (promoted && state == Progress.State.QUEUED) {
                 prefetch();
