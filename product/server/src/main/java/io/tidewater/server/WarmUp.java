@@ -8,6 +8,7 @@ import io.tidewater.core.node.Node;
 import io.tidewater.server.access.Tokens;
 import io.tidewater.server.settings.Options;
 import io.tidewater.server.settings.ServerSettings;
+import io.tidewater.server.threads.HeapPages;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -40,6 +41,7 @@ final class WarmUp implements AutoCloseable {
                 } while (tabletsBehind(node) < LEAST_TABLETS);
                 LOG.info("Warming up, on a scratch node that has a store in memory");
                 play(settings.find(Options.TOKENS_FILE), directory.resolve("warm-up"), BURSTS);
+                HeapPages.touch();
                 LOG.info("Warmed up");
             } catch (InterruptedException stopping) {
                 Thread.currentThread().interrupt();
