@@ -73,7 +73,8 @@ public final class HttpListener implements AutoCloseable {
         try {
             if (tls != null) {
                 encryption = new PortTls(
-                        (X509KeyManager) tls.getKeyManagerFactory(vertx).getKeyManagers()[0], eventLoops);
+                        (X509KeyManager) tls.getKeyManagerFactory(vertx).getKeyManagers()[0],
+                        Runtime.getRuntime().availableProcessors());
                 queues.add(encryption.behindHandshakes());
             }
             vertx.deployVerticle(oneLoop, new DeploymentOptions().setInstances(eventLoops))
