@@ -36,7 +36,7 @@ public final class Directory {
      */
     public record Orphan(ShardId shard, String taker, Duration overdue) {}
 
-    private static final Duration REST = Duration.ofSeconds(20);
+    private static final Duration REST = Duration.ofSeconds(30);
 
     private static final Comparator<Holder> CREDIBILITY = Comparator.<Holder, Boolean>comparing(
                     holder -> holder.node().storeReachable())
@@ -56,7 +56,6 @@ public final class Directory {
     private List<Orphan> orphans = List.of();
     private long patientUntilNanos;
     private long changedNanos;
-    private long knownLoad;
 
     public Directory(ShardMap map, Scheduler loop, Timing timing) {
         this.map = map;
@@ -106,21 +105,6 @@ public final class Directory {
                         Duration.ofNanos(loop.nanoTime() - takeAtNanos.getOrDefault(deal.getKey(), 0L))))
                 .toList();
         publish(dealt, live);
-        noteLoad(holders.values().stream()
-                .mapToLong(holder -> holder.shard().load())
-                .sum());
-    }
-
-    /**
-     * A load that is still rising is not at rest. Shards would stay until it had nearly stopped, and then all move for the
-     * last few percent. One that fades and comes back is not rising, unless it was long gone.
-     */
-    private void noteLoad(long load) {
-        if (load > knownLoad + knownLoad / 10) {
-            changedNanos = loop.nanoTime();
-            knownLoad = load;
-        }
-        knownLoad = Math.min(knownLoad, load + load / 2);
     }
 
     private Map<ShardId, String> deal(List<ShardId> unheld, Heirs heirs) {
@@ -204,7 +188,7 @@ public final class Directory {
         return holders.get(shard.name());
     }
 
-    /** Whether for some time no route has changed and the load has not risen. */
+    /** Whether no route has changed for as long as a load takes to show. */
     public boolean isAtRest() {
         return loop.nanoTime() - changedNanos > REST.toNanos();
     }

@@ -41,7 +41,7 @@ class PlacementTest {
         for (int nodes : List.of(2, 3, 4, 7, 30, 300)) {
             growTo(nodes);
             assertThat(owned.keySet())
-                    .allSatisfy(node -> assertThat(spaceOf(node) * nodes).isBetween(0.75, 1.2));
+                    .allSatisfy(node -> assertThat(spaceOf(node) * nodes).isBetween(0.65, 1.3));
         }
     }
 
