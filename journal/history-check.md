@@ -275,3 +275,67 @@ two that had not run, then got 120 s with the `s3` profile. By then the load als
 Those two were tried again with the fourth checker's load, once each for 120 s, and both were noticed. `R06` failed
 `LostClaimCommitsNothing`, `MarksNeverGoBack` and two more. `R11` failed only `FailuresAreExplicit`, because the node's own
 check turned the wrong plan into `internal`. One run each does not show how often they would be, and the other six were not repeated.
+
+## The sixth checker: real load, after the rebuild
+
+The connection, the packs, the layout and the catalog's history had all been rebuilt. This checker drew the promises up afresh
+from the manual. It read the source only to explain failures.
+
+| promise | how it is now checked |
+| --- | --- |
+| the five of the README | as before, under floods of 15,000 rows a second each, with TLS, buckets, late rows and batches of megabytes |
+| a broken table stops nothing else | each flood overwrites one table's files, and goes on using it through the same client |
+| a late open fences nobody | `LateOpensAreFenced` |
+| snapshots are kept by time | `HistoryIsKeptByTime` and `HistoryIsWhole`, with a history of 20 s |
+| no catalog reader can tell that a version was put off | `LookUpsShowEveryMerge`, which needs a short `merge-age` |
+| receipts are readable with every node down | all nodes now stay down for 3 s, and the report counts PyIceberg's reads in that time |
+| 0.1 upgrades with everything intact, and its clients keep working | `--upgrade-from`, with 0.1's bench beside it for the Java client |
+| a lost bucket stops nothing else | once, by hand: see below |
+
+A flood's rows follow from their batch and place, so a read is compared as Arrow arrays and not row by row. Each flood is a
+process with its own record. One machine has one monotonic clock, so the records are simply joined. `check-local` now starts
+its own processes, since `tidewater dev` has no TLS, one bucket and one build.
+
+### What it found
+
+**No run lost, doubled or changed a row, or gave a false receipt.**
+
+- The Python client raised `AttributeError` from `append` while Arrow was importing pandas on another thread. Release 0.1 has the same
+  code. Eighty threads that began at once showed it. The client now waits for such an import.
+- **Waits after a fault can pass 10 s,** the limit that this checker chose. The manual promises no bound. It is not fixed:
+  - On separate machines a node that had started 10 s before inherited three shards beside its own four. Its replays took 4 to 5 s, where the warm
+    node's took 0.2 s. It shed shards, and calls waited 15.6 s after the cut had ended. Code that is not yet compiled is the likely cause.
+  - After every node is killed, appends wait up to 14 s from just after the processes start.
+  - On one machine with three or more runnable threads for each core, 0.1's Python client drained its backlog slowly after an upgrade.
+    It sends a late backlog as one request, and faults came every few seconds, so one stream was 92 s behind. With half the load it was within 6 s.
+    Old nodes were not tried under the same faults, so the new ones' share of that is unknown.
+
+The check was wrong twice, and each check that replaced one has tests that falsify it:
+
+- It took the catalog's answer for malformed once old snapshots had short summaries. `HistoryIsWhole` holds those to the same account.
+- It did not allow `stream_fenced` from an open by the table route. The node's own retry is a late copy, so that is right if a rival's
+  open overlaps it, and only then.
+
+For the lost bucket, three nodes were striped over two blob services and one was killed for 45 s. The 23 of 80 tables with no log or file
+there took 20 rounds of append, checkpoint and read through the same client, none slower than 0.6 s. The other 57 finished 4.4 s after it came back.
+
+### Runs
+
+All have TLS. One machine is a VM of 8 cores for everything. Separate machines are three nodes and the blob service with 4 cores each, and the
+check on 8. There a fault counts as ended when its process is started, and not when it answers, which is stricter. The wait is the longest with no
+fault on. "Waits" means that only `WaitsEndWithTheFault` failed.
+
+| run | commit | faults | rows | checkpoints | wait | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| one machine, 3 floods | `71a306a` | 11 | 1,820,880 | 4,481 | 20.5 s | **waits** |
+| upgrade, 2 floods and 0.1's bench | `71a306a` | 10 | 1,682,515 | 2,859 | 16.5 s | **waits**, and the fenced open |
+| separate, 3 floods, ballast and 0.1's bench | `5f678c21` | 9 | 3,682,506 | 7,152 | 13.7 s | **waits**; the copy of the build had spoilt its start-up cache |
+| four on one machine: a flood, an upgrade, `s3-bad`, ballast | `5f678c21` | 44 | 5,695,948 | 9,676 | 6.8 s | **failed**: the check's `bucket add` lacked `--yes`. All else held |
+| one machine, 3 floods | `49cd227b` | 12 | 1,467,624 | 5,150 | 5.5 s | passed |
+| one machine, a flood, 280 s | `49cd227b` | 17 | 1,875,284 | 4,657 | 5.3 s | passed |
+| one machine, four nodes, ballast, 3 workers | `49cd227b` | 19 | 38,843 | 1,363 | 11.2 s | **waits**, in 2 cases of 8,638; the bucket emptied |
+| upgrade, 2 floods and 0.1's bench | `49cd227b` | 10 | 1,760,791 | 3,039 | 15.5 s | **waits** |
+| separate, 3 floods, ballast and 0.1's bench | `49cd227b` | 11 | 2,869,800 | 7,949 | 15.6 s | **waits** |
+FINAL
+
+The rows are those of distinct batch numbers, which floods share, so they understate a run with several.
