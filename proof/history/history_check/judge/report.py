@@ -113,8 +113,9 @@ def _growth(facts: Facts, counter: str) -> int:
 def _coverage(facts: Facts) -> list[str]:
     tables = facts.tables.values()
     appends = facts.of("append")
-    acknowledged = {event.request["batch"]: event.request["count"] for event in facts.of("append", "appended")}
-    gathered = [event.request for event in facts.of("append", "appended") if "together" in event.request]
+    stored = [event.request for event in facts.of("append", "appended")]
+    acknowledged = {(each["table_id"], each["batch"]): each["count"] for each in stored}
+    gathered = [each for each in stored if "together" in each]
     claims = {(event.reply["shard"], event.reply["epoch"]) for event in facts.of("read_tablet", "tablet")}
     snapshots = {snapshot["id"]: snapshot for _, _, snapshot in checkpoints.snapshots_seen(facts)}
     unknown = Counter(event.outcome for event in facts.events if event.outcome in UNKNOWN_OUTCOMES)
