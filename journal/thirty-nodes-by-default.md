@@ -93,6 +93,6 @@ but leaves a node at its capacity, which a full node never mends because it may 
 | greeting a connection, which encodes all routes | 4% of a node's CPU, beside 27% for handshakes | ten times the routes, so up to as much as the handshake |
 | the chance that some machine is slow | all three runs had one | certain, so a slow bucket or node is the wall that would be met first in practice |
 
-The last row is commit `6ee3c46`, which the commit after it takes out again: it had met neither the whole suite nor a quiet machine, and the two
+The best placement rule above is commit `6ee3c46`, which the commit after it takes out again: it had met neither the whole suite nor a quiet machine, and the two
 slow runs of `short` had its splits. It also mends `ScaleTest`, which allowed 2 to 4 shards a node before the new placement and now allows
 2 to 7, by checking each node's share of the hash space. `7eb996b`, set aside with it, bounds the tables that a spread bench creates at once.
