@@ -283,7 +283,7 @@ from the manual. It read the source only to explain failures.
 
 | promise | how it is now checked |
 | --- | --- |
-| the five of the README | as before, under floods of 15,000 rows a second each, with TLS, buckets, late rows and batches of megabytes |
+| the five of the README | as before, under floods of about 14,000 rows a second each, with TLS, buckets, late rows and batches of megabytes |
 | a broken table stops nothing else | each flood overwrites one table's files, and goes on using it through the same client |
 | a late open fences nobody | `LateOpensAreFenced` |
 | snapshots are kept by time | `HistoryIsKeptByTime` and `HistoryIsWhole`, with a history of 20 s |
@@ -321,7 +321,7 @@ there took 20 rounds of append, checkpoint and read through the same client, non
 
 ### Runs
 
-All have TLS. One machine is a VM of 8 cores for everything. Separate machines are three nodes and the blob service with 4 cores each, and the
+All but one have TLS. One machine is a VM of 8 cores for everything. Separate machines are three nodes and the blob service with 4 cores each, and the
 check on 8. There a fault counts as ended when its process is started, and not when it answers, which is stricter. The wait is the longest with no
 fault on. "Waits" means that only `WaitsEndWithTheFault` failed.
 
@@ -336,6 +336,21 @@ fault on. "Waits" means that only `WaitsEndWithTheFault` failed.
 | one machine, four nodes, ballast, 3 workers | `49cd227b` | 19 | 38,843 | 1,363 | 11.2 s | **waits**, in 2 cases of 8,638; the bucket emptied |
 | upgrade, 2 floods and 0.1's bench | `49cd227b` | 10 | 1,760,791 | 3,039 | 15.5 s | **waits** |
 | separate, 3 floods, ballast and 0.1's bench | `49cd227b` | 11 | 2,869,800 | 7,949 | 15.6 s | **waits** |
-FINAL
+| one machine, 3 floods | `b2e13ecc` | 11 | 2,020,649 | 4,649 | 9.0 s | passed |
+| one machine, a flood, 280 s | `b2e13ecc` | 16 | 2,559,958 | 3,930 | 8.6 s | passed |
+| upgrade, a flood | `b2e13ecc` | 11 | 1,489,637 | 2,213 | 6.6 s | passed |
+| separate, 3 floods, ballast and 0.1's bench | `b2e13ecc` | 11 | 3,553,149 | 8,672 | 10.5 s | **waits** |
+| one machine, 3 floods | `45534907` | 13 | 6,299,119 | 4,977 | 8.2 s | passed |
+| upgrade, a flood | `45534907` | 12 | 2,221,471 | 2,182 | 5.3 s | passed |
+| one machine, 45 s, no flood or TLS | `45534907` | 5 | 8,812 | 383 | 3.6 s | passed, and the bucket emptied |
+| separate, 3 floods, ballast and 0.1's bench | `45534907` | 8 | 8,055,703 | 6,201 | 12.1 s | **waits**, in 307 cases of 62,493; the longest followed the killing of every node and then a wipe |
 
-The rows are those of distinct batch numbers, which floods share, so they understate a run with several.
+Before `45534907` the report counted batches of the same number in different tables once, so those rows are understated. Three short
+trials on a busy shared machine passed too, and a few runs never started because their certificates or flags were wrong.
+
+0.1's bench passed its full check of 1.2 million rows in all six runs, two of them through an upgrade.
+
+`churn --deployed` passed twice on one VM of 8 cores, each time with 48 million rows and 12 faults. On `71a306a` its checkpoint p99 was 11.7 s and its
+longest write gap 11.5 s, and on `b2e13ecc` 16.1 s and 16.3 s. Earlier runs had gaps of 5 to 7 s, but without `--deployed`, so they do not compare.
+
+These runs had no partition between machines, power loss or wrong clock. Only `churn` cut a node off from its peers.

@@ -18,7 +18,7 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--seconds", type=float, default=60, help="length of the load (60)")
     parser.add_argument("--splits", type=int, default=4, help="shards to split, which cannot be undone (4)")
     parser.add_argument("--ballast", action="store_true", help="also write a few megabytes a second")
-    parser.add_argument("--flood", type=int, default=0, metavar="N", help="also write N times 15,000 rows a second")
+    parser.add_argument("--flood", type=int, default=0, metavar="N", help="also write N times 14,000 rows a second")
     parser.add_argument("--break-tables", action="store_true", help="each flood ruins a table of its own in the store")
     parser.add_argument("--most-wait", type=float, metavar="SECONDS", help="how long work may wait with no fault on")
 

@@ -1,4 +1,4 @@
-"""Real load through the Python client: 15,000 rows a second into 100 tables, which are all checkpointed at once.
+"""Real load through the Python client: 14,000 rows a second into 100 tables, which are all checkpointed at once.
 
 Each flood has a process and a record of its own. Processes on one machine share the monotonic clock.
 """
