@@ -17,6 +17,13 @@ began. Its true orphans stay as strays, which costs only storage. Committing jus
 means reading every base table. The test in `test_lost_log.py` failed on a missing Parquet file before the change. The earlier tests
 had a table of one tablet, or no sweep.
 
+### A look-up told of a schema that a tablet lacked
+
+A home answers only once every tablet has its schemas. Lazy publishing put a wait for a version between that check and the answer.
+A column added during the wait reached a writer before it reached the writer's tablet, which refused the batch for good, as
+`bad_request`. The look-up now checks again after its wait. The reading passed over this: two seeds in 86,000 found it, and
+`LazyPublishingTest` now stages it.
+
 ### Offsets that count rows which were given up
 
 If the records that packed a snapshot's rows are lost, or a home loses a version with another tablet's rows, the streams'
@@ -51,7 +58,7 @@ Bindings still count against no budget, but a connection's take under 2 MB.
 | snapshots without rows | reading, seeds | one is stored only after every `packed` record of its round; rounds do not overlap; a replay that ends short is refused |
 | the heir's following | reading, seeds | it skips a listing only if its last object is no fence, and the taker still looks again after claiming |
 | large batches | reading, seeds | a repeat commits no upload, so it is swept; a seal waits for those in flight; children take an ended ledger, which no longer changes |
-| lazy publishing | reading, seeds | a waiting merge is in the ledger, in scans, and in a drop's garbage |
+| lazy publishing | reading, seeds | apart from the look-up above, a waiting merge is in the ledger, in scans, and in a drop's garbage |
 | history segments | reading | they go through the trash with the version that lets go of them |
 | added buckets | reading | a key in an unknown bucket fails as `unavailable`, never as missing, and sweeps read the list of buckets first |
 | false refusals of a short log | reading, seeds | only applied positions are evidence, and a refusal needs a replay begun after the evidence, with no newer snapshot |
@@ -63,9 +70,26 @@ Bindings still count against no budget, but a connection's take under 2 MB.
 
 The upgrade from format 1, and files listed under no partition, were read and not run here.
 
+## Seeds and mutations
+
+| commit | seeds | result |
+| --- | --- | --- |
+| before any of these changes | 20,000 | none failed |
+| before the look-up's fix | 60,000 | 3774133 and 4794695 failed. Each passes with that fix alone |
+| the same, changed to draw 7, 9 or 15 nodes | 6,000 | none failed |
+| `1f485405` | 5,000,001 to 5,100,000 | 5019490 failed, as below |
+| `4ae700bd`, which gives large passes a head start | 10,000 | none failed |
+
+In seed 5019490 a client was killed with 20 opens still on their way. They arrived 5.7 s later, each for the first time,
+and one fenced the closing check's writer, which had just opened that stream. No node can tell such an open from a new writer, and
+the writer was told `stream_fenced`. The check assumes that nothing of a dead client is still under way. It has not been changed.
+
+At `cdb40ea1`, with the shorter refusals, each of the 27 mutations was noticed, and a patch that changes nothing was noticed by no test. Four are noticed by
+one test only: `R02-log-large-batches-as-they-land`, `R04-build-on-any-claim`, `R08-commit-any-range` and `R10-accept-any-receipt`.
+
 ## Left as it is
 
 - A WebSocket that breaks the framing rules is closed without a close frame, and text messages are ignored.
 - A client that is granted bytes, never sends them and keeps pinging holds them. Its table's share bounds that.
 - Of replies, only large descriptions count against the budget while they leave.
-- Seeds draw at most four nodes, so they miss what only larger clusters do, such as telling routes late.
+- Seeds draw at most four nodes, so the usual runs miss what only larger clusters do, such as telling routes late.
