@@ -50,7 +50,8 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | --- | --- | --- |
 | [one-scheduler](one-scheduler.md) | What goes first? | |
 | [reading-after-a-burst](reading-after-a-burst.md) | What does it cost when every job then reads? | |
-| [cold-jvm](cold-jvm.md) | What does uncompiled code cost? | |
+| [first-burst](first-burst.md) | Why is a first burst slow, and what still keeps it over 1 s? | |
+| [cold-jvm](cold-jvm.md) | What does uncompiled code cost? | in part, by first-burst |
 | [node-threads](node-threads.md) | How do appends stay quick while passes take every core? | in part, by one-scheduler |
 | [burst-overheads](burst-overheads.md) | What did a burst spend besides merging? | in part, by one-connection and store-connections |
 | [queue-order](queue-order.md) | Which table goes first? | by one-scheduler |

@@ -1,3 +1,5 @@
+Superseded in part by [the first burst](first-burst.md): a node now warms up.
+
 # A burst on a cold JVM
 
 ## The problem
