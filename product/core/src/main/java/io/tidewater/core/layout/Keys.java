@@ -92,10 +92,6 @@ public final class Keys {
         return numberAt(key, key.lastIndexOf('/') + 1);
     }
 
-    public static long uploadNumber(String uploadsOfEpoch, String key) {
-        return numberAt(key, uploadsOfEpoch.length());
-    }
-
     private static long numberAt(String key, int start) {
         int dash = key.indexOf('-', start);
         try {
