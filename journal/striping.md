@@ -1,4 +1,4 @@
-Superseded by [table-folders.md](table-folders.md), for tables' files.
+Superseded in part by [table folders](table-folders.md), for tables' files.
 
 # Striping over buckets
 

@@ -15,6 +15,7 @@ from urllib.parse import urlsplit
 
 from history_check.cluster import STORE, Cluster
 from history_check.load.client import Client
+from history_check.load.wire import Wire
 
 QUICK = [
     "freeze",
@@ -83,7 +84,8 @@ class Faults:
             self._tell_store("GET", "stats")
         except OSError:
             return False
-        wire = self._client.wire
+        # On new connections: the load's idle ones may be to a process that has ended.
+        wire = Wire(self._cluster.urls, self._cluster.token, self._cluster.ca_file)
         return not any(wire.send(node, route, None, lambda _: {}) for node in wire.nodes)
 
     def _tell_store(self, verb: str, route: str) -> None:

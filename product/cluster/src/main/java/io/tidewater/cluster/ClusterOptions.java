@@ -3,6 +3,7 @@ package io.tidewater.cluster;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -58,77 +59,74 @@ public record ClusterOptions(
     }
 
     public ClusterOptions withNodes(int count) {
-        return new ClusterOptions(
-                dir,
-                count,
-                port,
-                blobProfile,
-                nodeSettings,
-                nodeCores,
-                blobCores,
-                nodeJvmFlags,
-                tls,
-                buckets,
-                nodeBuild);
+        return with(copy -> copy.nodes = count);
     }
 
     public ClusterOptions withPort(int first) {
-        return new ClusterOptions(
-                dir,
-                nodes,
-                first,
-                blobProfile,
-                nodeSettings,
-                nodeCores,
-                blobCores,
-                nodeJvmFlags,
-                tls,
-                buckets,
-                nodeBuild);
+        return with(copy -> copy.port = first);
     }
 
     public ClusterOptions withBlobProfile(String profile) {
-        return new ClusterOptions(
-                dir, nodes, port, profile, nodeSettings, nodeCores, blobCores, nodeJvmFlags, tls, buckets, nodeBuild);
+        return with(copy -> copy.blobProfile = profile);
     }
 
     public ClusterOptions withNodeSettings(Map<String, String> settings) {
-        return new ClusterOptions(
-                dir, nodes, port, blobProfile, settings, nodeCores, blobCores, nodeJvmFlags, tls, buckets, nodeBuild);
+        return with(copy -> copy.nodeSettings = settings);
     }
 
     public ClusterOptions withCores(int eachNode, int blob) {
-        return new ClusterOptions(
-                dir, nodes, port, blobProfile, nodeSettings, eachNode, blob, nodeJvmFlags, tls, buckets, nodeBuild);
+        return with(copy -> {
+            copy.nodeCores = eachNode;
+            copy.blobCores = blob;
+        });
     }
 
     public ClusterOptions withNodeJvmFlags(List<String> flags) {
-        return new ClusterOptions(
-                dir, nodes, port, blobProfile, nodeSettings, nodeCores, blobCores, flags, tls, buckets, nodeBuild);
+        return with(copy -> copy.nodeJvmFlags = flags);
     }
 
     public ClusterOptions withTls(boolean on) {
-        return new ClusterOptions(
-                dir,
-                nodes,
-                port,
-                blobProfile,
-                nodeSettings,
-                nodeCores,
-                blobCores,
-                nodeJvmFlags,
-                on,
-                buckets,
-                nodeBuild);
+        return with(copy -> copy.tls = on);
     }
 
     public ClusterOptions withBuckets(int count) {
-        return new ClusterOptions(
-                dir, nodes, port, blobProfile, nodeSettings, nodeCores, blobCores, nodeJvmFlags, tls, count, nodeBuild);
+        return with(copy -> copy.buckets = count);
     }
 
     public ClusterOptions withNodeBuild(@Nullable Path root) {
+        return with(copy -> copy.nodeBuild = root);
+    }
+
+    private ClusterOptions with(Consumer<Copy> change) {
+        var copy = new Copy();
+        change.accept(copy);
         return new ClusterOptions(
-                dir, nodes, port, blobProfile, nodeSettings, nodeCores, blobCores, nodeJvmFlags, tls, buckets, root);
+                dir,
+                copy.nodes,
+                copy.port,
+                copy.blobProfile,
+                copy.nodeSettings,
+                copy.nodeCores,
+                copy.blobCores,
+                copy.nodeJvmFlags,
+                copy.tls,
+                copy.buckets,
+                copy.nodeBuild);
+    }
+
+    /** These options while one of them is being changed. */
+    private final class Copy {
+        int nodes = nodes();
+        int port = port();
+        String blobProfile = blobProfile();
+        Map<String, String> nodeSettings = nodeSettings();
+        int nodeCores = nodeCores();
+        int blobCores = blobCores();
+        List<String> nodeJvmFlags = nodeJvmFlags();
+        boolean tls = tls();
+        int buckets = buckets();
+
+        @Nullable
+        Path nodeBuild = nodeBuild();
     }
 }

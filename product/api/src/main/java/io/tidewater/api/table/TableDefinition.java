@@ -1,6 +1,7 @@
 package io.tidewater.api.table;
 
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.SchemaHistory;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -10,8 +11,10 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id a UUID that is never reused
  * @param schemas every schema that the table has had; a schema's id is its index, and the last is current
- * @param partitionBy Iceberg transforms such as {@code day(at)}; empty when unpartitioned
+ * @param partitionBy Iceberg transforms such as {@code day(at)}, in the first schema's names; empty when unpartitioned
  * @param folderSalt moves the table's folder, if its bucket was failing when the table was created
+ * @param autoColumns whether it gains the columns that writers bring; only its home keeps this up to date
+ * @param autoColumnsVersion how often that has been set, so that a late copy of one setting cannot undo the next
  */
 public record TableDefinition(
         TableName name,
@@ -19,14 +22,16 @@ public record TableDefinition(
         int tablets,
         List<Schema> schemas,
         List<String> partitionBy,
-        @Nullable Integer folderSalt) {
+        @Nullable Integer folderSalt,
+        boolean autoColumns,
+        int autoColumnsVersion) {
     public TableDefinition {
         schemas = List.copyOf(schemas);
         partitionBy = List.copyOf(partitionBy);
     }
 
     public TableDefinition(TableName name, String id, int tablets, List<Schema> schemas, List<String> partitionBy) {
-        this(name, id, tablets, schemas, partitionBy, null);
+        this(name, id, tablets, schemas, partitionBy, null, false, 0);
     }
 
     public int schemaId() {
@@ -44,10 +49,18 @@ public record TableDefinition(
     }
 
     public TableDefinition withSchemas(List<Schema> others) {
-        return new TableDefinition(name, id, tablets, others, partitionBy, folderSalt);
+        return new TableDefinition(name, id, tablets, others, partitionBy, folderSalt, autoColumns, autoColumnsVersion);
     }
 
     public TableDefinition withFolderSalt(int salt) {
-        return new TableDefinition(name, id, tablets, schemas, partitionBy, salt);
+        return new TableDefinition(name, id, tablets, schemas, partitionBy, salt, autoColumns, autoColumnsVersion);
+    }
+
+    public TableDefinition withAutoColumns(boolean on) {
+        return new TableDefinition(name, id, tablets, schemas, partitionBy, folderSalt, on, autoColumnsVersion + 1);
+    }
+
+    public SchemaHistory history() {
+        return new SchemaHistory(schemas);
     }
 }

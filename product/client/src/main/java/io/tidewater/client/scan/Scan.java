@@ -1,5 +1,6 @@
 package io.tidewater.client.scan;
 
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
@@ -113,7 +114,12 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
         Response before = response;
         before.download.close();
         if (part == Part.BASE) {
-            response = begin("?resume=" + before.download.header(ScanStream.RESUME_HEADER) + "&skip=" + baseRows);
+            try {
+                response = begin("?resume=" + before.download.header(ScanStream.RESUME_HEADER) + "&skip=" + baseRows);
+            } catch (TidewaterException refused) {
+                // Its version has expired, which does not mean that the table has gone.
+                throw refused.code() == ErrorCode.NO_SUCH_TABLE ? broken : refused;
+            }
         } else {
             held.clear();
             heldBytes = 0;

@@ -109,14 +109,19 @@ public final class Tenure {
                 .thenCompose(outcome -> outcome);
     }
 
-    /** Calls another shard, through any changes of its owner. */
+    /** Calls another shard, through any changes of its owner. Cancelling the future abandons the call. */
     public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
         if (log.isClosed()) {
             return CompletableFuture.failedFuture(log.moved());
         }
         CompletableFuture<R> reply = caller.call(call);
         calls.add(reply);
-        return resume(reply).whenComplete((_, _) -> calls.remove(reply));
+        CompletableFuture<R> outcome = resume(reply);
+        outcome.whenComplete((_, _) -> {
+            calls.remove(reply);
+            reply.cancel(false);
+        });
+        return outcome;
     }
 
     public Due dueNow(TableName table) {

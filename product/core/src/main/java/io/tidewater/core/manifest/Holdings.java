@@ -42,6 +42,11 @@ public final class Holdings {
         return loggedBytes;
     }
 
+    /** The memory that the logged rows keep from being collected. */
+    public long memoryBytes() {
+        return loggedBytes + slabs.deadBytes();
+    }
+
     /** The packs in use, in the order in which they were written. */
     public List<Pack> packs() {
         return packs.values().stream().map(use -> use.pack).toList();
@@ -95,7 +100,11 @@ public final class Holdings {
     }
 
     ByteBuffer keep(byte[] batch) {
-        return slabs.keep(batch, loggedBytes);
+        return slabs.keep(batch, memoryBytes());
+    }
+
+    void free(ByteBuffer batch) {
+        slabs.free(batch);
     }
 
     private Use useOf(String key) {

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -109,6 +110,11 @@ public final class Manifest {
 
     /** Applies the next object, and gives each record's outcome. */
     public List<Reply> apply(LogObject object) {
+        return apply(object, _ -> null);
+    }
+
+    /** The same, with fewer look-ups: {@code found} may give what {@link #find} once gave for the record at an index. */
+    public List<Reply> apply(LogObject object, IntFunction<@Nullable Tablet> found) {
         if (!isContinuedBy(object)) {
             throw new IllegalStateException("shard " + shard + " at position " + position + ", epoch " + epoch
                     + " cannot apply position " + object.position() + ", epoch " + object.epoch());
@@ -119,15 +125,15 @@ public final class Manifest {
 
         var outcomes = new ArrayList<Reply>(object.records().size());
         for (LogRecord record : object.records()) {
-            outcomes.add(apply(record));
+            outcomes.add(applyOne(record, found.apply(outcomes.size())));
         }
         return outcomes;
     }
 
-    private Reply apply(LogRecord record) {
+    private Reply applyOne(LogRecord record, @Nullable Tablet found) {
         switch (record) {
             case LogRecord.OfTablet ofTablet -> {
-                Tablet tablet = find(ofTablet.tablet());
+                Tablet tablet = found != null && !found.isDropped() ? found : find(ofTablet.tablet());
                 if (tablet == null) {
                     return noSuchTable(ofTablet.tablet());
                 }
@@ -154,23 +160,8 @@ public final class Manifest {
 
     private Reply apply(LogRecord.OfTablet record, Tablet tablet) {
         switch (record) {
-            case LogRecord.Append append -> {
-                return append(
-                        append,
-                        tablet,
-                        () -> tablet.generations()
-                                .add(
-                                        new Generation.LoggedRows(
-                                                position, append.schemaId(), holdings.keep(append.batch())),
-                                        append.rows(),
-                                        writtenAtMillis));
-            }
-            case LogRecord.Uploaded uploaded -> {
-                return append(uploaded.append(), tablet, () -> {
-                    ledger.commit(uploaded.upload());
-                    holdings.add(new Holdings.Pack(uploaded.key(), uploaded.sizeBytes()));
-                    tablet.generations().add(uploaded, writtenAtMillis);
-                });
+            case LogRecord.Batch batch -> {
+                return append(batch, tablet);
             }
             case LogRecord.Open open -> {
                 int proper =
@@ -187,12 +178,13 @@ public final class Manifest {
             }
             case LogRecord.Seal _ -> {
                 tablet.generations().seal();
-                return new Reply.Sealed(
-                        tablet.definition().id(),
-                        tablet.definition().tablets(),
-                        tablet.generations().sealedThrough(),
-                        null);
+                return sealed(tablet);
             }
+            case LogRecord.Cut _ -> {
+                tablet.generations().cut();
+                return sealed(tablet);
+            }
+            case LogRecord.Retain retain -> tablet.retain(retain.keeping());
             case LogRecord.Merged merged -> {
                 if (!tablet.generations().merge(merged.merge())) {
                     return outOfTurn("a merge", tablet);
@@ -208,12 +200,18 @@ public final class Manifest {
             }
             case LogRecord.Retired retired -> tablet.generations().retire(retired.through());
             case LogRecord.Installed installed -> tablet.markInstalled(installed.schemas());
+            case LogRecord.AutoColumns auto -> tablet.setAutoColumns(auto);
             case LogRecord.Drop _ -> tablet.drop();
         }
         return DONE;
     }
 
-    private Reply append(LogRecord.Append append, Tablet tablet, Runnable addRows) {
+    private Reply append(LogRecord.Batch batch, Tablet tablet) {
+        LogRecord.Append append = batch.append();
+        Reply.Failure outdated = tablet.refusalOf(append);
+        if (outdated != null) {
+            return outdated;
+        }
         switch (tablet.streams().append(append, rationBytes())) {
             case Streams.Refused refused -> {
                 return refused.failure();
@@ -221,11 +219,27 @@ public final class Manifest {
             case Streams.Duplicate _ -> {}
             case Streams.Fresh _ -> {
                 if (append.rows() > 0) {
-                    addRows.run();
+                    tablet.writtenAt(writtenAtMillis);
+                    addRows(batch, tablet.generations());
                 }
             }
         }
         return new Reply.Appended(append.offset() + append.rows());
+    }
+
+    private void addRows(LogRecord.Batch batch, Generations generations) {
+        switch (batch) {
+            case LogRecord.Append append ->
+                generations.add(
+                        new Generation.LoggedRows(position, append.schemaId(), holdings.keep(append.batch())),
+                        append.rows(),
+                        writtenAtMillis);
+            case LogRecord.Uploaded uploaded -> {
+                ledger.commit(uploaded.upload());
+                holdings.add(new Holdings.Pack(uploaded.key(), uploaded.sizeBytes()));
+                generations.add(uploaded, writtenAtMillis);
+            }
+        }
     }
 
     private Reply create(LogRecord.Create create) {
@@ -337,6 +351,14 @@ public final class Manifest {
         tablet.shareSchemas(schemas);
         streamBytes += tablet.streams().sizeBytes();
         tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);
+    }
+
+    private static Reply sealed(Tablet tablet) {
+        return new Reply.Sealed(
+                tablet.definition().id(),
+                tablet.definition().tablets(),
+                tablet.generations().sealedThrough(),
+                null);
     }
 
     private static Reply outOfTurn(String what, Tablet tablet) {

@@ -59,9 +59,12 @@ public record Snapshot(
         return split && claim != null;
     }
 
-    /** A child's first state. Positions and epochs carry on, and the lower child takes over what is left to delete. Both take the ledger, since each must look for orphans in its own tables' folders. */
+    /**
+     * A child's first state. Positions and epochs carry on, and the lower child takes over what is left to delete. Both
+     * take the ledger, since each must look for orphans in its own tables' folders.
+     */
     public Snapshot childState(ShardId child) {
-        boolean heir = child.start() == shard.start();
+        boolean lower = child.start() == shard.start();
         List<SavedTablet> own = tablets.stream()
                 .filter(tablet -> child.contains(HashSpace.positionOf(tablet.table(), tablet.index())))
                 .toList();
@@ -76,10 +79,10 @@ public record Snapshot(
                 ration,
                 List.of(),
                 tombstones,
-                heir ? estates : List.of(),
+                lower ? estates : List.of(),
                 uploads,
-                heir ? garbagePacks : List.of(),
-                heir ? garbageFiles : List.of(),
+                lower ? garbagePacks : List.of(),
+                lower ? garbageFiles : List.of(),
                 packs,
                 schemas,
                 own);

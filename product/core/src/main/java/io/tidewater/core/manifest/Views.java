@@ -1,5 +1,6 @@
 package io.tidewater.core.manifest;
 
+import io.tidewater.api.checkpoint.Position;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
@@ -31,7 +32,8 @@ public final class Views {
                 store.locationOf(base.metadataKey()),
                 base.snapshotId(),
                 manifest.writtenAtMillis() + retention.toMillis(),
-                home.home().published());
+                home.home().published(),
+                Position.of(home.definition().id(), base));
     }
 
     public Reply.Table table(Tablet home) {
@@ -58,6 +60,7 @@ public final class Views {
                 List.copyOf(rows.merges()),
                 generations,
                 rows.open(),
+                tablet.lastWriteMillis(),
                 tablet.isHome() ? table(tablet) : null,
                 progress);
     }

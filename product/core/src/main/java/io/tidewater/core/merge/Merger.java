@@ -57,7 +57,7 @@ public final class Merger {
      * and its merge will follow the seal in the log, so the pass need not wait for that write.
      */
     public void triggerAheadOfSeal(Tablet tablet) {
-        publisher.checkpointBegins(tablet);
+        publisher.checkpointBegins(tablet, latestStart(tablet));
         if (tablet.generations().openBytes() > 0) {
             queue(tablet, tablet.generations().open(), Duration.ZERO);
         }
@@ -89,7 +89,7 @@ public final class Merger {
         String slowedBy = tenure.env().store().isThrottling() ? "the store is throttling this node's requests" : null;
         return work == null
                 ? new Progress(Progress.State.COMMITTING, 0, slowedBy, null)
-                : new Progress(work.state, pool.placeOf(work), slowedBy, null);
+                : new Progress(work.stage.shown(), pool.placeOf(work), slowedBy, null);
     }
 
     /** Whether all that is sealed is merged, and waits only because nobody has asked for it. */
@@ -141,9 +141,8 @@ public final class Merger {
     /** A tablet's place in the pool, from when it is queued until it has no sealed generation left. */
     private final class Work implements WorkerPool.Job {
         final Tablet tablet;
-        Progress.State state = Progress.State.QUEUED;
+        Stage stage = new Stage.Between();
         long triggeredThrough;
-        boolean basePrefetched;
         int failures;
 
         @Nullable
@@ -154,8 +153,6 @@ public final class Merger {
 
         /** Of the last trigger, which the pass under way may have begun too early to serve. */
         Due latestDue;
-
-        WorkerPool.@Nullable Worker worker;
 
         Work(Tablet tablet, Due due) {
             this.tablet = tablet;
@@ -173,21 +170,32 @@ public final class Merger {
             triggeredThrough = through;
             latestDue = latestStart(tablet);
             due = latestDue.isBefore(due) ? latestDue : due;
-            if (promoted && state == Progress.State.QUEUED) {
-                prefetch();
-                pool.enqueue(this, due);
-            } else if (worker != null) {
-                worker.hasten(due);
+            switch (stage) {
+                case Stage.Queued _
+                when promoted -> {
+                    prefetch();
+                    pool.enqueue(this, due);
+                }
+                case Stage.Encoding(var worker) -> worker.hasten(due);
+                case Stage.Committing(var worker) -> worker.hasten(due);
+                case Stage.Between _, Stage.Queued _, Stage.Ended _ -> {}
             }
         }
 
-        void enqueue() {
-            if (!isPassable(tablet, triggeredThrough)) {
+        /** Goes on to a stage that leads to a pass, unless none is wanted any more, and says whether it did. */
+        private boolean goOnTo(Stage next) {
+            boolean wanted = isPassable(tablet, triggeredThrough);
+            stage = stage.then(wanted ? next : new Stage.Ended());
+            if (!wanted) {
                 works.remove(tablet);
+            }
+            return wanted;
+        }
+
+        void enqueue() {
+            if (!goOnTo(new Stage.Queued())) {
                 return;
             }
-            state = Progress.State.QUEUED;
-            basePrefetched = false;
             if (isTriggered()) {
                 prefetch();
             }
@@ -199,19 +207,18 @@ public final class Merger {
         public long bytes() {
             Generations rows = tablet.generations();
             return Math.min(
-                    tenure.settings().passBytes(),
+                    Pass.mostBytes(tenure.settings()),
                     rows.unmergedBytes() - (triggeredThrough == rows.open() ? 0 : rows.openBytes()));
         }
 
         @Override
         public CompletableFuture<?> run(WorkerPool.Worker worker) {
-            if (!isPassable(tablet, triggeredThrough)) {
-                works.remove(tablet);
+            if (!goOnTo(new Stage.Encoding(worker))) {
                 return Futures.done();
             }
-            state = Progress.State.RUNNING;
-            this.worker = worker;
-            prefetchBase();
+            if (!isTriggered()) {
+                prefetchBase();
+            }
             return new Pass(
                             tenure,
                             reader,
@@ -219,7 +226,7 @@ public final class Merger {
                             tablet,
                             Math.max(triggeredThrough, tablet.generations().sealedThrough()))
                     .run(worker, () -> {
-                        state = Progress.State.COMMITTING;
+                        stage = stage.then(new Stage.Committing(worker));
                         worker.encoded();
                     })
                     .whenComplete((_, failure) -> ended(failure));
@@ -231,14 +238,13 @@ public final class Merger {
         }
 
         private void prefetchBase() {
-            if (tablet.isHome() && !basePrefetched) {
-                basePrefetched = true;
+            if (tablet.isHome()) {
                 tenure.env().lake().prefetch(tablet.home().base());
             }
         }
 
         private void ended(@Nullable Throwable failure) {
-            worker = null;
+            stage = stage.then(new Stage.Between());
             due = failure == null && isTriggered()
                     ? latestDue
                     : tenure.dueNow(tablet.ref().table()).plus(slackOf(tablet));
@@ -249,7 +255,6 @@ public final class Merger {
                 enqueue();
                 return;
             }
-            state = Progress.State.FAILING;
             cause = tenure.report("a pass over " + tablet, failure);
             tenure.counters().increment(Counters.Count.PASSES_FAILED);
             // The cause may be that a successor has deleted what this node still believes in (rule R6).

@@ -26,10 +26,10 @@ public final class Patrol {
     private final Set<Tablet> sealing = new HashSet<>();
     private long oldestUnmergedAtMillis = Long.MAX_VALUE;
 
-    public Patrol(Tenure tenure, WorkerPool pool, Merger merger, Publisher publisher) {
+    public Patrol(Tenure tenure, Merger merger, Maintainer maintainer) {
         this.tenure = tenure;
         this.merger = merger;
-        this.maintainer = new Maintainer(tenure, pool, publisher);
+        this.maintainer = maintainer;
         tenure.repeat(
                 Collections.min(List.of(LONGEST_INTERVAL, tenure.settings().mergeAge())), this::walk);
     }

@@ -12,8 +12,10 @@ import java.util.Map;
  * What a metadata file says of one {@link Segment}, which is enough to plan expiry without reading it.
  *
  * @param replacedAtMillis when its first snapshot stopped being current
+ * @param firstSequence that snapshot's number, which cannot be counted back to since an accepted loss leaves a gap; 0 if
+ *     format 1 wrote it, and so before any purge
  */
-record SegmentRef(String key, int snapshots, long replacedAtMillis) {
+record SegmentRef(String key, int snapshots, long replacedAtMillis, long firstSequence) {
     private static final String PROPERTY = "tidewater.history";
 
     /** Oldest first. */
@@ -23,7 +25,11 @@ record SegmentRef(String key, int snapshots, long replacedAtMillis) {
                 ? List.of()
                 : Arrays.stream(listed.split(",", -1))
                         .map(entry -> entry.split(":", -1))
-                        .map(parts -> new SegmentRef(parts[0], Integer.parseInt(parts[1]), Long.parseLong(parts[2])))
+                        .map(parts -> new SegmentRef(
+                                parts[0],
+                                Integer.parseInt(parts[1]),
+                                Long.parseLong(parts[2]),
+                                parts.length > 3 ? Long.parseLong(parts[3]) : 0))
                         .toList();
     }
 
@@ -35,7 +41,8 @@ record SegmentRef(String key, int snapshots, long replacedAtMillis) {
             properties.put(
                     PROPERTY,
                     segments.stream()
-                            .map(segment -> segment.key + ":" + segment.snapshots + ":" + segment.replacedAtMillis)
+                            .map(segment -> segment.key + ":" + segment.snapshots + ":" + segment.replacedAtMillis + ":"
+                                    + segment.firstSequence)
                             .collect(joining(",")));
         }
         return properties;

@@ -26,7 +26,8 @@ public interface Gate {
             }
             return tokens.grantOf(header.substring(scheme.length()).strip())
                     .orElseThrow(() ->
-                            new TidewaterException(ErrorCode.UNAUTHENTICATED, "this node does not know the token"));
+                            new TidewaterException(ErrorCode.UNAUTHENTICATED, "this node does not know the token"))
+                    .sentFrom(request.remoteAddress());
         };
     }
 
@@ -51,7 +52,7 @@ public interface Gate {
                 throw new TidewaterException(
                         ErrorCode.FORBIDDEN, "a node without tokens takes no requests from other sites' pages");
             }
-            return Grant.EVERYTHING;
+            return Grant.EVERYTHING.sentFrom(request.remoteAddress());
         };
     }
 

@@ -40,7 +40,9 @@ class ServerSettingsTest {
         assertThat(settings.protocol())
                 .isEqualTo(Settings.builder()
                         .workers(30)
-                        .memoryBytes(Runtime.getRuntime().maxMemory() / 5)
+                        .memoryBytes(
+                                Sizing.of("row-memory", Runtime.getRuntime().maxMemory(), file::getParent)
+                                        .orElseThrow())
                         .shards(20)
                         .mergeAge(Duration.ofSeconds(90))
                         .build());

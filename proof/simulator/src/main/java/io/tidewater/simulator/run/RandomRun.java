@@ -24,6 +24,7 @@ public final class RandomRun {
      */
     public record Result(
             long seed,
+            @Nullable Integer nodes,
             long steps,
             Duration simulated,
             long digest,
@@ -31,29 +32,34 @@ public final class RandomRun {
             @Nullable Throwable failure) {
         public String describeFailure() {
             return "seed " + seed + " failed: " + (failure == null ? "" : failure.getMessage())
-                    + "\n  replay: scripts/simulate --seed " + seed + " --trace";
+                    + "\n  replay: scripts/simulate --seed " + seed + (nodes == null ? "" : " --nodes " + nodes)
+                    + " --trace";
         }
     }
 
-    public static Result run(long seed, @Nullable Consumer<String> trace) {
+    /** Runs one seed. If {@code nodes} is given, it replaces the number that the seed draws. */
+    public static Result run(long seed, @Nullable Integer nodes, @Nullable Consumer<String> trace) {
         var world = new World(seed, trace);
         Throwable failure = null;
         try {
-            live(world);
+            live(world, nodes);
         } catch (AssertionError | RuntimeException thrown) {
             failure = thrown;
         }
-        return new Result(seed, world.steps(), world.lived(), world.digest(), world.coverage(), failure);
+        return new Result(seed, nodes, world.steps(), world.lived(), world.digest(), world.coverage(), failure);
     }
 
-    private static void live(World world) {
+    private static void live(World world, @Nullable Integer nodes) {
         Dice dice = world.dice();
         var cluster = new Cluster(world, drawSettings(dice));
         world.note(() -> cluster.settings().toString());
         if (dice.chance(0.3)) {
             cluster.setBudget(dice.pick(List.of(100, 2_000)), dice.pick(List.of(0, 100)));
         }
-        for (int machines = dice.pick(List.of(1, 2, 2, 3, 3, 3, 4)); machines > 0; machines--) {
+        if (dice.chance(0.2)) {
+            cluster.crowd();
+        }
+        for (int machines = nodes != null ? nodes : dice.pick(List.of(1, 2, 2, 3, 3, 3, 4)); machines > 0; machines--) {
             cluster.addMachine();
         }
         var workload = new Workload(cluster);
@@ -75,6 +81,7 @@ public final class RandomRun {
         ending.awaitUnattendedWork();
         ending.useEveryTable();
         ending.awaitCleanBucket();
+        ending.awaitNoErasedRows();
         cluster.machines().forEach(Machine::kill);
     }
 
