@@ -1,5 +1,4 @@
 import io.tidewater.client.Tidewater;
-import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
 
@@ -9,11 +8,7 @@ public class Ingest {
 
     public static void main(String[] arguments) {
         String table = arguments[0];
-        String authority = System.getenv("TIDEWATER_CA_FILE");
-        var settings = Tidewater.builder(System.getenv("TIDEWATER_URL"))
-                .token(System.getenv("TIDEWATER_TOKEN"))
-                .caFile(authority == null ? null : Path.of(authority));
-        try (var tidewater = settings.build()) {
+        try (var tidewater = Tidewater.connect(System.getenv("TIDEWATER_URL"))) {
             try (var stream = tidewater.stream(table, "clicks-1")) {
                 int first = stream.cursor() == null ? 0 : Integer.parseInt(stream.cursor());
                 for (int page = first; page < PAGES; page++) {

@@ -26,8 +26,6 @@ def start_spark() -> SparkSession:
         "spark.sql.catalog.fresh.warehouse": "fresh",
         "spark.sql.catalog.fresh.cache-enabled": "false",
     }
-    if token := os.environ.get("TIDEWATER_TOKEN"):
-        settings |= {f"spark.sql.catalog.{name}.token": token for name in ("tidewater", "fresh")}
     return SparkSession.builder.config(map=dict(settings)).getOrCreate()
 
 

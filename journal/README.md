@@ -19,10 +19,7 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 
 | entry | question | superseded |
 | --- | --- | --- |
-| [one-connection](one-connection.md) | Why one WebSocket, with credits and a reply for each call? | in part, by append-path |
-| [append-path](append-path.md) | What does an append cost from the socket to the log, and what is the floor? | |
-| [backlogs](backlogs.md) | How does a cluster that is behind catch up? | |
-| [schema-drift](schema-drift.md) | How do columns change under open writers, and why can a table not be renamed? | |
+| [one-connection](one-connection.md) | Why one WebSocket, with credits and a reply for each call? | |
 | [value-rules](value-rules.md) | How does Python follow the value rules without a copy? | |
 | [request-limits](request-limits.md) | What does a node refuse, and where? | in part, by one-connection |
 | [overload](overload.md) | Why did a node that fell behind stay behind? | in part, by one-connection and one-scheduler |
@@ -34,16 +31,13 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | entry | question | superseded |
 | --- | --- | --- |
 | [row-encoding](row-encoding.md) | Why a native row encoding? | |
-| [encoding-once](encoding-once.md) | When is a row encoded? | in part, by cost-of-a-row |
-| [cost-of-a-row](cost-of-a-row.md) | What is the floor of packs, passes and the log, and why did a backfill fall behind? | |
+| [encoding-once](encoding-once.md) | When is a row encoded? | |
 | [parquet-writer](parquet-writer.md) | Why our own Parquet writer? | |
 | [iceberg-commits](iceberg-commits.md) | Why are commits built in memory? | |
 | [fewer-puts](fewer-puts.md) | Can a commit take under four PUTs? | |
 | [lazy-publishing](lazy-publishing.md) | Why do background merges share a version? | |
 | [history-by-time](history-by-time.md) | How are hours of snapshots kept cheaply? | |
-| [rows-since-a-receipt](rows-since-a-receipt.md) | How are the new rows found after compaction? | |
 | [table-maintenance](table-maintenance.md) | When are files compacted? | in part, by history-by-time |
-| [removing-rows](removing-rows.md) | How are rows deleted and expired? | |
 | [stock-readers](stock-readers.md) | What makes Spark, Polars or PyIceberg miss rows? | |
 | [scans-that-wait](scans-that-wait.md) | How do scans share threads and memory? | |
 | [large-scans](large-scans.md) | Is a scan as quick as Iceberg's reader? | in part, by scans-that-wait |
@@ -55,11 +49,8 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | entry | question | superseded |
 | --- | --- | --- |
 | [one-scheduler](one-scheduler.md) | What goes first? | |
-| [a-one-second-burst](a-one-second-burst.md) | What is a burst's floor, and what did each change gain? | |
-| [cheaper-handshakes](cheaper-handshakes.md) | How is an RSA handshake made cheaper? | |
-| [sealing-from-the-home](sealing-from-the-home.md) | Why does one call seal all of a table's tablets? | |
-| [reading-after-a-burst](reading-after-a-burst.md) | What does it cost when every job then reads? | in part, by a-one-second-burst |
-| [first-burst](first-burst.md) | Why is a first burst slow? | in part, by a-one-second-burst |
+| [reading-after-a-burst](reading-after-a-burst.md) | What does it cost when every job then reads? | |
+| [first-burst](first-burst.md) | Why is a first burst slow, and what still keeps it over 1 s? | |
 | [cold-jvm](cold-jvm.md) | What does uncompiled code cost? | in part, by first-burst |
 | [node-threads](node-threads.md) | How do appends stay quick while passes take every core? | in part, by one-scheduler |
 | [burst-overheads](burst-overheads.md) | What did a burst spend besides merging? | in part, by one-connection and store-connections |
@@ -80,14 +71,11 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 
 | entry | question | superseded |
 | --- | --- | --- |
-| [offered-load](offered-load.md) | When does a shard move, and who watches whom? | in part, by resting-placement and thirty-nodes-under-load |
-| [resting-placement](resting-placement.md) | How do shards stop moving under a steady load? | |
-| [thirty-nodes-under-load](thirty-nodes-under-load.md) | What do thirty nodes carry, and why is their tail long? | |
-| [thirty-nodes-by-default](thirty-nodes-by-default.md) | Why did thirty nodes with default settings fall behind? | by thirty-nodes-under-load and resting-placement |
+| [offered-load](offered-load.md) | When does a shard move, and who watches whom? | |
+| [thirty-nodes-by-default](thirty-nodes-by-default.md) | Why did thirty nodes with default settings fall behind? | |
 | [following-the-log](following-the-log.md) | How is a takeover kept short? | |
 | [cold-restart](cold-restart.md) | Why did restarting every node take minutes? | in part, by recovering |
-| [recovering](recovering.md) | What kept a recovery from ending? | in part, by what-a-fault-adds and backlogs |
-| [what-a-fault-adds](what-a-fault-adds.md) | What does a kill or a pause add to a wait? | |
+| [recovering](recovering.md) | What kept a recovery from ending? | |
 | [shards-per-node](shards-per-node.md) | How many logs should a node have? | |
 | [splits](splits.md) | How does a shard split under load? | |
 | [cold-takeover](cold-takeover.md) | Where does a new owner get its rows? | in part, by following-the-log |
@@ -109,12 +97,10 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | entry | question | superseded |
 | --- | --- | --- |
 | [second-review](second-review.md) | What goes wrong where the rebuilt parts meet? | |
-| [third-review](third-review.md) | Do deletes, positions and relayed appends lose rows, leak or hang? | |
 | [simulator](simulator.md) | Why simulate the real classes? | |
 | [history-check](history-check.md) | Do the promises hold, seen from outside? | |
 | [auditing-and-scenarios](auditing-and-scenarios.md) | Can `verify` be trusted? | |
 | [spec-review](spec-review.md) | Does the code follow the specifications? | |
-| [reading-against-the-specifications](reading-against-the-specifications.md) | Do the WebSocket framing, the signatures and deletes follow their specifications? | |
 | [soak](soak.md) | Does anything grow with time? | |
 | [bugs-found](bugs-found.md) | What have the checks found? | |
 
@@ -123,7 +109,7 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | entry | question | superseded |
 | --- | --- | --- |
 | [deployed-bench](deployed-bench.md) | What do TLS, partitions and a strict store cost? | |
-| [steady-cpu](steady-cpu.md) | Where does the CPU go between bursts? | in part, by append-path and cost-of-a-row |
+| [steady-cpu](steady-cpu.md) | Where does the CPU go between bursts? | |
 | [iceberg-peer](iceberg-peer.md) | How does buffered Iceberg compare? | |
 | [kafka-peer](kafka-peer.md) | How does Kafka with the Iceberg sink compare? | |
 | [blob-service](blob-service.md) | How does the stand-in for S3 keep up? | |
@@ -131,4 +117,4 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | [baseline](baseline.md) | What did the first working version do? | by first-release |
 | [first-release](first-release.md) | What did release 0.1.0 do? | by [Performance](../docs/performance.md) |
 | [remaining-time](remaining-time.md) | Why did that release miss some targets? | by deployed-bench |
-| [thirty-nodes](thirty-nodes.md) | What did it do on thirty machines? | by offered-load and thirty-nodes-under-load |
+| [thirty-nodes](thirty-nodes.md) | What did it do on thirty machines? | by [Scaling](../docs/scaling.md) |

@@ -1,5 +1,3 @@
-Superseded in part by [the cost of a row](cost-of-a-row.md): the log is not compressed, and compaction copies large row groups.
-
 # Encoding a row once
 
 ## The problem

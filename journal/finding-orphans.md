@@ -1,4 +1,4 @@
-Superseded in part by [table folders](table-folders.md), for where files lie and where a sweep looks. The ledger and the trash stand.
+Superseded by [table-folders.md](table-folders.md), for where files lie and where a sweep looks. The ledger and the trash stand.
 
 # Finding orphans by number
 

@@ -1,5 +1,3 @@
-Superseded in part by [towards a one-second burst](a-one-second-burst.md): the compiler, the warm-up and the figures.
-
 # The first burst
 
 ## The problem

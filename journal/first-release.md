@@ -1,5 +1,3 @@
-Superseded by [Performance](../docs/performance.md).
-
 # The first release's figures
 
 These runs are of release 0.1.0 (b4ac9bc) and the commits that led to it: plain HTTP, one bucket, tables without partitions.

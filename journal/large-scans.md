@@ -1,5 +1,3 @@
-Superseded in part by [scans that wait](scans-that-wait.md).
-
 # Large scans against Iceberg's own reader
 
 Scans no longer keep a thread or a fixed share of memory: see [scans that wait](scans-that-wait.md).

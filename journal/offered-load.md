@@ -1,5 +1,3 @@
-Superseded in part by [a placement that comes to rest](resting-placement.md), and [thirty nodes under load](thirty-nodes-under-load.md#a-hundred-times).
-
 # One rule for placement
 
 ## The problem

@@ -1,5 +1,3 @@
-Superseded in part by [the append path](append-path.md): the WebSocket codec, and how long replies wait for each other.
-
 # One connection, with a reply for each call
 
 [The connection](../docs/connection.md) says what was built. This says why, and what each part was worth.

@@ -1,5 +1,3 @@
-Superseded in part by [towards a one-second burst](a-one-second-burst.md): scans have fewer threads, and the warm-up reads.
-
 # Reading after a burst
 
 ## The problem

@@ -1,5 +1,3 @@
-Superseded in part by [what a fault adds](what-a-fault-adds.md) and [backlogs](backlogs.md).
-
 # What kept a recovery from ending
 
 [The first look](cold-restart.md) left write gaps of a minute after a 10 s outage, and checkpoints of 24 to 31 s after one death. Slow machines

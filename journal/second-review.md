@@ -82,7 +82,7 @@ The upgrade from format 1, and files listed under no partition, were read and no
 
 In seed 5019490 a client was killed with 20 opens still on their way. They arrived 5.7 s later, each for the first time,
 and one fenced the closing check's writer, which had just opened that stream. No node can tell such an open from a new writer, and
-the writer was told `stream_fenced`. The check assumes that nothing of a dead client is still under way. It has [since been changed](third-review.md#the-closing-check).
+the writer was told `stream_fenced`. The check assumes that nothing of a dead client is still under way. It has not been changed.
 
 At `cdb40ea1`, with the shorter refusals, each of the 27 mutations was noticed, and a patch that changes nothing was noticed by no test. Four are noticed by
 one test only: `R02-log-large-batches-as-they-land`, `R04-build-on-any-claim`, `R08-commit-any-range` and `R10-accept-any-receipt`.

@@ -1,5 +1,3 @@
-Superseded in part by [the append path](append-path.md): the cost of requests, and append waits. And by [the cost of a row](cost-of-a-row.md): the log's compression, and maintenance.
-
 # Where the steady CPU goes
 
 ## The problem

@@ -1,4 +1,4 @@
-Superseded in part by [table folders](table-folders.md), for tables' files.
+Superseded by [table-folders.md](table-folders.md), for tables' files.
 
 # Striping over buckets
 

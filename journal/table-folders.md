@@ -25,9 +25,7 @@ table. And a burst could use only as many buckets as the cluster had first shard
 | **A consistent hash of the table over the buckets in use** | Built. Nothing is stored, and nodes need not agree |
 
 The price is that a table which moves has files in two buckets, and ClickHouse reads only one: version 26.7 read new tables, and gave a 404 for moved ones. Copying them would cost as much as
-the tables are large, so it is done on request: `table gather` runs as a delete that matches no row and suspects every file outside the folder.
-No choice of `location` would do instead, since ClickHouse turns every path into a key of the one bucket that it was given. Gathering by default
-would copy a share of all data just when a cluster is short of capacity, and keep two copies for the seven hours of history.
+the tables are large.
 
 Logs stay in the cluster's first buckets. Moving a log would need a fence in two buckets at once, and one bucket has room for the
 logs of about 250 shards. A split's upper child now takes the next bucket, in clusters that began in format 2.

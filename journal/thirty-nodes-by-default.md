@@ -1,5 +1,3 @@
-Superseded by [thirty nodes that keep up](thirty-nodes-under-load.md) and [a placement that comes to rest](resting-placement.md).
-
 # Thirty nodes with default settings
 
 The aim was a checkpoint p99 of 2 s for `ten-times` on 30 nodes, and 3 s with three killed. **It is not shown.** Three runs all fell

@@ -1,4 +1,4 @@
-Superseded by [one rule for placement](offered-load.md) and [thirty nodes that keep up](thirty-nodes-under-load.md). These are the first release's runs.
+Superseded by [one rule for placement](offered-load.md). These are the first release's runs.
 
 # Thirty nodes on separate machines
 

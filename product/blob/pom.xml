@@ -42,6 +42,7 @@
       <groupId>io.tidewater</groupId>
       <artifactId>tidewater-store</artifactId>
       <version>${project.version}</version>
+      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -1,7 +1,5 @@
 """Real Tidewater processes, driven only through the command line."""
 
-import fcntl
-import getpass
 import json
 import os
 import random
@@ -13,7 +11,6 @@ import socket
 import ssl
 import subprocess
 import sys
-import tempfile
 import time
 import urllib.request
 from collections.abc import Callable
@@ -30,8 +27,6 @@ PATIENCE_S = 180
 
 # Below those that systems give to outgoing connections, one of which would take the port before its node binds it.
 _UNTRIED_PORTS = iter(random.sample(range(10_000, 20_000), 10_000))
-# Shared with the local cluster's Ports: a lock on byte N says that port N is spoken for.
-_RESERVED_PORTS = os.open(Path(tempfile.gettempdir(), f"tidewater-ports-{getpass.getuser()}"), os.O_CREAT | os.O_WRONLY)
 
 MINIO = os.environ.get("MINIO_BINARY") or shutil.which("minio")
 KEY_ID, SECRET = "acceptance", "not-a-secret"
@@ -61,7 +56,6 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
 def free_port() -> int:
     for port in _UNTRIED_PORTS:
         with suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            fcntl.lockf(_RESERVED_PORTS, fcntl.LOCK_EX | fcntl.LOCK_NB, 1, port)
             return port
     raise AssertionError("no port is free")
 
@@ -148,11 +142,9 @@ class Cluster:
         assert values, f"there is no metric {name}"
         return sum(map(float, values))
 
-    def catalog(self) -> RestCatalog:
-        return RestCatalog("tidewater", uri=f"{self._node()}/iceberg", **self._store())
-
     def read_through_catalog(self, table: str) -> pa.Table:
-        return self.catalog().load_table(table).scan().to_arrow()
+        catalog = RestCatalog("tidewater", uri=f"{self._node()}/iceberg", **self._store())
+        return catalog.load_table(table).scan().to_arrow()
 
     def read_receipt(self, receipt: dict) -> pa.Table:
         table = StaticTable.from_metadata(receipt["metadata_location"], self._store())

@@ -48,14 +48,6 @@ def test_an_added_bucket_takes_its_share_and_every_receipt_is_readable_with_no_n
             for_trino = client.checkpoint(table).pinned_name.replace("@", "~")
             assert catalog.load_table(for_trino).scan().to_arrow().num_rows == 2
 
-        moved = next(table for table, receipt in zip(TABLES, after, strict=True) if bucket_of(receipt) == "second")
-        location = dev.json("table", "gather", moved)["location"]
-        gathered = catalog.load_table(moved)
-        paths = [*gathered.inspect.files()["file_path"].to_pylist(), *gathered.inspect.manifests()["path"].to_pylist()]
-        assert location == gathered.location() and location.startswith("s3://second/")
-        assert {path.rpartition("/")[0] for path in paths} == {location}
-        assert sorted(gathered.scan().to_arrow()["n"].to_pylist()) == [1, 2]
-
     dev.stop_nodes()
     assert {dev.read_receipt(receipt).num_rows for receipt in before} == {1}
     assert {dev.read_receipt(receipt).num_rows for receipt in after} == {2}

@@ -1,12 +1,9 @@
 """Files as users' tools really save them give the values that those tools read back, or a refusal with its cause."""
 
-import os
-import re
 import signal
 import subprocess
 import time
 from collections.abc import Iterator
-from contextlib import suppress
 from datetime import UTC, date, datetime, timedelta
 from itertools import count
 from pathlib import Path
@@ -20,7 +17,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from conftest import running
-from harness import CLEAN_ENV, LAUNCHER, ROOT, Cluster, DevCluster
+from harness import CLEAN_ENV, LAUNCHER, Cluster, DevCluster
 
 SPARK_SCHEMA = "org.apache.spark.sql.parquet.row.metadata"
 NUMBERS = count()
@@ -167,31 +164,6 @@ def test_one_bad_file_keeps_a_whole_folder_out(cluster: Cluster, tmp_path: Path)
     (tmp_path / "b.csv").write_text("n\nmany\n")
 
     assert "b.csv: line 2" in refusal(cluster, "n long", tmp_path)
-
-
-def test_the_manuals_backfill_shows_its_progress_and_is_safe_to_repeat(cluster: Cluster, tmp_path: Path) -> None:
-    manual = (ROOT / "docs/loading.md").read_text()
-    [recipe] = re.findall(r"## Backfilling from a folder\n\n```sh\n(.*?)```", manual, re.DOTALL)
-    days = pl.int_range(3_000_000) // 1_000_000
-    frame = pl.select(id=pl.int_range(3_000_000), dt=pl.date(2026, 8, 31) + pl.duration(days=days))
-    pq.write_to_dataset(frame.to_arrow(), tmp_path / "exports/clicks", partition_cols=["dt"])
-    cluster.run("table", "create", "web.clicks", "--columns", "id long, dt date")
-    env = CLEAN_ENV | cluster.env | {"PATH": f"{ROOT}:{CLEAN_ENV['PATH']}", "TERM": "xterm"}
-    screen, terminal = os.openpty()
-
-    with subprocess.Popen(
-        ["bash", "-ec", recipe * 2], cwd=tmp_path, env=env, stdout=terminal, stderr=terminal
-    ) as shell:
-        os.close(terminal)
-        shown = b""
-        with suppress(OSError), open(screen, "rb", buffering=0) as lines:  # Linux ends a terminal with an error
-            while more := lines.read(1 << 16):
-                shown += more
-
-    assert shell.returncode == 0, shown
-    assert re.search(rb"Appending \[#*\.*\] [\d,]+ of [23],000,000 rows", shown)
-    assert cluster.count("web.clicks", "--where", "dt = '2026-08-31'") == 1_000_000
-    assert cluster.count("web.clicks") == 3_000_000 + 2_000_000
 
 
 def test_a_killed_backfill_resumes_and_every_row_lands_once(cluster: Cluster, tmp_path: Path) -> None:

@@ -23,7 +23,6 @@ def test_a_short_log_is_refused_until_its_loss_is_accepted(frail: FrailCluster) 
     log = f"shards/{frail.json('status', TABLE)['tablets'][0]['shard']}/log/"
     kept = set(frail.keys(log))
     append(frail, "lost")
-    position = frail.json("checkpoint", TABLE)["position"]
     time.sleep(4)  # For a heartbeat.
     frail.kill_nodes()
     for key in set(frail.keys(log)) - kept:
@@ -42,10 +41,6 @@ def test_a_short_log_is_refused_until_its_loss_is_accepted(frail: FrailCluster) 
     append(frail, "later")
     frail.run("checkpoint", TABLE)
     assert notes(frail) == ["kept", "later"]
-    # The lost version had the same number as this one would, were it not skipped.
-    assert "later" in frail.scan(TABLE, "--since", position)["note"].to_pylist()
-    frail.kill_nodes()
-    frail.run("verify")
 
 
 def test_files_that_the_base_table_took_from_a_lost_log_are_not_swept(frail: FrailCluster) -> None:

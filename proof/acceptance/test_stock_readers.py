@@ -4,7 +4,6 @@ import math
 import operator
 import os
 from collections.abc import Callable, Iterator
-from datetime import datetime
 from decimal import Decimal
 from typing import Any
 
@@ -181,72 +180,6 @@ def test_old_files_and_old_writers_read_in_the_new_schema(tw: Client, engine: st
         assert comparable(receipt.to_polars().to_arrow()) == expected
     else:
         assert comparable(read(receipt)) == expected
-
-
-@pytest.fixture(scope="module", params=["idle", "merged", "compacted"])
-def drifted(request: pytest.FixtureRequest, tw: Client) -> tuple[Receipt, Receipt, list[Row]]:
-    """Names swap, go and come back, at the top and inside. With "idle" no rows follow the changes."""
-    inner = pa.struct({"keep": "int64", "gone": "string"})
-    columns = {"id": "int64", "a": "string", "b": "string", "x": "int64", "zone": "string", "c": inner}
-    columns |= {"items": pa.list_(inner), "at": pa.timestamp("us")}
-    table = create(tw, pa.schema(columns), partition_by=["zone", "day(at)"])
-    at, part = datetime(2030, 1, 1), {"keep": 1, "gone": "old"}
-    old = {"a": "first", "b": "second", "x": 7, "zone": "eu", "c": part, "items": [part], "at": at}
-    first = store(tw, table, [old | {"id": 0}])
-    with tw.stream(table, "old") as stream:
-        for column, name in ("a", "spare"), ("b", "a"), ("spare", "b"), ("zone", "region"), ("at", "seen"):
-            tw.rename_column(table, column, name)
-        for parent in "c", "items":
-            tw.rename_column(table, f"{parent}.keep", "kept")
-            tw.drop_column(table, f"{parent}.gone")
-        tw.drop_column(table, "x")
-        if request.param != "idle":
-            stream.append([old | {"id": 1}])
-    tw.add_column(table, "x", "string")
-    tw.add_column(table, "c.gone", "long")
-    same = {"b": "first", "a": "second", "region": "eu", "items": [{"kept": 1}], "seen": at}
-    rows = [same | {"id": n, "x": None, "c": {"kept": 1, "gone": None}} for n in (0, 1)]
-    if request.param == "idle":
-        return first, tw.checkpoint(table), rows[:1]
-    for n in range(2, 20 if request.param == "compacted" else 3):
-        rows.append(same | {"id": n, "x": "new", "c": {"kept": 2, "gone": 3}})
-        store(tw, table, rows[-1:])
-    wait_until(lambda: tw.table_stats(table).files < 10, "a compaction")
-    return first, tw.checkpoint(table), rows
-
-
-def test_renamed_and_dropped_columns(drifted: tuple[Receipt, Receipt, list[Row]], read: Reader) -> None:
-    first, last, rows = drifted
-
-    assert comparable(read(last)) == rows
-    assert [(row["a"], row["x"], row["c"]) for row in comparable(read(first))] == [
-        ("first", 7, {"keep": 1, "gone": "old"})
-    ]
-
-
-@pytest.mark.parametrize(("column", "value"), [("a", "second"), ("a", "first"), ("region", "eu"), ("x", "new")])
-def test_filters_on_renamed_and_replaced_columns(
-    drifted: tuple[Receipt, Receipt, list[Row]], spark: SparkSession, column: str, value: str
-) -> None:
-    _, receipt, rows = drifted
-
-    counts = {
-        read_with_pyiceberg.pinned(receipt).scan(f"{column} = '{value}'").to_arrow().num_rows,
-        read_with_polars.pinned(receipt).filter(pl.col(column) == value).collect().height,
-        read_with_spark.pinned(spark, receipt).where(F.col(column) == value).count(),
-        receipt.scan(where=f"{column} = '{value}'").to_arrow().num_rows,
-    }
-
-    assert counts == {sum(row[column] == value for row in rows)}
-
-
-def test_a_struct_whose_fields_have_all_been_replaced(tw: Client, engine: str, read: Reader) -> None:
-    table = create(tw, pa.schema({"id": "int64", "c": pa.struct({"old": "int64"})}))
-    store(tw, table, [{"id": 0, "c": {"old": 1}}, {"id": 1, "c": None}])
-    tw.add_column(table, "c.new", "long")
-    tw.drop_column(table, "c.old")
-
-    assert comparable(read(tw.checkpoint(table))) == [{"id": 0, "c": {"new": None}}, {"id": 1, "c": None}]
 
 
 @pytest.fixture(scope="module", params=TRANSFORMS)

@@ -1,7 +1,6 @@
 """However many requests decode to far more than their size, a node keeps its memory and serves others."""
 
 from concurrent.futures import ThreadPoolExecutor
-from typing import Any
 
 import pyarrow as pa
 import pytest
@@ -16,14 +15,6 @@ def tiny_arrow(mebibytes: int) -> bytes:
     with pa.ipc.new_stream(sink, rows.schema, options=pa.ipc.IpcWriteOptions(compression="zstd")) as writer:
         writer.write_table(rows)
     return sink.getvalue().to_pybytes()
-
-
-def replies_to_two_copies(frail: FrailCluster, call: dict[str, Any]) -> list[dict[str, Any]]:
-    """On slow cores the last in line outwait a call's deadline. They are told to send again, and do, once."""
-    return [
-        frail.call_owner([call])[0] if "was not ready in time" in reply.get("message", "") else reply
-        for reply in frail.call_owner([call] * 2)
-    ]
 
 
 @pytest.mark.parametrize(
@@ -46,7 +37,7 @@ def test_tiny_requests_that_stand_for_huge_batches(
     assert len(rows) < 50_000
 
     with ThreadPoolExecutor(len(calls)) as pool:
-        sent = [pool.submit(replies_to_two_copies, frail, call) for call in calls]
+        sent = [pool.submit(frail.call_owner, [call] * 2) for call in calls]
         other_tables_carry_on(frail)
         outcomes = {reply.get("code", reply["result"]) for replies in sent for reply in replies.result()}
     assert outcomes - {"busy"} == {outcome}

@@ -17,7 +17,7 @@ from every_type import ROWS, SCHEMA
 
 from tidewater import Client, ErrorCode, TidewaterError, _schema
 from tidewater._batches import MAX_BATCH_BYTES, encode
-from tidewater._fitting import Fitter, OnRejected, gathered, schema_of
+from tidewater._fitting import Fitter, OnRejected, schema_of
 
 TABLE = pa.Table.from_pylist(ROWS, SCHEMA)
 
@@ -218,7 +218,7 @@ def test_values_of_the_columns_own_types_need_no_node() -> None:
     fitter = Fitter(SCHEMA, lambda call: pytest.fail(f"asked for {call}"), None)
 
     for rows in (dicts, exact, pl.DataFrame(exact.drop_columns(["key", "place"]))):
-        assert fitter.fit(gathered(rows))["tags"] == TABLE["tags"]
+        assert fitter.fit(rows)["tags"] == TABLE["tags"]
 
 
 def test_frames_as_people_have_them(fit: Fit) -> None:

@@ -46,9 +46,6 @@ class Node:
     def changed(self, address: str, health: Health) -> None:
         self.health.append((address, health))
 
-    def crowding(self, crowded: bool) -> None:
-        pass
-
     def learned(self, greeter: str | None, routes: Message) -> None:
         pass
 
@@ -96,16 +93,6 @@ async def test_a_stream_waits_for_credit_in_order_and_holds_up_no_other(node: No
     assert await node.heard() == [(Kind.APPEND, 1), (Kind.APPEND, 2)]
     node.say(Kind.APPENDED, 1, (7).to_bytes(8))
     assert (await large)["next_offset"] == 7
-
-
-@on_a_fake_clock
-async def test_a_slow_node_is_asked_for_credit_until_it_is_quick_again(node: Node) -> None:
-    for number, delay, sent_as in (1, 0.8, Kind.APPEND), (2, 0, Kind.ASK), (3, 0, Kind.APPEND):
-        reply = node.append("job", ALLOWANCE // 2)
-        assert await node.heard() == [(sent_as, number)]
-        await asyncio.sleep(delay)
-        node.say(Kind.APPENDED, number, bytes(8))
-        await reply
 
 
 @on_a_fake_clock

@@ -6,12 +6,10 @@ from collections.abc import Callable
 from pathlib import Path
 from random import Random
 
-import pyarrow as pa
 import pytest
 from fake_clock import FakeClockLoop
 
 from tidewater import TidewaterError
-from tidewater._batches import stream_of
 from tidewater._pipeline import Pipeline
 from tidewater._protocol import Message, Watcher
 from tidewater._router import Router
@@ -20,7 +18,7 @@ FIXTURES = json.loads((Path(__file__).parents[2] / "proof/protocol-scenarios/fix
 
 
 class Node:
-    """Takes batches, also those that the client has given up."""
+    """Takes batches of one row, also those that the client has given up."""
 
     watcher: Watcher
 
@@ -35,18 +33,18 @@ class Node:
     async def reply_to(self, call: Message) -> Message:
         if call["op"] == "append":
             await asyncio.sleep(self.delay())
-            return self.answer(call["offset"], pa.ipc.open_stream(call["rows"]).read_all().num_rows)
+            return self.answer(call["offset"])
         return dict(
             FIXTURES[{"routes": "all_on_a", "describe_table": "table", "open_stream": "opened_at_100"}[call["op"]]]
         )
 
-    def answer(self, offset: int, rows: int) -> Message:
+    def answer(self, offset: int) -> Message:
         if self.is_full():
             return {"result": "error", "code": "busy", "message": "full"}
         if offset > self.next_offset:
             return {"result": "error", "code": "offset_gap", "message": "gap"}
-        self.next_offset = max(self.next_offset, offset + rows)
-        return {"result": "appended", "next_offset": offset + rows}
+        self.next_offset = max(self.next_offset, offset + 1)
+        return {"result": "appended", "next_offset": offset + 1}
 
 
 def write(node: Node, sizes: list[int], pause: float) -> list[int | TidewaterError]:
@@ -59,7 +57,7 @@ def write(node: Node, sizes: list[int], pause: float) -> list[int | TidewaterErr
     async def run() -> list[int | TidewaterError]:
         pipeline = await Pipeline.open(Router(["a"], node, Random(1), None), "web.clicks", "job", 0)
         for number, size in enumerate(sizes):
-            pipeline.submit(stream_of(pa.table({"payload": [bytes(size)]})), 1, 0, None, reporter(number))
+            pipeline.submit(memoryview(bytes(size)), 1, None, reporter(number))
             await asyncio.sleep(pause)
         async with asyncio.timeout(3600):
             return [await outcomes.get() for _ in sizes]

@@ -114,14 +114,6 @@ def test_a_scan_that_is_always_cut_raises(node: Node) -> None:
         tw.scan("web.clicks").to_arrow()
 
 
-def test_a_scan_whose_version_expires_during_a_break_does_not_say_that_the_table_has_gone(node: Node) -> None:
-    expired = {"result": "error", "code": "no_such_table", "message": "web.clicks has no such version"}
-    node.scans = [(200, arrow_stream([], [1], [2])[:-16]), (404, json.dumps(expired).encode())]
-    with tidewater.connect(node.url) as tw, pytest.raises(TidewaterError) as raised:
-        tw.scan("web.clicks").to_arrow()
-    assert raised.value.code == "unavailable"
-
-
 def test_a_limit_covers_both_parts_of_a_scan(node: Node) -> None:
     node.scans = [(200, arrow_stream([1, 2], [], [3, 4]))]
     with tidewater.connect(node.url) as tw:

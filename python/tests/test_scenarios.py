@@ -16,7 +16,7 @@ from fake_clock import FakeClockLoop
 from tidewater import ErrorCode, Stream, Ticket, TidewaterError, _schema
 from tidewater._batches import stream_of
 from tidewater._checkpoint import Checkpoints
-from tidewater._columns import Columns
+from tidewater._fitting import Fitter
 from tidewater._outbox import Outbox
 from tidewater._pipeline import Pipeline
 from tidewater._protocol import Health, Message, Watcher
@@ -43,7 +43,6 @@ class ScriptedNodes:
     def __init__(self, scenario: Message) -> None:
         self.loop = asyncio.get_running_loop()
         self.script: list[Message] = scenario["script"]
-        self.crowded = scenario.get("crowded", False)
         self.greetings: Message = dict(scenario["hello"])
         self.dialled: set[str] = set()
         self.taken: defaultdict[int, list[asyncio.Future[Message]]] = defaultdict(list)
@@ -80,7 +79,6 @@ class ScriptedNodes:
 
     def greet(self, address: str) -> None:
         if address in self.greetings:
-            self.watcher.crowding(self.crowded)
             self.watcher.learned(address, self.greetings[address])
             self.watcher.changed(address, Health.UP)
 
@@ -123,7 +121,7 @@ async def write(router: Router, what: Message) -> Message:
     rejected: list[object] = []
     pipeline = await Pipeline.open(router, what["table"], what["name"], what.get("epoch", 0))
     on_rejected = (lambda row, _: rejected.append(row)) if "set_aside" in what else None
-    stream = Stream(Outbox(pipeline, ThisLoop(), 1 << 20), Columns(pipeline.table, reject_all, on_rejected))
+    stream = Stream(Outbox(pipeline, ThisLoop(), 1 << 20), Fitter(pipeline.table.schema, reject_all, on_rejected))
     appended = []
     for batch in what["batches"]:
         if "after_ms" in batch:

@@ -23,10 +23,8 @@ def add_load_options(parser: argparse.ArgumentParser) -> None:
     parser.add_argument("--most-wait", type=float, metavar="SECONDS", help="how long work may wait with no fault on")
 
 
-def load_in(options: argparse.Namespace, launcher: Path | None, merges_soon: bool) -> Load:
-    return Load(
-        options.seconds, options.splits, options.ballast, options.flood, options.break_tables, launcher, merges_soon
-    )
+def load_in(options: argparse.Namespace, merges_soon: bool) -> Load:
+    return Load(options.seconds, options.splits, options.ballast, options.flood, options.break_tables, merges_soon)
 
 
 def main() -> int:
@@ -38,7 +36,6 @@ def main() -> int:
     parser.add_argument("--ca-file", help="PEM certificates to trust for https")
     parser.add_argument("--record", type=Path, default=Path("history.jsonl.gz"), help="default: %(default)s")
     add_load_options(parser)
-    parser.add_argument("--launcher", type=Path, help="the `tidewater` command, to use the Java client too")
     parser.add_argument(
         "--faults", type=Path, help="read at the end: a line for each, as BEGAN ENDED NAME in Unix time"
     )
@@ -46,7 +43,6 @@ def main() -> int:
     parser.add_argument("--merges-soon", action="store_true", help="merge-age is well below --settle, so wait for it")
     parser.add_argument("--clock-error", type=float, default=0.1, help="most seconds between any two clocks (0.1)")
     parser.add_argument("--history", type=float, default=7 * 3600, help="the nodes' setting, in seconds (7 hours)")
-    parser.add_argument("--sweep-interval", type=float, default=20, help="the nodes' setting, in seconds (20)")
     parser.add_argument("--store", help="s3://BUCKET/PREFIX of a cluster with no other tables: it must end up empty")
     parser.add_argument("--retention", type=float, default=3600, help="with --store, the nodes' in seconds (3600)")
     options = parser.parse_args()
@@ -74,8 +70,8 @@ def _record(options: argparse.Namespace) -> None:
         if not any((reply := each)["result"] == "routes" for each in replies):
             raise ValueError(f"no node serves this client: {reply.get('message')}")
         signal.signal(signal.SIGTERM, lambda *_: client.stopping.set())
-        terms = Terms(options.clock_error, options.history, options.sweep_interval, options.most_wait)
-        Workload(client, load_in(options, options.launcher, options.merges_soon), store).run(options.settle, terms)
+        terms = Terms(options.clock_error, options.history, options.most_wait)
+        Workload(client, load_in(options, options.merges_soon), store).run(options.settle, terms)
         for line in options.faults.read_text().splitlines() if options.faults else []:
             began, ended, name = line.split(maxsplit=2)
             recorder.add_span("fault", float(began), float(ended), {"fault": name})

@@ -138,6 +138,6 @@ def _free_ports(count: int) -> list[int]:
     ports: set[int] = set()
     while len(ports) < count:
         with socket.socket() as probe, suppress(OSError):
-            probe.bind((HOST, port := random.randrange(10_000, 16_000)))
+            probe.bind((HOST, port := random.randrange(20_000, 32_000)))
             ports.add(port)
     return list(ports)

@@ -15,7 +15,6 @@ from urllib.parse import urlsplit
 
 from history_check.cluster import STORE, Cluster
 from history_check.load.client import Client
-from history_check.load.wire import Wire
 
 QUICK = [
     "freeze",
@@ -84,8 +83,7 @@ class Faults:
             self._tell_store("GET", "stats")
         except OSError:
             return False
-        # On new connections: the load's idle ones may be to a process that has ended.
-        wire = Wire(self._cluster.urls, self._cluster.token, self._cluster.ca_file)
+        wire = self._client.wire
         return not any(wire.send(node, route, None, lambda _: {}) for node in wire.nodes)
 
     def _tell_store(self, verb: str, route: str) -> None:

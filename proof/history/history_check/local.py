@@ -53,11 +53,9 @@ def main() -> int:
         print(f"The cluster is at {','.join(cluster.urls)}, its store at {cluster.endpoint}.", file=sys.stderr)
         can_empty = quick and not options.skip_deletion and importlib.util.find_spec("pyiceberg")
         store = OwnStore(f"{cluster.store},{ADDED_BUCKET}", options.retention) if can_empty else None
-        terms = Terms(0.1, history_seconds, 1 if quick else 20, options.most_wait, upgraded=bool(options.upgrade_from))
+        terms = Terms(0.1, history_seconds, options.most_wait, upgraded=bool(options.upgrade_from))
         try:
-            Workload(client, load_in(options, options.build / "tidewater", merges_soon=quick), store).run(
-                SETTLE_SECONDS, terms, faults.start
-            )
+            Workload(client, load_in(options, merges_soon=quick), store).run(SETTLE_SECONDS, terms, faults.start)
         finally:
             faults.stop()
     passed = report(read_record(record))

@@ -11,7 +11,6 @@ from typing import Any
 Json = dict[str, Any]
 
 PYTHON_CLIENT = "the Python client"  # stands for the node, which the library does not tell
-JAVA_CLIENT = "the Java client"
 NO_REPLY = "no_reply"
 MALFORMED = "malformed"
 UNREADABLE = "unreadable"  # the store gave a stock reader its files, and it could not read them
@@ -86,12 +85,8 @@ class Recorder:
     def add_span(self, kind: str, began: float, ended: float, request: Json) -> None:
         """For what happened elsewhere, at these times of the wall clock."""
         shift = self.now() - time.time()
-        self.write(Event(kind, began + shift, ended + shift, request))
-
-    def write(self, event: Event) -> None:
-        line = _line(event)
         with self._lock:
-            self._file.write(line)
+            self._file.write(_line(Event(kind, began + shift, ended + shift, request)))
 
     def close(self) -> None:
         unanswered = {"result": NO_REPLY, "message": "still open at the end"}

@@ -2,8 +2,6 @@
 
 from typing import Any
 
-import pruning_story
-
 from history_check.record import Event, Json
 
 TABLE = {"table": "web.clicks", "table_id": "clicks-id"}
@@ -32,7 +30,7 @@ def version(location: str, snapshots: int) -> Json:
     ]
     for each, added_rows in zip(history, [2, 3, 5], strict=True):
         operation = "append" if each["added"] else "replace"
-        each.update(parent=each["id"] - 1, made_millis=0, schema_id=0, operation=operation, added_rows=added_rows)
+        each.update(parent=each["id"] - 1, made_millis=0, operation=operation, added_rows=added_rows)
     return {
         "result": "version",
         "table_id": "clicks-id",
@@ -58,7 +56,6 @@ class Story(dict[str, Event]):
         self._replace_the_writer()
         self._change_owner_and_schema()
         self._drop_a_table()
-        pruning_story.tell(self._add)
         self._add("job", "job", TABLE | {"end": 4}, {"result": "appended", "resumed_at": 0})
         self._add("next job", "job", TABLE | {"end": 6}, {"result": "appended", "resumed_at": 4})
         self._add("retried", "retried", {"op": "seal"})
@@ -93,12 +90,6 @@ class Story(dict[str, Event]):
         self._add("version", "version", receipt("v2", 3), rows(FIRST, SECOND))
         picked = {"picked": 2, "picked_batches": [SECOND]}
         self._add("filtered version", "version", receipt("v2", 3), rows(FIRST, SECOND) | picked)
-        follower = {"follower": "f", "began": self["first checkpoint"].sent}
-        self._add("first read", "since", receipt("v1", 1) | follower | {"position": "1-c"}, rows(FIRST))
-        follower |= {"began": self["checkpoint"].sent, "position": "2-c", "since": "1-c", "since_table_id": "clicks-id"}
-        self._add("next read", "since", receipt("v2", 3) | follower, rows(SECOND))
-        foreign = follower | {"since": "1-g", "since_table_id": "gone-id"}
-        self._add("foreign read", "since", receipt("v2", 3) | foreign, error("bad_position"))
         self._add("pinned", "pinned", receipt("v1", 1), version("v1", 1))
         self._add("version again", "version", receipt("v2", 3), rows(FIRST, SECOND))
         self._scan("base scan", FIRST, SECOND, base_only=True)

@@ -6,7 +6,6 @@ from dataclasses import replace
 from pathlib import Path
 
 import pytest
-from pruning_story import ALL, EARLY, LATE, OLD, SCHEMAS, STALE, described, survey
 from story import FENCED, FIRST, REFUSED, SECOND, UNKNOWN, Story, error, receipt, rows, schema, table, version
 
 from history_check.judge.facts import Facts
@@ -40,45 +39,7 @@ def forgets(index: int) -> Lie:
     return lambda story: story["old look-up"].reply["snapshots"].pop(index)
 
 
-def holds(name: str, schema_id: int, changes: dict[int, tuple[int, ...]]) -> Lie:
-    held = {OLD: ALL if name == "after the delete" else (3,), EARLY: (0, 2, 3), LATE: ALL}
-    return replies(name, survey(schema_id, held | changes))
-
-
-def part_with(name: str, index: int, value: int) -> Lie:
-    return lambda story: story[name].reply["parts"][0].__setitem__(index, value)
-
-
 LIES: list[tuple[str, str, Lie]] = [
-    ("OnlyNamedRowsGo", "a delete takes a later batch", holds("after the delete", 0, {LATE: (0, 2, 3)})),
-    ("OnlyNamedRowsGo", "a delete takes another part", holds("after the delete", 0, {EARLY: (2, 3)})),
-    ("OnlyNamedRowsGo", "a dry run deletes", holds("after the delete", 0, {EARLY: (0, 3)})),
-    ("OnlyNamedRowsGo", "an earlier receipt loses rows", holds("whole receipt", 0, {OLD: ALL, LATE: ()})),
-    ("OnlyNamedRowsGo", "rows expire with no retention", holds("after the delete", 0, {OLD: (3,)})),
-    ("OnlyNamedRowsGo", "a young row expires", holds("after the retention", 0, {LATE: (1, 2, 3)})),
-    ("OnlyNamedRowsGo", "a row without a time expires", holds("after the retention", 0, {OLD: ()})),
-    ("KeptRowsAreAsSent", "a rewrite doubles a row", part_with("after the delete", 2, 2)),
-    ("KeptRowsAreAsSent", "a rewrite changes a value", part_with("after the delete", 4, 1)),
-    ("KeptRowsAreAsSent", "a refused batch is stored", holds("after the reuse", 3, {STALE: ALL})),
-    ("DeletedRowsStayDeleted", "a delete misses a row", holds("after the delete", 0, {EARLY: ALL})),
-    ("DeletedRowsStayDeleted", "an expired row comes back", holds("after the reuse", 3, {OLD: (0, 3)})),
-    ("ErasedRowsLeaveTheBucket", "a file keeps deleted rows", says("erasure", keys=["old.parquet"])),
-    ("DeletesCountTheirRows", "a delete counts too few", says("delete", rows=0)),
-    ("DeletesCountTheirRows", "a dry run counts too many", says("dry run", rows=2)),
-    ("NewRowsLeaveOutTheRemoved", "new rows are missed", says("after the rename", new_parts=[])),
-    (
-        "NewRowsLeaveOutTheRemoved",
-        "a rewrite makes rows new",
-        says("after the rename", new_parts=survey(1, {EARLY: (0, 2, 3), LATE: ALL})["parts"]),
-    ),
-    ("ValuesKeepTheirColumns", "a rename is undone", holds("after the rename", 0, {})),
-    ("ValuesKeepTheirColumns", "a rename loses values", part_with("after the rename", 5, 6**3)),
-    ("ValuesKeepTheirColumns", "dropped values show again", says("after the reuse", columns={"c": [5], "b": [6]})),
-    ("OnlyReusedNamesStopWriters", "a batch is taken for a dropped column", says("stale batch", result="appended")),
-    ("OnlyReusedNamesStopWriters", "a writer is stopped for nothing", replies("late batch", error("schema_conflict"))),
-    ("ColumnChangesAreExact", "a change is lost", replies("after add_column", described(SCHEMAS[:3]))),
-    ("ColumnChangesAreExact", "an id is reused", replies("after add_column", described([*SCHEMAS[:3], SCHEMAS[1]]))),
-    ("HistoryIsWhole", "an append adds no generation", snapshot(2, operation="append", added_rows=0)),
     ("AcknowledgedRowsAppearOnce", "a batch is lost", replies("scan", rows(FIRST))),
     ("AcknowledgedRowsAppearOnce", "a scan is empty", replies("scan", rows())),
     ("FiltersKeepTheirRows", "a file is skipped", replies("filtered scan", rows())),
@@ -131,12 +92,6 @@ LIES: list[tuple[str, str, Lie]] = [
     ("HistoryIsWhole", "another parent", old_snapshot(1, parent=7)),
     ("HistoryIsKeptByTime", "a snapshot expires early", forgets(0)),
     ("HistoryIsKeptByTime", "a whole history is refused to streams", old_snapshot(0, operation="overwrite")),
-    ("ConsecutiveReadsHoldEveryRowOnce", "a batch comes again", replies("next read", rows(FIRST, SECOND))),
-    ("ConsecutiveReadsHoldEveryRowOnce", "a batch is skipped", replies("next read", rows())),
-    ("ConsecutiveReadsHoldEveryRowOnce", "a batch comes early", replies("first read", rows(FIRST, SECOND))),
-    ("ConsecutiveReadsHoldEveryRowOnce", "a batch is cut", replies("next read", rows([2, 2, 2, 22]))),
-    ("OnlyFalsePositionsFail", "another table's is taken", replies("foreign read", rows(SECOND))),
-    ("OnlyFalsePositionsFail", "a true one is refused", replies("next read", error("bad_position"))),
     ("LookUpsShowEveryMerge", "a version is put off", replies("merged look-up", version("v1", 1))),
     ("LateOpensAreFenced", "a former writer returns", says("late open", result="opened")),
     ("MarksNeverGoBack", "a seal goes back", says("second seal", generation=2)),
@@ -212,23 +167,6 @@ def test_an_overtaken_empty_batch_may_be_lost_only_if_unacknowledged(outcome: st
     story["empty append"] = replace(overtaking, request=empty, reply={"result": outcome, "next_offset": 5})
     reopens(cursor="cursor-2")(story)
     assert failed(story) == failures
-
-
-@pytest.mark.parametrize(
-    ("reply", "passes"), [({"result": "no_reply"}, True), ({"result": "no_reply", "began": 0}, False)]
-)
-def test_a_delete_without_an_outcome_may_take_rows_until_it_is_known_to_have_begun(reply: Json, passes: bool) -> None:
-    story = Story()
-    story["lost delete"] = replace(story["delete"], reply=reply)
-    holds("after the reuse", 3, {LATE: (0, 2, 3)})(story)
-    assert (failed(story) == []) == passes
-
-
-def test_a_change_of_columns_may_add_a_snapshot_without_rows() -> None:
-    story = Story()
-    for name in ("old look-up", "merged look-up", "look-up"):
-        story[name].reply["snapshots"][2].update(operation="append", added_rows=0, schema_id=1)
-    assert failed(story) == []
 
 
 def test_an_expired_receipt_may_be_unreadable() -> None:

@@ -6,22 +6,19 @@
 from ._checkpoint import Progress, Ticket
 from ._client import Client, checkpoint, connect, scan, stream
 from ._errors import ErrorCode, TidewaterError
-from ._removals import Retention
 from ._results import Receipt, Scan
 from ._stream import Stream
-from ._tables import StreamState, Table, TableStats
+from ._tables import StreamState, Table
 
 __all__ = [
     "Client",
     "ErrorCode",
     "Progress",
     "Receipt",
-    "Retention",
     "Scan",
     "Stream",
     "StreamState",
     "Table",
-    "TableStats",
     "Ticket",
     "TidewaterError",
     "checkpoint",

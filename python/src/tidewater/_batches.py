@@ -31,17 +31,6 @@ def encode(rows: pa.Table, *, divisible: bool) -> Iterator[tuple[memoryview, int
     return ((stream_of(part), part.num_rows) for part in parts)
 
 
-def are_alike(first: memoryview, second: memoryview) -> bool:
-    """Whether two streams can be joined."""
-    return bool(pa.ipc.open_stream(first).schema == pa.ipc.open_stream(second).schema)
-
-
-def join(streams: list[memoryview]) -> memoryview:
-    if len(streams) == 1:
-        return streams[0]
-    return stream_of(pa.concat_tables(pa.ipc.open_stream(stream).read_all() for stream in streams))
-
-
 def check_size(size: int, rows: int) -> None:
     if size > MAX_BATCH_BYTES:
         what = "a row" if rows == 1 else "a batch that is stored with a cursor"

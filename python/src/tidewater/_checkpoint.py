@@ -54,17 +54,12 @@ class Checkpoints:
     on_progress: Callable[[Progress], None] | None = None
 
     async def checkpoint(self, table: str) -> Message:
-        ticket, home = await self._seal({"op": "seal", "table": table, "trigger": True, "all": True})
+        ticket, home = await self._seal(table, trigger=True)
         receipt: Message | None = home.get("receipt")
         return receipt if receipt and ticket.is_covered_by(receipt) else await self.finish(ticket)
 
     async def seal(self, table: str) -> Ticket:
-        ticket, _ = await self._seal({"op": "seal", "table": table, "trigger": False})
-        return ticket
-
-    async def cut(self, table: str) -> Ticket:
-        """A seal for a delete, which must be able to tell the ticket's rows from later ones."""
-        ticket, _ = await self._seal({"op": "cut", "table": table})
+        ticket, _ = await self._seal(table, trigger=False)
         return ticket
 
     async def compact(self, table: str, table_id: str, tablets: int) -> list[Progress]:
@@ -89,18 +84,16 @@ class Checkpoints:
             for watch in watches:
                 watch.cancel()
 
-    async def _seal(self, call: Message) -> tuple[Ticket, Message]:
-        table = call["table"]
-        home = await self._call(call | {"tablet": 0})
-        left = () if "generations" in home else range(1, home["tablets"])
-        others = (call | {"table_id": home["table_id"], "tablet": tablet} for tablet in left)
+    async def _seal(self, table: str, *, trigger: bool) -> tuple[Ticket, Message]:
+        call = {"op": "seal", "table": table, "tablet": 0, "trigger": trigger}
+        home = await self._call(call)
+        others = (call | {"table_id": home["table_id"], "tablet": tablet} for tablet in range(1, home["tablets"]))
         seals = [home, *await together(map(self._call, others))]
-        generations = home.get("generations", [seal["generation"] for seal in seals])
         for seal in seals:
             named = seal["receipt"]["table"] if "receipt" in seal else table
-            if (named, seal["table_id"], seal["tablets"]) != (table, home["table_id"], len(generations)):
+            if (named, seal["table_id"], seal["tablets"]) != (table, home["table_id"], len(seals)):
                 raise TidewaterError(ErrorCode.INTERNAL, f"a seal of {table} was answered with {seal}")
-        return Ticket(table, home["table_id"], generations, time.time_ns() // 10**6), home
+        return Ticket(table, home["table_id"], [seal["generation"] for seal in seals], time.time_ns() // 10**6), home
 
     async def _watch(self, ticket: Ticket, tablet: int) -> Message:
         wait_millis = _NEWSY_POLL_MILLIS if self.on_progress else _QUIET_POLL_MILLIS

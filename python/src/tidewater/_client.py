@@ -11,17 +11,15 @@ import pyarrow as pa
 
 from . import _schema
 from ._checkpoint import Checkpoints, Progress, Ticket
-from ._columns import Columns
 from ._errors import ErrorCode, TidewaterError
-from ._fitting import ArrowStream, OnRejected, schema_of
+from ._fitting import ArrowStream, Fitter, OnRejected, schema_of
 from ._http import parse_url
 from ._outbox import Outbox
-from ._removals import Removals, Retention
 from ._results import Receipt, Scan
 from ._router import Router
 from ._session import Session, Settings
 from ._stream import Stream
-from ._tables import StreamState, Table, Tables, TableStats
+from ._tables import StreamState, Table, Tables
 from ._timing import together
 
 T = TypeVar("T")
@@ -101,45 +99,8 @@ class Client:
     def widen_column(self, table: str, column: str, wider: pa.DataType | str) -> Table:
         return self._run(lambda r: Tables(r).alter(table, lambda old: _schema.with_wider_column(old, column, wider)))
 
-    def rename_column(self, table: str, column: str, name: str) -> Table:
-        """Renames a column or a nested field. Writers that are open carry on, under the old name."""
-        return self._change(table, {"op": "rename_column", "column": column, "to": name})
-
-    def drop_column(self, table: str, column: str) -> Table:
-        """Drops a column or a nested field. Writers that are open carry on, and no reader sees their values for it."""
-        return self._change(table, {"op": "drop_column", "column": column})
-
-    def set_auto_columns(self, table: str, on: bool) -> Table:
-        """Sets whether the table gains the columns that writers bring."""
-        return self._run(lambda router: Tables(router).set_auto_columns(table, on))
-
-    def _change(self, table: str, call: dict[str, Any]) -> Table:
-        return self._run(lambda router: Tables(router).change(table, lambda _: call))
-
-    def table_stats(self, table: str) -> TableStats:
-        return self._run(lambda router: Tables(router).stats(table))
-
     def drop_table(self, table: str) -> None:
         self._run(lambda router: Tables(router).drop(table))
-
-    def delete(self, table: str, where: str, *, dry_run: bool = False, timeout: float | None = None) -> int:
-        """Removes the rows that pass the filter and were acknowledged before this call, and gives their number.
-
-        `dry_run` only counts them. After a timeout or an interruption some are gone, and it can be called again.
-        """
-        if not where:
-            raise ValueError("a delete needs a filter")
-        if dry_run:
-            return self.scan(table, where=where).count()
-        return self._run(lambda router: Removals(router).delete(table, where), timeout)
-
-    def retention(self, subject: str) -> Retention:
-        """What is in force for a table, or for a namespace."""
-        return self._run(lambda router: Removals(router).retention(subject))
-
-    def set_retention(self, subject: str, retention: Retention | None) -> Retention:
-        """With `None` a table follows its namespace again, and a namespace keeps its rows. Gives what is in force."""
-        return self._run(lambda router: Removals(router).set_retention(subject, retention))
 
     def stream(
         self,
@@ -160,8 +121,8 @@ class Client:
             raise ValueError("buffer_bytes must be positive")
         session = self._session()
         pipeline = session.run(lambda: session.open_stream(table, name, epoch))
-        columns = Columns(pipeline.table, lambda call: session.start(lambda: pipeline.ask(call)), on_rejected)
-        return Stream(Outbox(pipeline, session, buffer_bytes), columns)
+        fitter = Fitter(pipeline.table.schema, lambda call: session.start(lambda: pipeline.convert(call)), on_rejected)
+        return Stream(Outbox(pipeline, session, buffer_bytes), fitter)
 
     def list_streams(self, table: str) -> list[StreamState]:
         return self._run(lambda router: Tables(router).streams(table))

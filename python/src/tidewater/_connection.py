@@ -16,13 +16,9 @@ from ._wire import Frame, Kind
 # against the node.
 _TICK = 0.1
 _SILENT_AFTER = 10
-_SILENT_BEFORE_HELLO = 15
+_SILENT_BEFORE_HELLO = 20
 _PING_AFTER = 20
 PING_LIMIT = 50
-_SLOW_AFTER = 5
-
-# The allowances of thousands of clients add up to far more than a node holds, so a slow one is sent little unasked.
-_SHARE_WHILE_SLOW = 1 / 16
 
 _PING_ID = 1
 
@@ -38,7 +34,7 @@ class Socket(Protocol):
 
 
 class Listener(Protocol):
-    def greeted(self, connection: "Connection", hello: Message) -> None: ...
+    def greeted(self, connection: "Connection", node: str, routes: Message) -> None: ...
 
     def pushed(self, routes: Message) -> None: ...
 
@@ -73,8 +69,6 @@ class Connection:
         self._numbers = itertools.count()
         self._calls: dict[int, _Call] = {}
         self._allowance: int | None = None
-        self._unasked_bytes = 0
-        self._usable_share = 1.0
         self._streams: OrderedDict[tuple[Any, ...], int] = OrderedDict()
         self._asking: defaultdict[tuple[Any, ...], deque[_Call]] = defaultdict(deque)
         self._unwritten: deque[Frame] = deque()
@@ -163,7 +157,7 @@ class Connection:
             self._allowance, self._pinged_at, self._silent = hello["allowance"], None, False
             for waiting in list(self._calls.values()):
                 self._begin(waiting)
-            self._listener.greeted(self, hello)
+            self._listener.greeted(self, hello["node"], hello["routes"])
         elif kind == Kind.ROUTES:
             self._listener.pushed(_wire.reply_in(kind, body))
         elif kind == Kind.ALIVE:
@@ -178,9 +172,6 @@ class Connection:
         elif kind in (Kind.REPLY, Kind.APPENDED, Kind.REPLY_WITH_ROWS):
             reply = _wire.reply_in(kind, body)
             self._stored_since_ping |= kind == Kind.APPENDED
-            if call.fields["op"] == "append":
-                busy, slow = reply.get("code") == ErrorCode.BUSY, self._ticks - call.began > _SLOW_AFTER
-                self._usable_share = 0 if busy else _SHARE_WHILE_SLOW if slow else 1
             self._forget(call)
             if not call.reply.done():
                 call.reply.set_result(reply)
@@ -194,9 +185,9 @@ class Connection:
             return
         assert self._allowance is not None
         size = len(call.fields["rows"])
-        if self._unasked_bytes + size <= self._allowance * self._usable_share and call.stream not in self._asking:
+        if size <= self._allowance and call.stream not in self._asking:
             call.unasked_bytes = size
-            self._unasked_bytes += size
+            self._allowance -= size
             self._queue(_wire.append(call.number, self._number_of(call), call.fields))
         else:
             self._asking[call.stream].append(call)
@@ -231,7 +222,8 @@ class Connection:
 
     def _forget(self, call: _Call) -> None:
         del self._calls[call.number]
-        self._unasked_bytes -= call.unasked_bytes
+        if self._allowance is not None:
+            self._allowance += call.unasked_bytes
         if call.fields["op"] == "append" and self._asking:
             self._send_granted(call.stream)
 

@@ -19,7 +19,6 @@ class ErrorCode(StrEnum):
     OFFSET_GAP = "offset_gap"
     OFFSET_OVERLAP = "offset_overlap"
     BAD_TICKET = "bad_ticket"
-    BAD_POSITION = "bad_position"
     BUSY = "busy"
     REPLAYING = "replaying"
     MOVED = "moved"

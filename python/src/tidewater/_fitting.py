@@ -49,29 +49,6 @@ def schema_of(like: Any) -> pa.Schema:
     return pa.schema(like)
 
 
-class NewColumns(Exception):
-    """Rows bring these columns, and their schema lacks them."""
-
-    def __init__(self, columns: Message) -> None:
-        self.columns = columns
-
-
-def gathered(rows: Any) -> Any:
-    """A pandas frame, an Arrow table or a list, each of which can be read again."""
-    if _frames.is_frame_of("polars", rows) and {"Object", "Int128", "UInt128"} & set(map(str, rows.dtypes)):
-        # Arrow has no such types, and Polars would export the addresses of its objects.
-        return rows.to_dicts()
-    if _frames.is_frame_of("pandas", rows) or isinstance(rows, pa.Table):
-        return rows
-    if hasattr(rows, "__arrow_c_stream__"):
-        return pa.table(rows)
-    if hasattr(rows, "collect"):
-        raise TypeError("append takes rows, not a query: collect() it first")
-    if isinstance(rows, Mapping | str | bytes):
-        raise TypeError("append takes a table, a frame or a list of dicts: write [row], or pyarrow.table(columns)")
-    return list(rows)
-
-
 class Fitter:
     """Fits rows to one schema. Thread-safe."""
 
@@ -82,16 +59,25 @@ class Fitter:
         self._packers = {field.name: _objects.Packer(field) for field in schema}
 
     def fit(self, rows: Any) -> pa.Table:
-        """Those of the `gathered` rows that fit, in order and in the table's schema."""
+        """The rows that fit, in order and in the table's schema."""
         rejected: dict[int, str] = {}
         row_at: Callable[[int], Any]
-        if isinstance(rows, list):
-            parts, row_at = self._from_dicts(rows, rejected), rows.__getitem__
-        elif isinstance(rows, pa.Table):
-            parts, row_at = self._from_arrow(rows, rejected), lambda at: _row_of(rows, at)
-        else:
+        if _frames.is_frame_of("polars", rows) and {"Object", "Int128", "UInt128"} & set(map(str, rows.dtypes)):
+            # Arrow has no such types, and Polars would export the addresses of its objects.
+            rows = rows.to_dicts()
+        if _frames.is_frame_of("pandas", rows):
             frame = _frames.with_named_index(rows)
             parts, row_at = self._from_pandas(frame, rejected), lambda at: frame.iloc[[at]].to_dict("records")[0]
+        elif hasattr(rows, "__arrow_c_stream__"):
+            table = rows if isinstance(rows, pa.Table) else pa.table(rows)
+            parts, row_at = self._from_arrow(table, rejected), lambda at: _row_of(table, at)
+        elif hasattr(rows, "collect"):
+            raise TypeError("append takes rows, not a query: collect() it first")
+        elif isinstance(rows, Mapping | str | bytes):
+            raise TypeError("append takes a table, a frame or a list of dicts: write [row], or pyarrow.table(columns)")
+        else:
+            listed = list(rows)
+            parts, row_at = self._from_dicts(listed, rejected), listed.__getitem__
         if self._on_rejected is not None:
             for number in sorted(rejected):
                 self._on_rejected(row_at(number), _refusal(number, rejected[number]))
@@ -168,9 +154,7 @@ class Fitter:
 
     def _check_columns(self, sample: pa.Table) -> None:
         """What is wrong with a whole column must refuse a frame, even one that then travels row by row."""
-        # A sample cannot tell the type of a new column. The rows will.
-        with suppress(NewColumns):
-            self._convert({"rows": stream_of(sample), "set_aside": True})()
+        self._convert({"rows": stream_of(sample), "set_aside": True})()
 
     def _converted(self, pieces: Iterator[_Piece], rejected: dict[int, str]) -> list[pa.Table]:
         """A table for each piece. The next pieces are prepared while a node works."""

@@ -34,13 +34,11 @@ class Links:
         for connection in self._by_address.values():
             connection.close(cause)
 
-    def greeted(self, connection: Connection, hello: Message) -> None:
+    def greeted(self, connection: Connection, node: str, routes: Message) -> None:
         """A seed is often another name for a node, which should not get a second connection under its own."""
-        node = hello["node"]
         if node not in self._by_address or self._by_address[node].closed:
             self._by_address[node] = connection
-        self.watcher.crowding(hello.get("crowded", False))
-        self.watcher.learned(connection.address, hello["routes"])
+        self.watcher.learned(connection.address, routes)
         self.changed(connection, Health.UP)
 
     def pushed(self, routes: Message) -> None:

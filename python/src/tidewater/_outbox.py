@@ -46,14 +46,14 @@ class Outbox:
         if self.closed:
             raise TidewaterError(ErrorCode.BAD_REQUEST, "the stream is closed")
 
-    def put(self, rows: memoryview, count: int, schema_id: int, cursor: str | None) -> Future[int]:
+    def put(self, rows: memoryview, count: int, cursor: str | None) -> Future[int]:
         acknowledged = _Acknowledgement(self)
         with self._changed:
             self._wait_for(lambda: self._queued_bytes - self._settled_bytes < self._buffer_bytes)
             self.check_open()
             Outbox.unsettled.add(self)
             on_outcome = partial(self._settled, acknowledged, len(rows), cursor)
-            self.loop.post(partial(self._pipeline.submit, rows, count, schema_id, cursor, on_outcome))
+            self.loop.post(partial(self._pipeline.submit, rows, count, cursor, on_outcome))
             self._queued_bytes += len(rows)
             self.next_offset += count
         return acknowledged

@@ -9,18 +9,13 @@ Message: TypeAlias = dict[str, Any]
 
 RING_SIZE = 2**32
 ROUTES: Message = {"op": "routes", "doubted": [], "wait_millis": 0}
-WRITES = ("open_stream", "append")
+NEVER_RELAYED = ("open_stream", "append")
 
 _FOR_ANY_NODE = ("routes", "status", "convert_rows")
 _RESULT_OF = {
     "create_table": "table",
     "describe_table": "table",
     "alter_table": "table",
-    "rename_column": "table",
-    "drop_column": "table",
-    "set_auto_columns": "table",
-    "bring_columns": "columns",
-    "measure_table": "stats",
     "drop_table": "done",
     "list_tables": "tables",
     "open_stream": "opened",
@@ -29,10 +24,6 @@ _RESULT_OF = {
     "append": "appended",
     "convert_rows": "converted",
     "seal": "sealed",
-    "cut": "sealed",
-    "delete_rows": "deleted",
-    "read_retention": "kept",
-    "set_retention": "kept",
     "compact": "progress",
     "watch": "progress",
     "routes": "routes",
@@ -50,10 +41,6 @@ class Health(Enum):
 
 class Watcher(Protocol):
     def changed(self, address: str, health: Health) -> None: ...
-
-    def crowding(self, crowded: bool) -> None:
-        """Whether the node that has just greeted this client is short of connections."""
-        ...
 
     def learned(self, greeter: str | None, routes: Message) -> None:
         """Some or all of the routes. `greeter` is the address dialled, if they are its first words."""
@@ -86,9 +73,7 @@ def tablet_of(stream: str, tablets: int) -> int:
 def position_of_call(call: Message) -> int | None:
     if call["op"] in _FOR_ANY_NODE:
         return None
-    if "position" in call:
-        return int(call["position"])
-    return position_of(call["subject"] if "subject" in call else call["table"], call.get("tablet", 0))
+    return int(call["position"]) if "position" in call else position_of(call["table"], call.get("tablet", 0))
 
 
 def reply_of(call: Message, reply: Message) -> Message:

@@ -33,11 +33,9 @@ class Scan:
         where: str | None,
         limit: int | None,
         base_only: bool,
-        since: str | None = None,
     ) -> Self:
         names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
-        request = {"columns": names, "where": where, "limit": limit, "base_only": base_only, "since": since}
-        return cls(table, request, session)
+        return cls(table, {"columns": names, "where": where, "limit": limit, "base_only": base_only}, session)
 
     def to_reader(self) -> pa.RecordBatchReader:
         """Batches as they arrive, in bounded memory."""
@@ -85,8 +83,7 @@ class Receipt:
     """A version of a base table that holds every write acknowledged before its checkpoint began.
 
     Its methods read exactly that version through a node. Any Iceberg reader can open `metadata_location` in the store
-    until `readable_until`. `snapshot_id` is None for a table without rows. `position` is a short text to save, which
-    never expires: a later receipt's `scan(since=position)` gives the rows that came after this one's.
+    until `readable_until`. `snapshot_id` is None for a table without rows.
     """
 
     table: str
@@ -95,7 +92,6 @@ class Receipt:
     snapshot_id: int | None
     readable_until: datetime
     published: list[int]
-    position: str
     _session: Callable[[], Session] = field(repr=False, compare=False)
 
     @classmethod
@@ -107,7 +103,6 @@ class Receipt:
             receipt.get("snapshot_id"),
             datetime.fromtimestamp(receipt["readable_until_millis"] / 1000, UTC),
             receipt["published"],
-            receipt["position"],
             session,
         )
 
@@ -117,17 +112,8 @@ class Receipt:
         key = self.metadata_location.rpartition("objects/")[2].removesuffix(".metadata.json")
         return f"{self.table}@{key.replace('/', '~')}"
 
-    def scan(
-        self,
-        columns: Sequence[str] | None = None,
-        *,
-        where: str | None = None,
-        limit: int | None = None,
-        since: "Receipt | str | None" = None,
-    ) -> Scan:
-        """This version's rows. `since`, an earlier receipt or its position, leaves out the rows that that one had."""
-        position = since.position if isinstance(since, Receipt) else since
-        return Scan.of(self._session, self.pinned_name, columns, where, limit, True, position)
+    def scan(self, columns: Sequence[str] | None = None, *, where: str | None = None, limit: int | None = None) -> Scan:
+        return Scan.of(self._session, self.pinned_name, columns, where, limit, True)
 
     def to_arrow(self) -> pa.Table:
         return self.scan().to_arrow()

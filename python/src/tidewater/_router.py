@@ -8,7 +8,7 @@ from random import Random
 
 from ._cluster import Nodes, RouteTable
 from ._errors import ErrorCode, TidewaterError
-from ._protocol import WRITES, Health, Message, Transport, position_of_call, reply_of
+from ._protocol import NEVER_RELAYED, Health, Message, Transport, position_of_call, reply_of
 from ._search import RouteSearch
 from ._timing import RETRY
 
@@ -35,8 +35,9 @@ class _Pending:
     # This owner has refused it in a way that suggests that there is another.
     misdirected: bool = False
 
-    def may_be_relayed(self, crowded: bool) -> bool:
-        return self.position is None or (not self.straight and (crowded or self.call["op"] not in WRITES))
+    @property
+    def may_be_relayed(self) -> bool:
+        return self.position is None or not (self.straight or self.call["op"] in NEVER_RELAYED)
 
     def stop(self) -> None:
         for waiting in (self.attempt, self.pause):
@@ -71,8 +72,6 @@ class Router:
         self._calls: dict[_Pending, None] = {}
         # Calls wait out the pause of a node that failed, so that it gets one new connection and not one for each call.
         self._resting: set[str] = set()
-        # The last node to greet this client was short of connections.
-        self._crowded = False
         transport.watcher = self
 
     def call(self, call: Message, on_retry: Callable[[TidewaterError], None] | None = None) -> asyncio.Future[Message]:
@@ -89,16 +88,13 @@ class Router:
         if health is not Health.CLOSED:
             self._loop.call_soon(self._reconsider)
 
-    def crowding(self, crowded: bool) -> None:
-        self._crowded = crowded
-
     def learned(self, greeter: str | None, routes: Message) -> None:
         self._nodes.gone = self._nodes.gone.union(self._nodes.live).difference(routes["nodes"])
         self._nodes.live = routes["nodes"]
         if self._table.learn_all(routes["routes"]):
             for pending in self._calls:
                 # The node that has just said this passes these calls on by the same routes.
-                if greeter is not None and pending.target == greeter and pending.may_be_relayed(self._crowded):
+                if greeter is not None and pending.target == greeter and pending.may_be_relayed:
                     pending.owner = self._owner_of(pending)
             self._loop.call_soon(self._reconsider)
 
@@ -142,7 +138,7 @@ class Router:
     def _target_for(self, pending: _Pending) -> str | None:
         """A handshake costs more than all of a checkpoint's calls, so a connection that is there is the one to use."""
         owner, nodes = pending.owner, self._nodes
-        if not pending.may_be_relayed(self._crowded) or owner in nodes.connected:
+        if not pending.may_be_relayed or owner in nodes.connected:
             return owner
         return owner if owner is not None and not nodes.connected and not nodes.is_troubled(owner) else nodes.choose()
 

@@ -164,12 +164,7 @@ class _Reading:
 
     def _reopen(self, fault: TidewaterError) -> None:
         self._note_break(fault)
-        try:
-            self._open()
-        except TidewaterError as refusal:
-            if self._token is not None and refusal.code is ErrorCode.NO_SUCH_TABLE:
-                raise fault from refusal  # its version has expired, which does not mean that the table has gone
-            raise
+        self._open()
         if self._reader.schema != self.schema:
             raise fault
 

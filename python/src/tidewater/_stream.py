@@ -10,9 +10,8 @@ import pyarrow as pa
 
 from . import _exits
 from ._batches import encode
-from ._columns import Columns
 from ._errors import ErrorCode, TidewaterError
-from ._fitting import Rows
+from ._fitting import Fitter, Rows
 from ._outbox import Outbox
 
 _MAX_CURSOR_BYTES = 16 << 10
@@ -25,17 +24,17 @@ class Stream:
     cursor that it gets then says where to resume.
     """
 
-    def __init__(self, outbox: Outbox, columns: Columns) -> None:
+    def __init__(self, outbox: Outbox, fitter: Fitter) -> None:
         self._outbox = outbox
-        self._columns = columns
+        self._fitter = fitter
         self._process = os.getpid()
         self._in_block = False
         _exits.watch()
 
     @property
     def schema(self) -> pa.Schema:
-        """The schema when the stream was opened, or when its rows last brought a column."""
-        return self._columns.schema
+        """The schema when the stream was opened. It stays valid for this writer however the table changes."""
+        return self._fitter.schema
 
     @property
     def cursor(self) -> str | None:
@@ -63,9 +62,8 @@ class Stream:
         if cursor is not None and len(cursor.encode()) > _MAX_CURSOR_BYTES:
             raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
         self._outbox.check_open()
-        fitted, schema_id = self._columns.fit(rows)
-        batches = encode(fitted, divisible=cursor is None)
-        acknowledged = [self._outbox.put(encoded, count, schema_id, cursor) for encoded, count in batches][-1]
+        batches = encode(self._fitter.fit(rows), divisible=cursor is None)
+        acknowledged = [self._outbox.put(encoded, count, cursor) for encoded, count in batches][-1]
         if _exits.is_ending() or (not self._in_block and _exits.in_pool_worker()):
             self._outbox.flush(self._outbox.loop.patience if _exits.is_ending() else None)
         return acknowledged

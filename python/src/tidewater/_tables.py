@@ -3,7 +3,6 @@
 import uuid
 from collections.abc import Callable
 from dataclasses import dataclass
-from datetime import UTC, datetime
 from typing import Self
 
 import pyarrow as pa
@@ -27,28 +26,15 @@ class Table:
     schema_id: int
     tablets: int
     partition_by: list[str]
-    auto_columns: bool = False
 
     @classmethod
     def from_definition(cls, table: Message) -> Self:
         schemas = table["schemas"]
-        schema, auto = _schema.to_arrow(schemas[-1]), table.get("auto_columns", False)
-        return cls(table["name"], table["id"], schema, len(schemas) - 1, table["tablets"], table["partition_by"], auto)
+        schema = _schema.to_arrow(schemas[-1])
+        return cls(table["name"], table["id"], schema, len(schemas) - 1, table["tablets"], table["partition_by"])
 
     def call(self, op: str, tablet: int) -> Message:
         return {"op": op, "table": self.name, "table_id": self.id, "tablet": tablet}
-
-
-@dataclass(frozen=True)
-class TableStats:
-    """`rows` counts every acknowledged row. `bytes` and `files` are of data files, which lack the unmerged rows."""
-
-    rows: int
-    bytes: int
-    files: int
-    unmerged_rows: int
-    unmerged_bytes: int
-    last_write: datetime | None
 
 
 @dataclass(frozen=True)
@@ -76,16 +62,13 @@ class Tables:
         return definition
 
     async def alter(self, table: str, change: Callable[[Message], Message]) -> Table:
-        return await self.change(table, lambda schema: {"op": "alter_table", "schema": change(schema)})
-
-    async def change(self, table: str, call_for: Callable[[Message], Message]) -> Table:
-        """Sends the call for the current schema, and again for a newer one if someone else gets in first."""
+        """Applies `change` to the current schema, and again to a newer one if someone else gets in first."""
         before = await self._definition(table)
         while True:
-            wanted, next_id = call_for(before["schemas"][-1]), len(before["schemas"])
-            call = {"table": table, "table_id": before["id"], "from_schema_id": next_id - 1}
+            wanted, next_id = change(before["schemas"][-1]), len(before["schemas"])
+            call = {"op": "alter_table", "table": table, "table_id": before["id"], "from_schema_id": next_id - 1}
             try:
-                return Table.from_definition((await self.router.call(wanted | call))["definition"])
+                return Table.from_definition((await self.router.call(call | {"schema": wanted}))["definition"])
             except TidewaterError as refusal:
                 if refusal.code != ErrorCode.SCHEMA_CONFLICT:
                     raise
@@ -93,25 +76,9 @@ class Tables:
                 if current["id"] != before["id"] or len(current["schemas"]) <= next_id:
                     raise
             # The conflict may be with this very change, if its first answer was lost.
-            stored = _schema.to_arrow(current["schemas"][next_id])
-            if "schema" in wanted and stored == _schema.to_arrow(wanted["schema"]):
+            if _schema.to_arrow(current["schemas"][next_id]) == _schema.to_arrow(wanted):
                 return Table.from_definition(current)
             before = current
-
-    async def set_auto_columns(self, table: str, on: bool) -> Table:
-        now = await self._definition(table)
-        call = {"op": "set_auto_columns", "table": table, "table_id": now["id"], "on": on}
-        return Table.from_definition(
-            (await self.router.call(call | {"from_version": now["auto_columns_version"]}))["definition"]
-        )
-
-    async def stats(self, table: str) -> TableStats:
-        reply = await self.router.call({"op": "measure_table", "table": table})
-        millis = reply.get("last_write_millis")
-        written = None if millis is None else datetime.fromtimestamp(millis / 1000, UTC)
-        return TableStats(
-            reply["rows"], reply["bytes"], reply["files"], reply["unmerged_rows"], reply["unmerged_bytes"], written
-        )
 
     async def drop(self, table: str) -> None:
         await self.router.call({"op": "drop_table", "table": table, "table_id": (await self._definition(table))["id"]})

@@ -33,9 +33,7 @@ def _breaks(snapshots: list[Json]) -> Iterator[tuple[Json, Json]]:
         before, after = totals_of(parent), totals_of(child)
         linked = child["sequence"] == parent["sequence"] + 1 and child["parent"] == parent["id"]
         kept = all(after.get(tablet, 0) >= total for tablet, total in before.items())
-        only_columns = child["schema_id"] != parent["schema_id"] and not child["added_rows"]
-        operations = {"append"} if after != before else {"replace", "append"} if only_columns else {"replace"}
-        if not (linked and kept and child["operation"] in operations):
+        if not (linked and kept and child["operation"] == ("replace" if after == before else "append")):
             yield parent, child
 
 

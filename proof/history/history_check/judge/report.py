@@ -4,7 +4,7 @@ from collections import Counter, defaultdict
 from collections.abc import Callable
 from dataclasses import dataclass
 
-from history_check.judge import checkpoints, columns, following, history, removals, service, waits, writes
+from history_check.judge import checkpoints, history, service, waits, writes
 from history_check.judge.cases import Cases
 from history_check.judge.facts import Facts
 from history_check.record import PYTHON_CLIENT, UNKNOWN_OUTCOMES, Event
@@ -29,17 +29,6 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         writes.late_opens_are_fenced,
         writes.jobs_resume_where_they_stopped,
     ],
-    "Its exception: rows and columns go when they are named, and only then": [
-        removals.only_named_rows_go,
-        removals.kept_rows_are_as_sent,
-        removals.deleted_rows_stay_deleted,
-        removals.erased_rows_leave_the_bucket,
-        removals.deletes_count_their_rows,
-        removals.new_rows_leave_out_the_removed,
-        columns.values_keep_their_columns,
-        columns.only_reused_names_stop_writers,
-        columns.column_changes_are_exact,
-    ],
     "2. A checkpoint puts every earlier write in the base table": [
         checkpoints.checkpoint_covers_earlier_writes,
         checkpoints.fresh_look_ups_cover_earlier_writes,
@@ -48,8 +37,6 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         checkpoints.stock_filters_keep_their_rows,
         checkpoints.versions_never_change,
         checkpoints.base_never_goes_back,
-        following.consecutive_reads_hold_every_row_once,
-        following.only_false_positions_fail,
         history.look_ups_show_every_merge,
         history.history_is_kept_by_time,
     ],
@@ -133,7 +120,6 @@ def _coverage(facts: Facts) -> list[str]:
     snapshots = {snapshot["id"]: snapshot for _, _, snapshot in checkpoints.snapshots_seen(facts)}
     unknown = Counter(event.outcome for event in facts.events if event.outcome in UNKNOWN_OUTCOMES)
     faults = Counter(event.request["fault"] for event in facts.of("fault"))
-    deletes = [each for each in facts.of("delete", "deleted") if not each.request["dry_run"]]
     schemas = defaultdict(list)
     for event in facts.of("describe_table", "table"):
         schemas[event.reply["definition"]["id"]].append(len(event.reply["definition"]["schemas"]))
@@ -163,12 +149,6 @@ def _coverage(facts: Facts) -> list[str]:
         "passes in the cluster": _growth(facts, "passes"),
         "packs mirrored": _growth(facts, "packs_mirrored"),
         "schema changes": sum(max(seen) - 1 for seen in schemas.values()),
-        "of them renames and drops": sum(
-            each.request["op"] != "add_column" for each in facts.of("column_change", "changed")
-        ),
-        "deletes": len(deletes),
-        "rows deleted": sum(each.reply["rows"] for each in deletes),
-        "spells of retention": len(facts.of("retention")),
         "tables dropped": len({event.request["table_id"] for event in facts.of("drop_table", "done")}),
         "broken for good": len(facts.of("broken")),
         "splits": len({event.request["shard"] for event in facts.of("split_shard", "done")}),
@@ -178,7 +158,6 @@ def _coverage(facts: Facts) -> list[str]:
         "Record: " + ", ".join(f"{count:,} {name}" for name, count in counts.items()),
         f"Unknown outcomes: {dict(unknown)}",
         f"Waits with no fault on (median / p99 / most): {waits.describe_waits(facts)}",
-        f"Reads of tables that lose rows: {dict(Counter(each.node for each in facts.of('survey', 'survey')))}",
         f"Faults: {dict(faults) or 'none made by this command'}",
         f"Receipts were read with {facts.of('start')[0].request['reader']}.",
     ]

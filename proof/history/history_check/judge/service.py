@@ -34,14 +34,6 @@ ANSWERS = {
     "route_seal": {"sealed", "no_such_table"},
     "route_finish": {"progress", "no_such_table"},
     "checkpoint": {"progress", "table", "no_such_table"},
-    "cut": {"sealed"},
-    "delete_rows": {"deleted"},
-    "delete": {"deleted"},
-    "set_retention": {"kept"},
-    "rename_column": {"table", "schema_conflict"},
-    "drop_column": {"table", "schema_conflict"},
-    "column_change": {"changed"},
-    "survey": {"survey"},
     "job": {"appended", "resumed", "stream_fenced"},
 }
 BROKEN = {MALFORMED, "internal"}  # no fault of a machine or a network excuses these
@@ -108,8 +100,6 @@ def _is_allowed(event: Event) -> bool:
         return True
     if event.request.get("spoiled") and event.outcome == "offset_overlap":
         return True  # a late copy, after good rows took its offset
-    if event.request.get("marked") and event.outcome == "schema_conflict":
-        return True  # `OnlyReusedNamesStopWriters` judges it
     if event.request.get("forged") and event.outcome == "bad_ticket":
         return True
     if event.outcome in BROKEN or (event.outcome == "busy" and event.direct and event.kind in TRIGGERS):
@@ -175,8 +165,7 @@ def schema_changes_stick(facts: Facts) -> Cases:
     ]
     for event in facts.of("alter_table", "table"):
         index = event.request["from_schema_id"] + 1
-        if not event.request.get("marked"):  # after a drop the node moves new ids: `ColumnChangesAreExact` judges that
-            schemas.append(((event.request["table_id"], index), event, _columns(event.request["schema"])))
+        schemas.append(((event.request["table_id"], index), event, _columns(event.request["schema"])))
         yield None if index < len(event.reply["definition"]["schemas"]) else f"{event} succeeded without its schema"
     yield from never_differs("the schema", schemas)
 

@@ -30,8 +30,6 @@ def _calm_waits(facts: Facts) -> Iterator[tuple[str, Event, float]]:
     work = {
         "calls sent again": facts.of("retried"),
         "the Python client's appends": [each for each in facts.of("append", "appended") if each.node == PYTHON_CLIENT],
-        "overdue rows": facts.of("expiry"),
-        "deletes": [each for each in facts.of("delete", "deleted") if "began" not in each.reply],  # the others dawdle
         # A resumed ticket's time begins at its seal, however long it was then left alone.
         "checkpoints": [each for each in facts.of("checkpoint", "progress") if not each.request["resumed"]],
     }

@@ -1,7 +1,6 @@
 """Reaches the store, with the keys in the AWS_* variables and no others."""
 
 import os
-from contextlib import suppress
 from typing import Any
 
 
@@ -24,22 +23,6 @@ def table_objects(store: str, properties: dict[str, str]) -> list[str]:
     """Lists the packs, data files, metadata and trash under a cluster's prefix."""
     files, prefix = _open(store.rstrip("/"), properties)
     return [key for name in ("objects", "trash") for key in _keys(files, f"{prefix}/{name}")]
-
-
-def parts_in_files(store: str, location: str, properties: dict[str, str]) -> dict[str, set[tuple[int, int]]]:
-    """The batches and parts in every Parquet file of the table at this version, whether or not anything reaches it."""
-    from pyarrow import parquet
-
-    folder = location.rpartition("/objects/")[2].partition("-")[0]
-    found = {}
-    for each in store.split(","):
-        files, _ = _open(each, properties)
-        for key in table_objects(each, properties):
-            if f"/objects/{folder}-" in key and key.endswith(".parquet"):
-                with suppress(OSError):  # it has just been deleted
-                    rows = parquet.read_table(key, columns=["batch", "part"], filesystem=files, partitioning=None)
-                    found[key] = set(zip(rows["batch"].to_pylist(), rows["part"].to_pylist(), strict=True))
-    return found
 
 
 def ruin_folder_of(location: str, properties: dict[str, str]) -> bool:

@@ -1,25 +1,33 @@
-"""Real load through the Python client: 14,000 rows a second into 100 tables, which are all checkpointed at once."""
+"""Real load through the Python client: 14,000 rows a second into 100 tables, which are all checkpointed at once.
+
+Each flood has a process and a record of its own. Processes on one machine share the monotonic clock.
+"""
 
 import itertools
+import multiprocessing
+import os
 import random
+import signal
+import threading
 import time
 from collections.abc import Callable
 from concurrent.futures import Future, ThreadPoolExecutor
-from contextlib import suppress
+from contextlib import closing, suppress
 from dataclasses import dataclass
 from functools import partial
 from multiprocessing.synchronize import Event as Signal
+from pathlib import Path
 
 import tidewater
 
 from history_check.load import bucket, bulk, checkpoints, reads, tables
 from history_check.load.actors import Actors
-from history_check.load.apart import failed
 from history_check.load.client import Client
-from history_check.load.jobs import receipt_reply
+from history_check.load.jobs import Access, receipt_reply
 from history_check.load.tables import Table
 from history_check.load.versions import VersionReader
-from history_check.record import PYTHON_CLIENT, Event, Json
+from history_check.load.wire import Wire
+from history_check.record import PYTHON_CLIENT, Event, Json, Recorder
 
 TABLES = 100
 BATCHES_A_SECOND = 100
@@ -36,8 +44,34 @@ class Plan:
     settle_seconds: float
 
 
-def flood(plan: Plan, client: Client, library: tidewater.Client, stopping: Signal) -> bool:
-    return Flood(client, library, plan.namespace).run(stopping, plan.settle_seconds, plan.breaks_a_table)
+def run(client: Client, plan: Plan) -> None:
+    """Floods until the client's load stops, and then adds the flood's record to the client's."""
+    context = multiprocessing.get_context("spawn")
+    stopping, record = context.Event(), client.recorder.path.with_name(f"{plan.namespace}.jsonl.gz")
+    arguments = (Access.of(client.wire), plan, record, client.recorder.origin, stopping)
+    process = context.Process(target=_main, args=arguments)
+    process.start()
+    client.stopping.wait()
+    stopping.set()
+    process.join()
+    client.recorder.absorb(record)
+
+
+def _main(access: Access, plan: Plan, record: Path, origin: float, stopping: Signal) -> None:
+    def flood() -> None:
+        library = tidewater.connect(access.url, token=access.token, ca_file=access.ca_file, connect_timeout=120)
+        if Flood(client, library, plan.namespace).run(stopping, plan.settle_seconds, plan.breaks_a_table):
+            library.close()
+            finished.set()
+
+    finished = threading.Event()
+    with closing(Recorder(record, origin)) as recorder:
+        client = Client(Wire(access.url.split(","), access.token, access.ca_file), recorder)
+        client.spawn(flood).join()
+    if not finished.is_set():  # the record says why, and work that hangs must not keep the process
+        for each in multiprocessing.active_children():
+            each.kill()
+        os.kill(os.getpid(), signal.SIGKILL)
 
 
 class Flood:
@@ -113,7 +147,7 @@ class Flood:
     def _record_append(self, event: Event, stored: Future[int]) -> None:
         """A failure here also fails the stream's flush."""
         failure = stored.exception()
-        self._client.recorder.finish(event, failed(failure) if failure else {"result": "appended"})
+        self._client.recorder.finish(event, _failed(failure) if failure else {"result": "appended"})
 
     def _burst(self) -> None:
         """Every flood's bursts begin at the same instants."""
@@ -151,7 +185,7 @@ class Flood:
             try:
                 reply = {"result": "rows", "batches": bulk.summarize(scan().to_arrow())}
             except tidewater.TidewaterError as failure:
-                reply = failed(failure)
+                reply = _failed(failure)
             self._client.recorder.finish(event, reply)
             return reply
 
@@ -187,3 +221,7 @@ class Flood:
 def _must_have_rows(reply: Json) -> None:
     if reply["result"] != "rows":
         raise RuntimeError(f"a last read got {reply}")
+
+
+def _failed(failure: BaseException) -> Json:
+    return {"result": "error", "code": getattr(failure, "code", "internal"), "message": str(failure)}

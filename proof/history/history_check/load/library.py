@@ -14,7 +14,7 @@ from history_check.record import NO_REPLY, PYTHON_CLIENT, Json, outcome
 
 
 def is_installed() -> bool:
-    return all(importlib.util.find_spec(name) for name in ("tidewater", "pyarrow", "aiohttp", "numpy"))
+    return all(importlib.util.find_spec(name) for name in ("tidewater", "pyarrow", "aiohttp"))
 
 
 @dataclass

@@ -42,12 +42,6 @@ def scan_pinned(client: Client, receipt: Json) -> Json:
     return client.fetch("version", receipt, f"/v1/tables/{pinned_name(receipt)}/scan", {"format": "jsonl"}, _scanned)
 
 
-def scan_since(client: Client, request: Json) -> Json:
-    """`request` is a receipt, with `since` unless this is a first read."""
-    body = {"since": request.get("since", "start")}
-    return client.fetch("since", request, f"/v1/tables/{pinned_name(request)}/scan", body, _scanned)
-
-
 def list_tables(client: Client, namespace: str) -> Json:
     """Whole from the catalog, or in pages from the catalog or the table route. Each page may come from another node."""
     catalog = f"/iceberg/v1/namespaces/{namespace}/tables"
@@ -147,7 +141,6 @@ def _snapshot(snapshot: Json) -> Json:
         "id": snapshot["snapshot-id"],
         "parent": snapshot.get("parent-snapshot-id"),
         "sequence": snapshot["sequence-number"],
-        "schema_id": snapshot.get("schema-id"),
         "made_millis": snapshot["timestamp-ms"],
         "operation": summary["operation"],
         "added_rows": int(summary["added-records"]),

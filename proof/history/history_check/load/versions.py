@@ -67,12 +67,8 @@ def _rows(location: str, properties: dict[str, str], summarizer: Summarizer) -> 
         batch = random.choice(rows["batch"]).as_py() if len(rows) else 0
         picked = table.scan(f"batch = {batch}").to_arrow()
     except Exception as failure:  # noqa: BLE001 - recorded, and judged by its kind
-        return failed_read(failure)
+        return {"result": _kind_of(failure), "message": repr(failure)[:300]}
     return {"result": "rows", "batches": summarizer(rows), "picked": batch, "picked_batches": summarizer(picked)}
-
-
-def failed_read(failure: Exception) -> Json:
-    return {"result": _kind_of(failure), "message": repr(failure)[:500]}
 
 
 def _kind_of(failure: Exception) -> str:

@@ -8,13 +8,11 @@ from collections import deque
 from collections.abc import Callable
 from dataclasses import dataclass
 from functools import partial
-from pathlib import Path
 
 from history_check.load import checkpoints, library, reads, tables
 from history_check.load.actors import Actors
 from history_check.load.checkpoints import Ticket
 from history_check.load.client import ROUTES, Client
-from history_check.load.follower import Follower
 from history_check.load.rows import next_batch_id
 from history_check.load.tables import Table
 from history_check.load.versions import VersionReader
@@ -42,7 +40,6 @@ class Terms:
 
     clock_error_seconds: float
     history_seconds: float
-    sweep_seconds: float
     most_wait_seconds: float | None
     upgraded: bool = False
 
@@ -54,7 +51,6 @@ class Load:
     ballast: bool
     floods: int
     breaks_tables: bool
-    launcher: Path | None  # of the command line
     merges_soon: bool  # the nodes' `merge-age` is short enough to wait for
 
 
@@ -109,9 +105,7 @@ class Workload:
         if not self._actors.settle(settle_seconds):
             return
         self._start_actors()
-        retention_seconds = self._store.retention_seconds if self._store else 0
-        erasure_seconds = retention_seconds and RETENTIONS_TO_CLEAN_UP * retention_seconds + 2 * terms.history_seconds
-        processes = self._start_processes(settle_seconds, erasure_seconds, terms.sweep_seconds)
+        floods = self._start_floods(settle_seconds)
         print("The load has begun.", file=sys.stderr)
         loaded()
         client.stopping.wait(self._load.seconds)
@@ -121,7 +115,7 @@ class Workload:
         for table in self._all():
             self._actors.start(f"the last reads of {table.name}", partial(self._conclude, table))
         self._actors.start("a merge that nobody waits for", self._walk_away)
-        if self._actors.settle(settle_seconds) & processes.settle(3 * settle_seconds + erasure_seconds):
+        if self._actors.settle(settle_seconds) & floods.settle(3 * settle_seconds):
             self._actors.start("dropping the tables", self._drop_all)
             if self._actors.settle(settle_seconds) and self._store:
                 self._await_empty(self._store, settle_seconds + terms.clock_error_seconds)
@@ -142,23 +136,14 @@ class Workload:
     def _draw_checkpointed(self) -> Table:
         return random.choice([*self._busy, self._recycled])
 
-    def _start_processes(self, settle_seconds: float, erasure_seconds: float, sweep_seconds: float) -> Actors:
-        load, processes = self._load, Actors(self._client)
-        if not load.floods and not library.is_installed():
-            return processes
-        from history_check.load import apart, flood  # they need Arrow, NumPy and the Python client
-        from history_check.load.pruning import run as pruning
+    def _start_floods(self, settle_seconds: float) -> Actors:
+        floods = Actors(self._client)
+        for index in range(self._load.floods):
+            from history_check.load import flood  # it needs Arrow and the Python client
 
-        for index in range(load.floods):
-            name = f"{self._namespace}_flood_{index}"
-            part = partial(flood.flood, flood.Plan(name, load.breaks_tables, settle_seconds))
-            processes.start("a flood", partial(apart.run, self._client, name, part))
-        name = f"{self._namespace}_pruned"
-        store = self._store.url if self._store else None
-        plan = pruning.Plan(name, load.floods > 0, load.launcher, settle_seconds, store, erasure_seconds, sweep_seconds)
-        part = partial(pruning.prune, plan)
-        processes.start("pruning", partial(apart.run, self._client, name, part))
-        return processes
+            namespace, breaks = f"{self._namespace}_flood_{index}", self._load.breaks_tables
+            floods.start("a flood", partial(flood.run, self._client, flood.Plan(namespace, breaks, settle_seconds)))
+        return floods
 
     def _start_actors(self) -> None:
         for table in self._heavily_written():
@@ -186,7 +171,6 @@ class Workload:
         self._actors.repeat("checkpoints by the table routes", 2, 1, self._checkpoint_by_route)
         self._actors.repeat("listings", 1, 0.5, partial(self._client.impatiently, reads.list_tables, self._namespace))
         self._actors.repeat("scans with a limit", 1, 1, self._sample)
-        self._start_followers()
         if self._load.ballast:
             self._actors.repeat("ballast", 1, 0, self._carry_ballast)
         if library.is_installed():
@@ -196,14 +180,6 @@ class Workload:
             self._actors.start(
                 "a job that checkpoints with it", partial(library.checkpoint_and_read, self._client, self._busy)
             )
-
-    def _start_followers(self) -> None:
-        """The slow ones are away for rounds of maintenance, and for longer than snapshots are kept."""
-        for table in self._busy:
-            for pause_seconds in (4, 60):
-                follower = Follower(self._client, partial(lambda same: same, table))
-                self._actors.start(f"following {table.name}", partial(follower.run, pause_seconds))
-        self._actors.start("following a name", partial(Follower(self._client, lambda: self._recycled).run, 2))
 
     def _start_writers(self, table: Table) -> None:
         for index in range(table.tablets + 2):

@@ -17,12 +17,6 @@ public final class Limits {
     /** Fields in a schema, nested ones included. Each costs a merge a Parquet column writer. */
     public static final int MAX_COLUMNS = 10_000;
 
-    /** Writers add columns only up to this many in all, so that keys that are data cannot wreck a table. */
-    public static final int MAX_AUTO_COLUMNS = 1_000;
-
-    /** Nor past this many schemas, each of which is kept whole in every metadata file and sent to every writer. */
-    public static final int MAX_AUTO_SCHEMAS = 200;
-
     /** Lists, maps and structs inside one another. Every reader walks types recursively. */
     public static final int MAX_NESTING = 32;
 

@@ -25,14 +25,12 @@ import io.tidewater.cli.operate.ShardCommand;
 import io.tidewater.cli.operate.StatusCommand;
 import io.tidewater.cli.operate.VerifyCommand;
 import io.tidewater.cli.rows.AppendCommand;
-import io.tidewater.cli.rows.DeleteCommand;
 import io.tidewater.cli.rows.ScanCommand;
 import io.tidewater.cli.rows.StreamCommand;
 import io.tidewater.cli.serve.BlobCommand;
 import io.tidewater.cli.serve.DevCommand;
 import io.tidewater.cli.serve.NodeCommand;
 import io.tidewater.cli.serve.SettingsCommand;
-import io.tidewater.cli.table.RetentionCommand;
 import io.tidewater.cli.table.TableCommand;
 import io.tidewater.server.settings.Kind;
 import io.tidewater.server.settings.Spelling;
@@ -81,8 +79,6 @@ final class Commands implements Group {
                 AppendCommand.class,
                 ScanCommand.class,
                 CheckpointCommand.class,
-                DeleteCommand.class,
-                RetentionCommand.class,
                 StatusCommand.class,
                 StreamCommand.class,
                 SealCommand.class,

@@ -4,7 +4,6 @@ import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.routing.Router;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
-import io.tidewater.client.table.Removals;
 import io.tidewater.client.table.Tables;
 
 /**
@@ -13,5 +12,4 @@ import io.tidewater.client.table.Tables;
  *
  * @param router sends any single call of the protocol
  */
-public record AsyncTidewater(
-        Tables tables, Streams streams, Checkpoints checkpoints, Scans scans, Removals removals, Router router) {}
+public record AsyncTidewater(Tables tables, Streams streams, Checkpoints checkpoints, Scans scans, Router router) {}

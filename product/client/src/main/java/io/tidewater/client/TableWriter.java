@@ -46,12 +46,7 @@ public final class TableWriter implements AutoCloseable {
     }
 
     public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String cursor) {
-        return whenReady().append(rows, cursor, waiter::await);
-    }
-
-    /** See {@link StreamWriter#bringColumns}. Rows that are given by name bring their own. */
-    public Schema bringColumns(Schema columns) {
-        return waiter.await(writer.bringColumns(columns));
+        return whenReady().append(rows, cursor);
     }
 
     public CompletableFuture<Long> saveCursor(String cursor) {

@@ -6,7 +6,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
-import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -25,7 +24,6 @@ import io.tidewater.client.scan.Scan;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.Streams;
-import io.tidewater.client.table.Removals;
 import io.tidewater.client.table.Tables;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -75,7 +73,6 @@ public final class Tidewater implements AutoCloseable {
                 new Streams(router, scheduler),
                 new Checkpoints(router, scheduler),
                 new Scans(router, transport),
-                new Removals(router, scheduler),
                 router);
     }
 
@@ -125,44 +122,8 @@ public final class Tidewater implements AutoCloseable {
                 .definition();
     }
 
-    public TableDefinition renameColumn(String table, String column, String name) {
-        return await(async.tables().renameColumn(TableName.parse(table), column, name))
-                .definition();
-    }
-
-    public TableDefinition dropColumn(String table, String column) {
-        return await(async.tables().dropColumn(TableName.parse(table), column)).definition();
-    }
-
-    /** Sets whether the table gains the columns that writers bring. */
-    public TableDefinition setAutoColumns(String table, boolean on) {
-        return await(async.tables().setAutoColumns(TableName.parse(table), on)).definition();
-    }
-
-    public Reply.Stats tableStats(String table) {
-        return await(async.tables().stats(TableName.parse(table)));
-    }
-
     public void dropTable(String table) {
         await(async.tables().drop(TableName.parse(table)));
-    }
-
-    /**
-     * Removes the rows that pass the filter and were acknowledged before this call, and gives their number. There is no
-     * time bound. If it is interrupted some of them are gone, and it can be called again. {@link #count} is its dry run.
-     */
-    public long delete(String table, String where) {
-        return await(async.removals().delete(TableName.parse(table), where));
-    }
-
-    /** The retention in force for a table, or for a namespace. */
-    public Retention retention(String subject) {
-        return await(async.removals().retention(subject)).inForce();
-    }
-
-    /** With null a table follows its namespace again, and a namespace keeps its rows. Gives what is then in force. */
-    public Retention setRetention(String subject, @Nullable Retention retention) {
-        return await(async.removals().setRetention(subject, retention)).inForce();
     }
 
     /** Opens a stream, which fences its previous writer. */
@@ -216,16 +177,6 @@ public final class Tidewater implements AutoCloseable {
 
     public Scan scan(String table, ScanRequest request) {
         return async.scans().read(TableName.parse(table), request, opening -> await(opening));
-    }
-
-    /** Reads exactly the version that the receipt names. */
-    public Scan scan(Receipt receipt, ScanRequest request) {
-        return async.scans().read(receipt, request, opening -> await(opening));
-    }
-
-    /** Reads the receipt's rows but for those up to an earlier receipt's position, or all of them if that is null. */
-    public Scan scanSince(Receipt receipt, @Nullable String position) {
-        return scan(receipt, ScanRequest.all().withSince(position));
     }
 
     public long count(String table, ScanRequest request) {

@@ -120,23 +120,6 @@ class TidewaterOverHttpTest {
     }
 
     @Test
-    void aScanWhoseVersionExpiresDuringABreakDoesNotSayThatTheTableHasGone() {
-        server.createContext(SCAN, exchange -> {
-            if (exchange.getRequestURI().getQuery().contains("skip")) {
-                var expired = Reply.Failure.of(ErrorCode.NO_SUCH_TABLE, "no such version");
-                respond(exchange, 404, Wire.JSON.writeValueAsBytes(expired));
-            } else {
-                beginScan(exchange, 0).write(LARGE.slice(0, 0));
-                exchange.close();
-            }
-        });
-        try (var tidewater = connect()) {
-            assertThatThrownBy(tidewater.scan("web.clicks")::readAll)
-                    .hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
-        }
-    }
-
-    @Test
     void aRefusedScanKeepsItsCode() {
         server.createContext(
                 SCAN,

@@ -3,7 +3,6 @@ package io.tidewater.cluster;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -59,74 +58,77 @@ public record ClusterOptions(
     }
 
     public ClusterOptions withNodes(int count) {
-        return with(copy -> copy.nodes = count);
+        return new ClusterOptions(
+                dir,
+                count,
+                port,
+                blobProfile,
+                nodeSettings,
+                nodeCores,
+                blobCores,
+                nodeJvmFlags,
+                tls,
+                buckets,
+                nodeBuild);
     }
 
     public ClusterOptions withPort(int first) {
-        return with(copy -> copy.port = first);
+        return new ClusterOptions(
+                dir,
+                nodes,
+                first,
+                blobProfile,
+                nodeSettings,
+                nodeCores,
+                blobCores,
+                nodeJvmFlags,
+                tls,
+                buckets,
+                nodeBuild);
     }
 
     public ClusterOptions withBlobProfile(String profile) {
-        return with(copy -> copy.blobProfile = profile);
+        return new ClusterOptions(
+                dir, nodes, port, profile, nodeSettings, nodeCores, blobCores, nodeJvmFlags, tls, buckets, nodeBuild);
     }
 
     public ClusterOptions withNodeSettings(Map<String, String> settings) {
-        return with(copy -> copy.nodeSettings = settings);
+        return new ClusterOptions(
+                dir, nodes, port, blobProfile, settings, nodeCores, blobCores, nodeJvmFlags, tls, buckets, nodeBuild);
     }
 
     public ClusterOptions withCores(int eachNode, int blob) {
-        return with(copy -> {
-            copy.nodeCores = eachNode;
-            copy.blobCores = blob;
-        });
+        return new ClusterOptions(
+                dir, nodes, port, blobProfile, nodeSettings, eachNode, blob, nodeJvmFlags, tls, buckets, nodeBuild);
     }
 
     public ClusterOptions withNodeJvmFlags(List<String> flags) {
-        return with(copy -> copy.nodeJvmFlags = flags);
+        return new ClusterOptions(
+                dir, nodes, port, blobProfile, nodeSettings, nodeCores, blobCores, flags, tls, buckets, nodeBuild);
     }
 
     public ClusterOptions withTls(boolean on) {
-        return with(copy -> copy.tls = on);
+        return new ClusterOptions(
+                dir,
+                nodes,
+                port,
+                blobProfile,
+                nodeSettings,
+                nodeCores,
+                blobCores,
+                nodeJvmFlags,
+                on,
+                buckets,
+                nodeBuild);
     }
 
     public ClusterOptions withBuckets(int count) {
-        return with(copy -> copy.buckets = count);
+        return new ClusterOptions(
+                dir, nodes, port, blobProfile, nodeSettings, nodeCores, blobCores, nodeJvmFlags, tls, count, nodeBuild);
     }
 
     public ClusterOptions withNodeBuild(@Nullable Path root) {
-        return with(copy -> copy.nodeBuild = root);
-    }
-
-    private ClusterOptions with(Consumer<Copy> change) {
-        var copy = new Copy();
-        change.accept(copy);
         return new ClusterOptions(
-                dir,
-                copy.nodes,
-                copy.port,
-                copy.blobProfile,
-                copy.nodeSettings,
-                copy.nodeCores,
-                copy.blobCores,
-                copy.nodeJvmFlags,
-                copy.tls,
-                copy.buckets,
-                copy.nodeBuild);
-    }
-
-    /** These options while one of them is being changed. */
-    private final class Copy {
-        int nodes = nodes();
-        int port = port();
-        String blobProfile = blobProfile();
-        Map<String, String> nodeSettings = nodeSettings();
-        int nodeCores = nodeCores();
-        int blobCores = blobCores();
-        List<String> nodeJvmFlags = nodeJvmFlags();
-        boolean tls = tls();
-        int buckets = buckets();
-
-        @Nullable
-        Path nodeBuild = nodeBuild();
+                dir, nodes, port, blobProfile, nodeSettings, nodeCores, blobCores, nodeJvmFlags, tls, buckets, root);
     }
 }

@@ -52,12 +52,6 @@ final class Cores {
                 .toList();
     }
 
-    /** If taking these would leave fewer, it gives all that are left, and they stay {@link #spare} too. */
-    List<Integer> takeOrShareRest(int count) {
-        List<Integer> rest = spare();
-        return rest.isEmpty() || rest.size() >= 2 * count ? take(count) : rest;
-    }
-
     List<Integer> spare() {
         return allowed.subList(Math.min(dealt, allowed.size()), allowed.size());
     }

@@ -64,15 +64,12 @@ public final class LocalCluster implements AutoCloseable {
                         .toList();
         credentials = options.tls() ? new Credentials(options.dir().resolve("tls")) : null;
         var cores = Cores.ofThisProcess();
-        List<List<Integer>> nodeCpus = Stream.generate(() -> cores.take(options.nodeCores()))
-                .limit(options.nodes())
-                .toList();
         List<String> blobCommand = Jvm.command(blobJvmFlags(), Services.class.getName(), List.of("blob"));
         blob = new Member(
                         "blob",
                         ports.getLast(),
                         options.dir(),
-                        pinned(blobCommand, cores.takeOrShareRest(options.blobCores())),
+                        pinned(blobCommand, cores.take(options.blobCores())),
                         Map.of())
                 .set("profile", options.blobProfile());
         String endpoint = credentials == null ? blob.url() : serveTls(blob, credentials, ports);
@@ -80,7 +77,7 @@ public final class LocalCluster implements AutoCloseable {
                 Jvm.nodeCommand(options.nodeBuild(), nodeJvmFlags(), Services.class.getName(), List.of("node"));
         for (int i = 0; i < options.nodes(); i++) {
             String name = "node-" + i;
-            List<String> command = pinned(nodeCommand, nodeCpus.get(i));
+            List<String> command = pinned(nodeCommand, cores.take(options.nodeCores()));
             Member node = new Member(name, ports.get(i), options.dir(), command, storeVariables(name))
                     .set("store", store())
                     .set("endpoint", endpoint);

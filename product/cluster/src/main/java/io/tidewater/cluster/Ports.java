@@ -1,16 +1,9 @@
 package io.tidewater.cluster;
 
-import static java.nio.file.LinkOption.NOFOLLOW_LINKS;
-import static java.nio.file.StandardOpenOption.CREATE;
-import static java.nio.file.StandardOpenOption.WRITE;
-
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
-import java.nio.channels.FileChannel;
-import java.nio.channels.OverlappingFileLockException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
@@ -23,39 +16,16 @@ public final class Ports {
     private static final int HIGHEST = Math.clamp(firstOutgoingPort(), 16_000, 32_000);
     private static final int LOWEST = HIGHEST - 12_000;
 
-    /** A lock on byte N says that port N is spoken for. It lasts as long as its process. */
-    private static final FileChannel RESERVED = openReservations();
-
     private Ports() {}
 
-    /** No other call gets these, in this process or another of this user's, even while nothing listens on them. */
     public static List<Integer> free(int count) {
         return ThreadLocalRandom.current()
                 .ints(HIGHEST - LOWEST, LOWEST, HIGHEST)
                 .distinct()
-                .filter(port -> reserve(port) && isFree(port))
+                .filter(Ports::isFree)
                 .limit(count)
                 .boxed()
                 .toList();
-    }
-
-    private static boolean reserve(int port) {
-        try {
-            return RESERVED.tryLock(port, 1, false) != null;
-        } catch (OverlappingFileLockException heldByThisProcess) {
-            return false;
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-    }
-
-    private static FileChannel openReservations() {
-        Path file = Path.of(System.getProperty("java.io.tmpdir"), "tidewater-ports-" + System.getProperty("user.name"));
-        try {
-            return FileChannel.open(file, CREATE, WRITE, NOFOLLOW_LINKS);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     private static int firstOutgoingPort() {

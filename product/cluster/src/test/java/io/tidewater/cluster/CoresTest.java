@@ -15,16 +15,6 @@ class CoresTest {
     }
 
     @Test
-    void theLastFewAreSharedAndThoseAlreadyDealtAreLeftAlone() {
-        var cores = new Cores(Cores.parse("0-11"));
-        cores.take(4);
-
-        assertThat(cores.takeOrShareRest(4)).containsExactly(4, 5, 6, 7);
-        assertThat(cores.takeOrShareRest(4)).containsExactly(8, 9, 10, 11);
-        assertThat(cores.spare()).containsExactly(8, 9, 10, 11);
-    }
-
-    @Test
     void aSmallMachineIsShared() {
         var cores = new Cores(Cores.parse("0-1"));
 

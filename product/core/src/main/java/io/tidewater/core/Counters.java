@@ -1,6 +1,5 @@
 package io.tidewater.core;
 
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicLongArray;
 
 /** Counts since the node started. Thread-safe. */
@@ -43,24 +42,6 @@ public final class Counters {
     }
 
     private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
-
-    private final ByNamespace<Ingest> ingest = new ByNamespace<>(_ -> new Ingest(new AtomicLong(), new AtomicLong()));
-
-    /** What one namespace's acknowledged batches held. */
-    public record Ingest(AtomicLong rows, AtomicLong bytes) {}
-
-    /** Counts an acknowledged batch, of this many bytes in the native encoding. */
-    public void appended(String namespace, int rows, int bytes) {
-        increment(Count.APPENDS);
-        add(Count.ROWS, rows);
-        Ingest own = ingest.of(namespace);
-        own.rows().addAndGet(rows);
-        own.bytes().addAndGet(bytes);
-    }
-
-    public ByNamespace<Ingest> ingest() {
-        return ingest;
-    }
 
     public void increment(Count count) {
         add(count, 1);

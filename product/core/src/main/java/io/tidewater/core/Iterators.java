@@ -24,9 +24,9 @@ public final class Iterators {
         return flatMap(source, item -> List.of(convert.apply(item)).iterator());
     }
 
-    public static <A, B> Iterator<B> flatMap(Iterator<A> source, Function<A, Iterator<? extends B>> expand) {
+    public static <A, B> Iterator<B> flatMap(Iterator<A> source, Function<A, Iterator<B>> expand) {
         return new Iterator<>() {
-            private Iterator<? extends B> current = Collections.emptyIterator();
+            private Iterator<B> current = Collections.emptyIterator();
 
             @Override
             public boolean hasNext() {

@@ -92,7 +92,7 @@ public record Settings(
         private Duration mergeAge = Duration.ofMinutes(10);
         private int mergesPerVersion = 6;
         private long mergeBytes = 16L << 20;
-        private long passBytes = 256L << 20;
+        private long passBytes = 64L << 20;
         private boolean overlapCommits = true;
         private long memoryBytes = 2L << 30;
         private long tabletBacklogBytes = 2L << 30;

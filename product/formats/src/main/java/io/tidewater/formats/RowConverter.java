@@ -1,12 +1,9 @@
 package io.tidewater.formats;
 
 import io.tidewater.api.Limits;
-import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.arrow.ArrowWriter;
 import io.tidewater.formats.batch.Budget;
@@ -17,7 +14,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 
 /** Applies the value rules on behalf of a client that has no copy of them. */
 public final class RowConverter {
@@ -33,31 +29,6 @@ public final class RowConverter {
     public static Reply.Converted convert(Call.ConvertRows call) {
         int limit = (int)
                 Math.min(Limits.MAX_DECOMPRESSED_BYTES, LEAST_ALLOWANCE_BYTES + (long) GROWTH * call.rows().length);
-        try {
-            Reply.Converted converted = fit(call, limit);
-            return converted.rejected().isEmpty()
-                    ? converted
-                    : newColumns(call, limit).orElse(converted);
-        } catch (BadRowException inEveryRow) {
-            return newColumns(call, limit).orElseThrow(() -> inEveryRow);
-        }
-    }
-
-    private static Optional<Reply.Converted> newColumns(Call.ConvertRows call, int limit) {
-        if (!call.findColumns()) {
-            return Optional.empty();
-        }
-        try {
-            Optional<Schema> found = call.tagged()
-                    ? TaggedRows.newColumns(call.rows(), call.schema(), limit)
-                    : RowFormats.newColumns(RowFormat.ARROW, call.rows(), call.schema());
-            return found.map(columns -> new Reply.Converted(List.of(), new byte[0], columns));
-        } catch (IOException e) {
-            throw new BadRowException("the rows are malformed: " + e.getMessage());
-        }
-    }
-
-    private static Reply.Converted fit(Call.ConvertRows call, int limit) {
         List<Reply.Converted.Rejected> rejected = new ArrayList<>();
         Budget messages = new Budget(limit);
         Rejections rejections = bad -> {
@@ -69,7 +40,7 @@ public final class RowConverter {
         RowBatch fitted = call.tagged()
                 ? TaggedRows.decode(call.rows(), call.schema(), limit, rejections)
                 : ArrowReader.decodeFrame(call.rows(), call.schema(), limit, rejections);
-        return new Reply.Converted(rejected, toArrow(fitted), null);
+        return new Reply.Converted(rejected, toArrow(fitted));
     }
 
     private static byte[] toArrow(RowBatch batch) {

@@ -2,18 +2,11 @@ package io.tidewater.formats;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BatchCodec;
-import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.schema.Type;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.json.JsonLinesReader;
-import io.tidewater.formats.json.JsonNewColumns;
-import java.io.ByteArrayInputStream;
-import java.io.IOException;
-import java.io.UncheckedIOException;
-import java.util.Optional;
 
 /** Reads the rows of an append. */
 public final class RowFormats {
@@ -27,21 +20,6 @@ public final class RowFormats {
         RowBatch batch = decode(format, rows, schema, Limits.MAX_DECOMPRESSED_BYTES);
         BatchCodec.checkValues(batch);
         return batch;
-    }
-
-    /** The columns that JSON Lines or Arrow rows bring and the schema lacks. */
-    public static Optional<Schema> newColumns(RowFormat format, byte[] rows, Schema schema) {
-        var columns = new NewColumns(schema);
-        try {
-            if (format == RowFormat.JSONL) {
-                JsonNewColumns.find(new ByteArrayInputStream(rows), columns);
-            } else {
-                columns.declare(new Type.Struct(ArrowReader.schemaOf(rows).fields()));
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        return columns.result();
     }
 
     /**

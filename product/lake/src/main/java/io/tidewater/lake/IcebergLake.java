@@ -44,6 +44,9 @@ import org.jspecify.annotations.Nullable;
 
 /** Base tables as Iceberg v2 tables of Parquet files. Thread-safe. */
 public final class IcebergLake implements Lake {
+    /** Room for about 20,000 tables of ten columns that each commit every ten minutes. */
+    public static final long DEFAULT_CACHE_BYTES = 256 << 20;
+
     private static final int MANIFESTS_AT_ONCE = 8;
 
     private final LakeStore store;
@@ -150,20 +153,14 @@ public final class IcebergLake implements Lake {
         return commits.after(parent, table, keyPrefix, nowMillis, commit -> {
             // A new column may have taken the name of a partition field, which is better refused now than at a merge.
             specs.of(table);
-            if (parent.snapshotId() != null) {
-                // A reader that names a snapshot gets that snapshot's columns, so a receipt needs one with the new.
-                Summary summary = commit.parentSummary().afterAppend(List.of(), Summary.Amount.ofEncoded(List.of()));
-                commit.addSnapshot(SnapshotIds.ofAppendTo(commit.parent()), commit.manifests(), List.of(), summary);
-            }
             return commit.finish(parent.wantsMaintenance());
         });
     }
 
     @Override
-    public CompletableFuture<Outcome> rewrite(TableDefinition table, BaseTable base, Task task, String keyPrefix) {
+    public CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix) {
         return versions.fetch(base)
-                .thenComposeAsync(
-                        contents -> rewriter.rewrite(table, specs.of(table), contents, task, keyPrefix), executor);
+                .thenComposeAsync(contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix), executor);
     }
 
     @Override
@@ -192,19 +189,6 @@ public final class IcebergLake implements Lake {
                             files -> files.forEach(file -> keys.add(store.keyOf(file.location()))), maintenance);
         }
         return listed.thenApply(_ -> keys);
-    }
-
-    @Override
-    public CompletableFuture<Size> sizeOf(BaseTable base) {
-        return versions.fetch(base)
-                .thenApplyAsync(
-                        contents -> {
-                            Summary.Amount total = Summary.of(
-                                            contents.parseMetadata().currentSnapshot())
-                                    .total();
-                            return new Size(total.rows(), total.bytes(), total.files());
-                        },
-                        executor);
     }
 
     @Override

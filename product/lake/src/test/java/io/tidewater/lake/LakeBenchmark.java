@@ -64,9 +64,7 @@ final class LakeBenchmark {
             commitAndMaintain(aged, events(10));
         }
         var merges = List.of(aged.merge(0, 1, events(10)));
-        Runnable commit = () -> aged.lake
-                .append(aged.definition, aged.base, merges, aged.nextPrefix(), aged.nowMillis)
-                .join();
+        Runnable commit = () -> aged.lake.append(aged.definition, aged.base, merges, "k", aged.nowMillis);
         System.out.printf("commit: %.0f us%n", bestCpuMicros(() -> repeat(10_000, commit)) / 10_000);
     }
 
@@ -88,9 +86,7 @@ final class LakeBenchmark {
                 var table = new TestTable(EVENTS, partitionBy);
                 repeat(earlier, () -> commitAndMaintain(table, events(10)));
                 var merges = List.of(table.merge(0, 1, events(10)));
-                Runnable commit = () -> table.lake
-                        .append(table.definition, table.base, merges, table.nextPrefix(), table.nowMillis)
-                        .join();
+                Runnable commit = () -> table.lake.append(table.definition, table.base, merges, "k", table.nowMillis);
                 System.out.printf(
                         "partitioned by %s, after %d commits: %.0f us%n",
                         List.of(partitionBy), earlier, bestCpuMicros(() -> repeat(10_000, commit)) / 10_000);
@@ -123,68 +119,31 @@ final class LakeBenchmark {
         }
     }
 
-    /** A table's unmerged rows: what is logged each second, as runs of one pack interval. The last run is not packed. */
-    private List<List<Block>> unmerged(TestTable table, double rowsPerSecond) {
-        var blocks = new ArrayList<Block>();
-        int seconds = (int) Math.min(random.nextInt(5, 590), (16 << 20) / (200 * rowsPerSecond));
-        var runs = new ArrayList<List<Block>>();
-        int phase = random.nextInt(30);
-        for (int second = 1; second <= seconds; second++) {
-            int rows = (int) (second * rowsPerSecond) - (int) ((second - 1) * rowsPerSecond);
-            if (rows > 0) {
-                blocks.add(table.logged(events(rows)));
-            }
-            if (!blocks.isEmpty() && (second % 30 == phase || second == seconds)) {
-                runs.add(List.copyOf(blocks));
-                blocks.clear();
-            }
-        }
-        return runs;
-    }
-
-    /** Packs, a checkpoint's pass and its commit for every 50th table of the main load, beginning in a fresh JVM. */
+    /** 2,000 first merges of 100 to 40,000 rows, log-uniform, beginning in a fresh JVM. */
     private void burst() {
-        var table = new TestTable(EVENTS, "day(due_at)");
-        var tables = IntStream.range(0, 600)
-                .mapToObj(i -> unmerged(table, 9_950 * Math.pow(25 + i * 7 % 600 * 50, -0.8)))
+        var table = new TestTable(EVENTS);
+        var batches = IntStream.range(0, 50)
+                .mapToObj(i -> events((int) (100 * Math.pow(400, (i * 7 % 50 + 0.5) / 50))))
                 .toList();
-        for (int burst = 1; burst <= 12; burst++) {
-            long[] nanos = new long[3];
-            long[] sums = new long[3];
-            var passes = new ArrayList<List<Block>>();
-            nanos[0] -= cpuNanos();
-            for (List<List<Block>> runs : tables) {
-                var blocks = new ArrayList<Block>();
-                for (List<Block> run : runs.subList(0, runs.size() - 1)) {
-                    blocks.addAll(table.lake.blocks().encode(table.definition, run));
-                }
-                sums[0] += blocks.stream().mapToLong(Block::sizeBytes).sum();
-                blocks.addAll(runs.getLast());
-                passes.add(blocks);
-            }
-            nanos[0] += cpuNanos();
-            for (List<Block> blocks : passes) {
+        for (int burst = 1; burst <= 3; burst++) {
+            long rows = 0;
+            long encoding = 0;
+            long committing = 0;
+            for (int i = 0; i < 2000; i++) {
+                RowBatch batch = batches.get(i % batches.size());
+                List<Block> packed = table.packed(batch);
                 long start = cpuNanos();
                 List<DataFile> files =
-                        table.lake.join(table.definition, blocks, "k", 1).next().files();
+                        table.lake.join(table.definition, packed, "k", 1).next().files();
                 long encoded = cpuNanos();
-                table.lake
-                        .append(table.definition, table.base, List.of(new Merge(0, 1, 1, files)), table.nextPrefix(), 0)
-                        .join();
-                nanos[2] += cpuNanos() - encoded;
-                nanos[1] += encoded - start;
-                sums[1] += files.stream().mapToLong(DataFile::rows).sum();
-                sums[2] += files.stream().mapToLong(DataFile::sizeBytes).sum();
+                table.lake.append(table.definition, table.base, List.of(new Merge(0, 1, 1, files)), "k", 0);
+                committing += cpuNanos() - encoded;
+                encoding += encoded - start;
+                rows += batch.rowCount();
             }
             System.out.printf(
-                    "burst %d, %,d rows: packs %d ns and %.1f B a row; a pass %d us, files %.2f B a row; a commit %d us%n",
-                    burst,
-                    sums[1],
-                    nanos[0] / sums[1],
-                    (double) sums[0] / sums[1],
-                    nanos[1] / 1000 / tables.size(),
-                    (double) sums[2] / sums[1],
-                    nanos[2] / 1000 / tables.size());
+                    "burst %d, %,d rows: encoding %.2f s, commits %.2f s%n",
+                    burst, rows, encoding / 1e9, committing / 1e9);
         }
     }
 

@@ -5,18 +5,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.schema.Type;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.StockReader.Entry;
-import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
-import java.util.UUID;
-import java.util.function.IntFunction;
-import org.apache.iceberg.DataFile;
 import org.apache.iceberg.ManifestFile;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -77,55 +71,6 @@ class MaintenanceTest {
         assertThat(table.stock().files()).hasSize(2);
         assertThat(table.stock().rows()).containsExactlyInAnyOrderElementsOf(Rows.asText(written));
         assertThat(table.stock().recordsAt(receipt)).hasSize(30 * (written.size() - 1));
-    }
-
-    @Test
-    void largeRowGroupsAreCopiedAndKeepTheStatisticsOfAFreshEncoding() {
-        var table =
-                new TestTable("id long not null, word string, price decimal(30, 2), ratio double, none int, u uuid");
-        IntFunction<RowBatch> rows = count -> Rows.of(
-                table.schema(),
-                count,
-                i -> Arrays.asList(
-                        nextId++,
-                        i % 7 == 0 ? null : "é".repeat(i % 30) + nextId % 100,
-                        BigDecimal.valueOf(nextId - 100_000, 2),
-                        i % 5 - nextId / 70_000.0,
-                        null,
-                        new UUID(i % 3, 0)));
-        RowBatch[] written = {rows.apply(70_000), rows.apply(10), rows.apply(70_000), rows.apply(66_000)};
-        Arrays.stream(written).forEach(table::append);
-
-        table.finish(table.startRewrite());
-
-        var fresh = new TestTable(table.schema());
-        fresh.append(written);
-        DataFile expected = fresh.stock().files().getFirst();
-        assertThat(table.stock().files()).singleElement().satisfies(file -> {
-            assertThat(file.splitOffsets()).hasSize(4);
-            assertThat(file.lowerBounds()).isEqualTo(expected.lowerBounds());
-            assertThat(file.upperBounds()).isEqualTo(expected.upperBounds());
-            assertThat(file.nullValueCounts()).isEqualTo(expected.nullValueCounts());
-            assertThat(file.nanValueCounts()).isEqualTo(expected.nanValueCounts());
-        });
-        assertThat(table.stock().rows()).isEqualTo(Rows.asText(written));
-        assertThat(Rows.asText(table.scan(table.schema(), "id >= 70005"))).hasSize(nextId - 70_005);
-    }
-
-    @Test
-    void aRowGroupWithANanOrAnEarlierSchemaIsEncodedAgain() {
-        var table = new TestTable("ratio double");
-        table.append(Rows.of(table.schema(), 70_000, i -> List.of((double) i)));
-        table.alter(table.schema().addColumn("added", Type.parse("int")));
-        table.append(Rows.of(table.schema(), 70_000, i -> List.of(i == 5 ? Double.NaN : -i, 1)));
-
-        table.finish(table.startRewrite());
-
-        assertThat(table.stock().files()).singleElement().satisfies(file -> {
-            assertThat(file.splitOffsets()).hasSize(1);
-            assertThat(file.nanValueCounts()).containsEntry(1, 1L);
-            assertThat(file.nullValueCounts()).containsEntry(2, 70_000L);
-        });
     }
 
     @Test

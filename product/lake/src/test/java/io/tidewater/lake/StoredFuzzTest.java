@@ -62,7 +62,7 @@ class StoredFuzzTest {
             1,
             0,
             List.of(
-                    new LogRecord.Create(TABLE, BaseTable.empty("v0"), 0),
+                    new LogRecord.Create(TABLE, new BaseTable("v0", null, null, false), 0),
                     new LogRecord.Open(TABLET, "s", "writer", 0),
                     new LogRecord.Append(TABLET, "s", 1, 0, 1, 0, "cursor", 2, ROWS)));
     private final Manifest manifest = new Manifest(Snapshot.empty(SHARD));

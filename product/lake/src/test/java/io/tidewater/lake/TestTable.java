@@ -2,7 +2,6 @@ package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.checkpoint.Position;
 import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
@@ -13,11 +12,8 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.layout.MergeTag;
 import io.tidewater.core.port.Block;
-import io.tidewater.core.port.Erasure;
 import io.tidewater.core.port.Lake.Rewrite;
-import io.tidewater.core.port.Lake.Task;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.history.History;
@@ -45,7 +41,6 @@ final class TestTable {
     TableDefinition definition;
     BaseTable base;
     long nowMillis = 1_800_000_000_000L;
-    String folder = "objects/3/7/";
     long rewrittenRows;
     private Duration history = History.DEFAULT_KEEP;
 
@@ -69,7 +64,7 @@ final class TestTable {
 
     /** Forgets all that is cached. */
     void changeOwner() {
-        lake = new IcebergLake(store, Runnable::run, Runnable::run, decoding, 256 << 20, history);
+        lake = new IcebergLake(store, Runnable::run, Runnable::run, decoding, IcebergLake.DEFAULT_CACHE_BYTES, history);
     }
 
     void keepHistoryFor(Duration time) {
@@ -91,18 +86,14 @@ final class TestTable {
     }
 
     String nextPrefix() {
-        return folder + prefixes++ + "-";
+        return "objects/3/7/" + prefixes++ + "-";
     }
 
     List<DataFile> encode(RowBatch... batches) {
-        return join(logged(batches));
-    }
-
-    private List<Block> logged(RowBatch[] batches) {
-        return Arrays.stream(batches)
+        return join(Arrays.stream(batches)
                 .filter(batch -> batch.rowCount() > 0)
                 .map(this::logged)
-                .toList();
+                .toList());
     }
 
     /** The rows as the log holds them. */
@@ -121,12 +112,8 @@ final class TestTable {
     }
 
     List<DataFile> join(List<Block> blocks) {
-        return join(blocks, nextPrefix());
-    }
-
-    private List<DataFile> join(List<Block> blocks, String keyPrefix) {
         var files = new ArrayList<DataFile>();
-        lake.join(definition, blocks, keyPrefix, 1).forEachRemaining(encoded -> {
+        lake.join(definition, blocks, nextPrefix(), 1).forEachRemaining(encoded -> {
             upload(encoded.uploads());
             files.addAll(encoded.files());
         });
@@ -135,8 +122,7 @@ final class TestTable {
 
     Merge merge(int tablet, int generations, RowBatch... batches) {
         long to = merged.merge(tablet, (long) generations, Long::sum);
-        return new Merge(
-                tablet, to - generations + 1, to, join(logged(batches), new MergeTag(tablet, to).after(nextPrefix())));
+        return new Merge(tablet, to - generations + 1, to, encode(batches));
     }
 
     void append(RowBatch... batches) {
@@ -159,8 +145,7 @@ final class TestTable {
     }
 
     Rewrite startRewrite() {
-        var task = new Task(null, Erasure.Progress.NOT_BEGUN, null, nowMillis);
-        return (Rewrite) Futures.await(lake.rewrite(definition, base, task, nextPrefix()));
+        return Futures.await(lake.rewrite(definition, base, nextPrefix()));
     }
 
     void finish(Rewrite rewrite) {
@@ -196,18 +181,6 @@ final class TestTable {
     List<RowBatch> scan(Schema projection, String where) {
         Filter filter = where == null ? null : Filter.parse(where, schema());
         return read(lake.scan(definition, base, List.of(), projection, filter), 0);
-    }
-
-    List<RowBatch> scanSince(String position, Schema projection, String where) {
-        Metadata metadata = Metadata.parse(base.metadataKey(), store.objects.get(base.metadataKey()));
-        long since = Position.sequenceOf(
-                position, definition.name(), definition.id(), metadata.lastSequenceNumber(), metadata.upgradedAt());
-        Filter filter = where == null ? null : Filter.parse(where, schema());
-        return read(lake.scan(definition, base, List.of(), projection, filter).since(since), 0);
-    }
-
-    String position() {
-        return Position.of(definition.id(), base);
     }
 
     long count(List<DataFile> extra, Filter filter) {

@@ -2,8 +2,6 @@ package io.tidewater.server;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.time.Scheduler;
-import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
@@ -34,7 +32,6 @@ import io.tidewater.server.settings.ServerSettings;
 import io.tidewater.server.tables.CheckpointsApi;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.server.tables.PinnedVersions;
-import io.tidewater.server.tables.RemovalsApi;
 import io.tidewater.server.tables.StreamsApi;
 import io.tidewater.server.tables.TablesApi;
 import io.tidewater.server.threads.NodeThreads;
@@ -79,11 +76,7 @@ public final class NodeServer implements AutoCloseable {
                     settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null));
             opened.push(s3);
             s3.probe();
-            return new Storage(
-                    s3.bucket(ShardStriping.INSTANCE),
-                    s3.scheduler(NodeThreads::halt),
-                    s3.endpoint().orElse(null),
-                    s3.region());
+            return new Storage(s3.bucket(ShardStriping.INSTANCE), s3.endpoint().orElse(null), s3.region());
         });
         LOG.info("Listening at {}, on the store {}", server.address, settings.get(Options.STORE));
         server.own(new WarmUp(settings, server.directory, server.node));
@@ -92,16 +85,11 @@ public final class NodeServer implements AutoCloseable {
 
     /** A node of a cluster of its own, which ends with it. */
     static NodeServer startInMemory(ServerSettings settings) {
-        return start(settings, opened -> {
-            var scheduler = new ThreadScheduler("store", NodeThreads::halt);
-            opened.push(scheduler);
-            return new Storage(new MemoryBucket(), scheduler, null, "none");
-        });
+        return start(settings, _ -> new Storage(new MemoryBucket(), null, "none"));
     }
 
-    /** The buckets, the thread that sends to them, and how outside readers reach them. */
-    private record Storage(
-            Bucket bucket, Scheduler scheduler, @Nullable URI endpoint, String region) {}
+    /** The buckets, and how outside readers reach them. */
+    private record Storage(Bucket bucket, @Nullable URI endpoint, String region) {}
 
     private static NodeServer start(ServerSettings settings, Function<Deque<AutoCloseable>, Storage> openStorage) {
         var opened = new ArrayDeque<AutoCloseable>();
@@ -121,8 +109,7 @@ public final class NodeServer implements AutoCloseable {
             Storage storage,
             Deque<AutoCloseable> opened) {
         this.opened = opened;
-        var threads =
-                own(new NodeThreads(settings.find(Options.SCANS).orElseGet(Runtime.getRuntime()::availableProcessors)));
+        var threads = own(new NodeThreads(settings.get(Options.SCANS)));
         var connections = new Connections(settings.find(Options.CONNECTIONS).orElseGet(Connections::affordable));
         var listener = own(new HttpListener(exposure.socket(), exposure.tls(), threads.eventLoops(), connections));
         address = exposure.address(listener.port());
@@ -131,7 +118,7 @@ public final class NodeServer implements AutoCloseable {
         var peers = new PeerLinks(
                 own(new HttpTransport(exposure.towardsPeers(address))),
                 own(new HttpTransport(exposure.towardsPeers(address))));
-        var store = new RetryingStore(storage.bucket(), storage.scheduler());
+        var store = new RetryingStore(storage.bucket(), threads.store());
         var lake = new IcebergLake(
                 store,
                 threads.commits(),
@@ -165,19 +152,18 @@ public final class NodeServer implements AutoCloseable {
         metrics.watch(cache);
         metrics.watch(connections, budget);
 
-        var gateway = new Gateway(node, metrics.latencies(), threads.decoding(), connections::isCrowded);
+        var gateway = new Gateway(node, metrics.latencies(), threads.decoding());
         var client = new ClientLogic(gateway, threads.loop());
         var generations = new GenerationReader(store, cache, lake.blocks(), threads.bulk());
         endpoints.add(new ConnectApi(gateway::serviceFor, port).endpoint());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
-        var scans = new ScanApi(client, new PinnedVersions(client, store), lake, generations, threads.scans());
-        endpoints.add(scans.endpoint());
-        endpoints.addAll(new RemovalsApi(client, scans::count).endpoints());
+        endpoints.add(
+                new ScanApi(client, new PinnedVersions(client, store), lake, generations, threads.scans()).endpoint());
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
         endpoints.addAll(new CatalogApi(client, lake, store, storage.endpoint(), storage.region()).endpoints());
-        endpoints.addAll(new MonitoringApi(address, gateway::status, metrics, storage.scheduler()).endpoints());
+        endpoints.addAll(new MonitoringApi(address, gateway::status, metrics, threads.store()).endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.

@@ -9,7 +9,6 @@ import io.tidewater.server.access.Tokens;
 import io.tidewater.server.settings.Options;
 import io.tidewater.server.settings.ServerSettings;
 import io.tidewater.server.threads.HeapPages;
-import io.tidewater.server.threads.Priority;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.HashMap;
@@ -31,28 +30,18 @@ final class WarmUp implements AutoCloseable {
     private static final int BURSTS = 5;
     private static final Duration LOOK_AGAIN = Duration.ofSeconds(2);
 
-    /** A node that starts into a large cluster's load needs its cores for its new shards, and what has waited for them. */
-    private static final Duration AFTER_RECOVERY = Duration.ofSeconds(45);
-
     private final Thread thread;
 
     /** Plays once, in the background, when the cluster first has many tablets. */
     WarmUp(ServerSettings settings, Path directory, Node node) {
         thread = Thread.ofPlatform().name("warm-up").daemon().start(() -> {
             try {
-                Thread.sleep(LOOK_AGAIN);
-                if (tabletsBehind(node) >= LEAST_TABLETS) {
-                    Thread.sleep(AFTER_RECOVERY);
-                }
                 do {
                     Thread.sleep(LOOK_AGAIN);
                 } while (tabletsBehind(node) < LEAST_TABLETS);
                 LOG.info("Warming up, on a scratch node that has a store in memory");
                 play(settings.find(Options.TOKENS_FILE), directory.resolve("warm-up"), BURSTS);
                 HeapPages.touch();
-                // Even below passes it takes a tenth of a burst's CPU. Until now a busy node needed it to get up to
-                // speed.
-                Priority.idleOptimizingCompiler();
                 LOG.info("Warmed up");
             } catch (InterruptedException stopping) {
                 Thread.currentThread().interrupt();
@@ -80,11 +69,11 @@ final class WarmUp implements AutoCloseable {
                 "gather", "10ms",
                 "pack-interval", "1s"));
         tokens.ifPresent(file -> flags.put("tokens-file", file.toString()));
-        String token = tokens.map(Tokens::read).map(Tokens::nodeToken).orElse(null);
-        try (NodeServer scratch = NodeServer.startInMemory(ServerSettings.resolve(flags, Map.of()))) {
-            return new PracticeBursts(() ->
-                            Tidewater.builder(scratch.address()).token(token).build())
-                    .play(bursts);
+        try (NodeServer scratch = NodeServer.startInMemory(ServerSettings.resolve(flags, Map.of()));
+                Tidewater client = Tidewater.builder(scratch.address())
+                        .token(tokens.map(Tokens::read).map(Tokens::nodeToken).orElse(null))
+                        .build()) {
+            return new PracticeBursts(client).play(bursts);
         }
     }
 

@@ -76,7 +76,7 @@ paths:
         default: {$ref: '#/components/responses/Failure'}
     patch:
       operationId: alterTable
-      summary: Adds, widens, renames or drops a column, or lets writers add them.
+      summary: Adds a column or widens its type.
       requestBody:
         required: true
         content:
@@ -184,7 +184,7 @@ paths:
         '200':
           description: Success
           content:
-            application/json: {schema: {$ref: '#/components/schemas/NamedReceipt'}}
+            application/json: {schema: {$ref: '#/components/schemas/Receipt'}}
         default: {$ref: '#/components/responses/Failure'}
   /v1/tables/{table}/seal:
     parameters: [{$ref: '#/components/parameters/table'}]
@@ -207,71 +207,6 @@ paths:
           description: Success
           content:
             application/json: {schema: {$ref: '#/components/schemas/Triggered'}}
-        default: {$ref: '#/components/responses/Failure'}
-  /v1/tables/{table}/stats:
-    parameters: [{$ref: '#/components/parameters/table'}]
-    get:
-      operationId: tableStats
-      summary: Gives a table's rows, bytes, files and last write.
-      responses:
-        '200':
-          description: Success
-          content:
-            application/json: {schema: {$ref: '#/components/schemas/StatsReply'}}
-        default: {$ref: '#/components/responses/Failure'}
-  /v1/tables/{table}/delete:
-    parameters: [{$ref: '#/components/parameters/table'}]
-    post:
-      operationId: deleteRows
-      summary: Deletes the matching rows that were acknowledged before the request, and answers when none is left.
-      requestBody:
-        required: true
-        content:
-          application/json:
-            schema:
-              type: object
-              required: [where]
-              properties:
-                where: {type: string}
-                dry_run: {type: boolean, description: Only counts them.}
-      responses:
-        '200':
-          description: Success
-          content:
-            application/json: {schema: {$ref: '#/components/schemas/RowCount'}}
-        default: {$ref: '#/components/responses/Failure'}
-  /v1/retention/{subject}:
-    parameters: [{name: subject, in: path, required: true, description: A table or a namespace., schema: {type: string}}]
-    get:
-      operationId: retention
-      summary: Shows how long rows are kept.
-      responses:
-        '200':
-          description: Success
-          content:
-            application/json: {schema: {$ref: '#/components/schemas/KeptReply'}}
-        default: {$ref: '#/components/responses/Failure'}
-    put:
-      operationId: setRetention
-      summary: Sets how long rows are kept. Older ones are deleted from now on.
-      requestBody:
-        required: true
-        content:
-          application/json: {schema: {$ref: '#/components/schemas/Retention'}}
-      responses:
-        '200':
-          description: Success
-          content:
-            application/json: {schema: {$ref: '#/components/schemas/KeptReply'}}
-        default: {$ref: '#/components/responses/Failure'}
-    delete:
-      operationId: unsetRetention
-      summary: Has a table follow its namespace, or a namespace keep its rows.
-      responses:
-        '200':
-          description: Success
-          content:
-            application/json: {schema: {$ref: '#/components/schemas/KeptReply'}}
         default: {$ref: '#/components/responses/Failure'}
   /v1/tables/{table}/manifest:
     parameters: [{$ref: '#/components/parameters/table'}]
@@ -364,11 +299,6 @@ components:
         - $ref: '#/components/schemas/CreateTableCall'
         - $ref: '#/components/schemas/DescribeTableCall'
         - $ref: '#/components/schemas/AlterTableCall'
-        - $ref: '#/components/schemas/RenameColumnCall'
-        - $ref: '#/components/schemas/DropColumnCall'
-        - $ref: '#/components/schemas/SetAutoColumnsCall'
-        - $ref: '#/components/schemas/BringColumnsCall'
-        - $ref: '#/components/schemas/MeasureTableCall'
         - $ref: '#/components/schemas/DropTableCall'
         - $ref: '#/components/schemas/ListTablesCall'
         - $ref: '#/components/schemas/OpenStreamCall'
@@ -376,11 +306,6 @@ components:
         - $ref: '#/components/schemas/ListStreamsCall'
         - $ref: '#/components/schemas/DeleteStreamCall'
         - $ref: '#/components/schemas/ConvertRowsCall'
-        - $ref: '#/components/schemas/CutCall'
-        - $ref: '#/components/schemas/DeleteRowsCall'
-        - $ref: '#/components/schemas/GatherCall'
-        - $ref: '#/components/schemas/ReadRetentionCall'
-        - $ref: '#/components/schemas/SetRetentionCall'
         - $ref: '#/components/schemas/SealCall'
         - $ref: '#/components/schemas/CompactCall'
         - $ref: '#/components/schemas/WatchCall'
@@ -415,54 +340,6 @@ components:
         table_id: {type: string}
         from_schema_id: {type: integer, format: int32}
         schema: {$ref: '#/components/schemas/Schema'}
-    RenameColumnCall:
-      type: object
-      description: Renames a column or a nested field of the schema from_schema_id.
-      required: [op, table, table_id, from_schema_id, column, to]
-      properties:
-        op: {const: rename_column}
-        table: {$ref: '#/components/schemas/TableName'}
-        table_id: {type: string}
-        from_schema_id: {type: integer, format: int32}
-        column: {type: string}
-        to: {type: string}
-    DropColumnCall:
-      type: object
-      description: Drops a column or a nested field of the schema from_schema_id.
-      required: [op, table, table_id, from_schema_id, column]
-      properties:
-        op: {const: drop_column}
-        table: {$ref: '#/components/schemas/TableName'}
-        table_id: {type: string}
-        from_schema_id: {type: integer, format: int32}
-        column: {type: string}
-    SetAutoColumnsCall:
-      type: object
-      description: Sets whether the table gains the columns that writers bring.
-      required: [op, table, table_id, from_version]
-      properties:
-        op: {const: set_auto_columns}
-        table: {$ref: '#/components/schemas/TableName'}
-        table_id: {type: string}
-        from_version: {type: integer, format: int32}
-        'on': {type: boolean}
-    BringColumnsCall:
-      type: object
-      description: Asks for a schema with columns that the writer's lacks.
-      required: [op, table, table_id, schema_id, columns]
-      properties:
-        op: {const: bring_columns}
-        table: {$ref: '#/components/schemas/TableName'}
-        table_id: {type: string}
-        schema_id: {type: integer, format: int32}
-        columns: {$ref: '#/components/schemas/Schema'}
-    MeasureTableCall:
-      type: object
-      description: Gives a table's size and last write.
-      required: [op, table]
-      properties:
-        op: {const: measure_table}
-        table: {$ref: '#/components/schemas/TableName'}
     DropTableCall:
       type: object
       required: [op, table, table_id]
@@ -538,7 +415,6 @@ components:
         schema: {$ref: '#/components/schemas/Schema'}
         tagged: {type: boolean}
         set_aside: {type: boolean}
-        find_columns: {type: boolean}
         rows: {type: string, contentEncoding: base64}
     SealCall:
       type: object
@@ -550,7 +426,6 @@ components:
         table_id: {type: string}
         tablet: {type: integer, format: int32}
         trigger: {type: boolean}
-        all: {type: boolean, description: Asks tablet 0 to seal the others too.}
     CompactCall:
       type: object
       description: Queues a pass. It is never rejected.
@@ -560,54 +435,6 @@ components:
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
         tablet: {type: integer, format: int32}
-    CutCall:
-      type: object
-      description: Begins a delete. It seals, and keeps later rows out of the sealed ones' merges.
-      required: [op, table, tablet]
-      properties:
-        op: {const: cut}
-        table: {$ref: '#/components/schemas/TableName'}
-        table_id: {type: string}
-        tablet: {type: integer, format: int32}
-    DeleteRowsCall:
-      type: object
-      description: Removes the matching rows of a published cut, and waits up to a minute. The work stops if it is not sent again.
-      required: [op, table, table_id, id, generations, schema_id, where, wait_millis]
-      properties:
-        op: {const: delete_rows}
-        table: {$ref: '#/components/schemas/TableName'}
-        table_id: {type: string}
-        id: {type: string, format: uuid}
-        generations: {type: array, items: {type: integer, format: int64}}
-        schema_id: {type: integer, format: int32}
-        where: {type: string}
-        wait_millis: {type: integer, format: int64}
-    GatherCall:
-      type: object
-      description: Copies the files outside a table's folder into it, and waits up to a minute. The work stops if it is not sent again.
-      required: [op, table, table_id, id, wait_millis]
-      properties:
-        op: {const: gather}
-        table: {$ref: '#/components/schemas/TableName'}
-        table_id: {type: string}
-        id: {type: string, format: uuid}
-        wait_millis: {type: integer, format: int64}
-    ReadRetentionCall:
-      type: object
-      required: [op, subject]
-      properties:
-        op: {const: read_retention}
-        subject: {type: string, description: A table or a namespace.}
-    SetRetentionCall:
-      type: object
-      description: Replaces the subject's own retention, if that is still as it was read.
-      required: [op, subject, version]
-      properties:
-        op: {const: set_retention}
-        subject: {type: string}
-        table_id: {type: string}
-        version: {type: integer, format: int64}
-        retention: {$ref: '#/components/schemas/Retention'}
     WatchCall:
       type: object
       description: Triggers a pass, and waits up to a minute for a ticket to be published.
@@ -656,14 +483,10 @@ components:
         - $ref: '#/components/schemas/DoneReply'
         - $ref: '#/components/schemas/TableReply'
         - $ref: '#/components/schemas/TablesReply'
-        - $ref: '#/components/schemas/ColumnsReply'
-        - $ref: '#/components/schemas/StatsReply'
         - $ref: '#/components/schemas/OpenedReply'
         - $ref: '#/components/schemas/StreamsReply'
         - $ref: '#/components/schemas/AppendedReply'
         - $ref: '#/components/schemas/ConvertedReply'
-        - $ref: '#/components/schemas/DeletedReply'
-        - $ref: '#/components/schemas/KeptReply'
         - $ref: '#/components/schemas/SealedReply'
         - $ref: '#/components/schemas/ProgressReply'
         - $ref: '#/components/schemas/TabletReply'
@@ -691,25 +514,6 @@ components:
         definition: {$ref: '#/components/schemas/TableDefinition'}
         base: {$ref: '#/components/schemas/BaseTable'}
         receipt: {$ref: '#/components/schemas/Receipt'}
-    ColumnsReply:
-      type: object
-      description: The definition's last schema is the one to write in.
-      required: [result, definition]
-      properties:
-        result: {const: columns}
-        definition: {$ref: '#/components/schemas/TableDefinition'}
-    StatsReply:
-      type: object
-      description: rows counts unmerged rows too. bytes and files are of the current data files.
-      required: [result, rows, bytes, files, unmerged_rows, unmerged_bytes]
-      properties:
-        result: {const: stats}
-        rows: {type: integer, format: int64}
-        bytes: {type: integer, format: int64}
-        files: {type: integer, format: int64}
-        unmerged_rows: {type: integer, format: int64}
-        unmerged_bytes: {type: integer, format: int64}
-        last_write_millis: {type: integer, format: int64}
     TablesReply:
       type: object
       description: One shard's tables. The next shard starts at end.
@@ -741,7 +545,6 @@ components:
       required: [result, rejected, rows]
       properties:
         result: {const: converted}
-        new_columns: {$ref: '#/components/schemas/Schema'}
         rejected:
           type: array
           items: {type: object, properties: {row: {type: integer, format: int64}, message: {type: string}}}
@@ -754,26 +557,7 @@ components:
         table_id: {type: string}
         tablets: {type: integer, format: int32}
         generation: {type: integer, format: int64}
-        generations: {type: array, items: {type: integer, format: int64}, description: The whole ticket.}
         receipt: {$ref: '#/components/schemas/Receipt'}
-    DeletedReply:
-      type: object
-      required: [result, rows, done]
-      properties:
-        result: {const: deleted}
-        rows: {type: integer, format: int64}
-        done: {type: boolean}
-        cause: {type: string}
-    KeptReply:
-      type: object
-      required: [result, subject, version, in_force]
-      properties:
-        result: {const: kept}
-        subject: {type: string}
-        table_id: {type: string}
-        version: {type: integer, format: int64}
-        own: {$ref: '#/components/schemas/Retention'}
-        in_force: {$ref: '#/components/schemas/Retention'}
     ProgressReply:
       type: object
       required: [result, state, place]
@@ -785,7 +569,7 @@ components:
         receipt: {$ref: '#/components/schemas/Receipt'}
     TabletReply:
       type: object
-      required: [result, definition, tablet, shard, epoch, owner, retired_through, merges, generations, open_generation, last_write_millis]
+      required: [result, definition, tablet, shard, epoch, owner, retired_through, merges, generations, open_generation]
       properties:
         result: {const: tablet}
         definition: {$ref: '#/components/schemas/TableDefinition'}
@@ -797,7 +581,6 @@ components:
         merges: {type: array, items: {$ref: '#/components/schemas/Opaque'}}
         generations: {type: array, items: {$ref: '#/components/schemas/Opaque'}}
         open_generation: {type: integer, format: int64}
-        last_write_millis: {type: integer, format: int64}
         table: {$ref: '#/components/schemas/TableReply'}
         progress: {$ref: '#/components/schemas/ProgressReply'}
     RoutesReply:
@@ -818,8 +601,8 @@ components:
         settled: {type: boolean}
     ErrorCode:
       enum: [bad_request, bad_rows, limit_exceeded, unauthenticated, forbidden, no_such_table, no_such_stream,
-             table_exists, schema_conflict, stream_fenced, offset_gap, offset_overlap, bad_ticket, bad_position, busy,
-             replaying, moved, unavailable, corrupt, internal]
+             table_exists, schema_conflict, stream_fenced, offset_gap, offset_overlap, bad_ticket, busy, replaying,
+             moved, unavailable, corrupt, internal]
     TableName: {type: string, examples: [web.clicks]}
     Schema: {type: object, description: A schema in the JSON form of the Iceberg specification.}
     Opaque: {type: object, description: For people and for nodes. Its fields may change.}
@@ -837,38 +620,22 @@ components:
     TableDefinition:
       type: object
       description: A schema's id is its index, and the last is current.
-      required: [name, id, tablets, schemas, partition_by, auto_columns_version]
+      required: [name, id, tablets, schemas, partition_by]
       properties:
         name: {$ref: '#/components/schemas/TableName'}
         id: {type: string}
         tablets: {type: integer, format: int32}
         schemas: {type: array, items: {$ref: '#/components/schemas/Schema'}}
         partition_by: {type: array, items: {type: string}}
-        auto_columns: {type: boolean}
-        auto_columns_version: {type: integer, format: int32}
         folder_salt: {type: integer, format: int32, description: Moves the table's folder off a bucket that was failing at its creation.}
     BaseTable:
       type: object
-      required: [metadata_key, sequence]
+      required: [metadata_key]
       properties:
         metadata_key: {type: string}
         manifest_list_key: {type: string}
         snapshot_id: {type: integer, format: int64}
         wants_maintenance: {type: boolean}
-        purge_at_millis: {type: integer, format: int64}
-        sequence: {type: integer, format: int64}
-        sequences_to_skip: {type: integer, format: int64}
-    Retention:
-      type: object
-      description: With neither field, rows are kept for ever.
-      properties:
-        column: {type: string}
-        keep_millis: {type: integer, format: int64}
-    RowCount:
-      type: object
-      required: [rows]
-      properties:
-        rows: {type: integer, format: int64}
     Ticket:
       type: object
       required: [table, table_id, generations, sealed_at_millis]
@@ -880,7 +647,7 @@ components:
     Receipt:
       type: object
       description: Covers a ticket of its table_id when each of published is at least the matching generation.
-      required: [table, table_id, metadata_location, readable_until_millis, published, position]
+      required: [table, table_id, metadata_location, readable_until_millis, published]
       properties:
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
@@ -888,12 +655,6 @@ components:
         snapshot_id: {type: integer, format: int64}
         readable_until_millis: {type: integer, format: int64}
         published: {type: array, items: {type: integer, format: int64}}
-        position: {type: string, description: A text to save. A scan of a later receipt takes it as since.}
-    NamedReceipt:
-      allOf: [{$ref: '#/components/schemas/Receipt'}]
-      required: [pinned_name]
-      properties:
-        pinned_name: {type: string, description: The name under which this version is scanned.}
     StreamState:
       type: object
       required: [name, token, next_offset, epoch]
@@ -976,7 +737,6 @@ components:
         limit: {type: integer, format: int64}
         count: {type: boolean}
         base_only: {type: boolean}
-        since: {type: string, description: An earlier receipt's position. Only for a pinned name.}
         format: {enum: [jsonl, csv, arrow, native]}
     NewTable:
       type: object
@@ -990,14 +750,11 @@ components:
         partition_by: {type: array, items: {type: string}}
     Change:
       type: object
-      description: One change. add_column and widen_column go with type, and rename_column with to.
+      description: Has either add_column or widen_column.
+      required: [type]
       properties:
         add_column: {type: string}
         widen_column: {type: string}
-        rename_column: {type: string}
-        drop_column: {type: string}
-        auto_columns: {type: boolean}
-        to: {type: string}
         type: {type: string}
     Page:
       type: object

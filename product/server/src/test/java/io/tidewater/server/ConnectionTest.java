@@ -16,16 +16,17 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.Tidewater;
 import java.io.IOException;
+import java.net.URI;
+import java.net.http.WebSocket;
 import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.TimeUnit;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterAll;
@@ -34,7 +35,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Two nodes with a small budget, spoken to by the Java client and by a WebSocket that is written by hand. */
+/** Two nodes with a small budget, spoken to by the Java client and by the JDK's own WebSocket. */
 @Timeout(120)
 class ConnectionTest {
     private static TestCluster cluster;
@@ -129,101 +130,39 @@ class ConnectionTest {
         eventually("their bytes are given back", () -> http.metric("tidewater_request_bytes") == 0);
     }
 
-    @Test
-    void aReaderThatTakesNoRepliesHoldsPartOfTheBudgetAndNoMore() throws InterruptedException {
-        try (var job = new Job("web.unread")) {
-            http.append("web.unread", "curl", 0, 20_000);
-            Http owner = new Http(job.address);
-            job.reading = false;
-            for (int id = 10; id < 310; id++) {
-                job.send(new Frame.Request(id, new Call.ReadTablet(TableName.parse("web.unread"), null, 0, true)));
-            }
-
-            eventually("replies wait for room", () -> owner.metric("tidewater_request_bytes") > 1 << 20);
-            assertThat(owner.metric("tidewater_request_bytes")).isLessThan(3 << 20);
-            http.append("web.unread", "curl", 20_000, 20_010);
-            assertThat(http.count("web.unread")).isEqualTo(20_010);
-
-            job.abort();
-            eventually("their bytes are given back", () -> owner.metric("tidewater_request_bytes") == 0);
-        }
-    }
-
-    @Test
-    void aRequestForMoreThanAnAnswerHoldsGetsItsFirstRepliesAndIsToldToAskAgain() {
-        http.createTable("web.bulky");
-        http.append("web.bulky", "curl", 0, 20_000);
-        String read = "{'op': 'read_tablet', 'table': 'web.bulky', 'tablet': 0, 'with_rows': true}";
-
-        var replies = http.post("/v1/calls", quoted("{'calls': " + Collections.nCopies(500, read) + "}"))
-                .ok()
-                .get("replies");
-
-        assertThat(replies.get(0).get("result").asText()).isEqualTo("tablet");
-        assertThat(replies.get(499).get("code").asText()).isEqualTo("busy");
-    }
-
-    @Test
-    void framesInAnyOrderAndWithAnyValuesAreAnsweredAndLeaveNothingBehind() throws InterruptedException {
-        for (int seed = 0; seed < Integer.getInteger("seeds", 4); seed++) {
-            var table = TableName.parse("web.wild" + seed);
-            try (var job = new Job(table.toString())) {
-                http.append(table.toString(), "curl", 10, 20);
-                var wild = new WildFrames(seed, table, job.tableId);
-                for (int i = 0; i < 1_000; i++) {
-                    job.send(wild.next());
-                }
-                job.send(new Frame.Request(-1, new Call.DescribeTable(table)));
-
-                for (int answered = 0; answered != -1; ) {
-                    if (job.next() instanceof Frame.Answer(int id, Reply reply)) {
-                        answered = id;
-                        if (reply instanceof Reply.Failure failure) {
-                            assertThat(failure.code())
-                                    .as("seed %d: %s", seed, failure)
-                                    .isNotEqualTo(ErrorCode.INTERNAL);
-                        }
-                    }
-                }
-                job.abort();
-                eventually("all is given back", () -> new Http(job.address).metric("tidewater_request_bytes") == 0);
-            }
-            http.post("/v1/tables/" + table + "/checkpoint", "").ok();
-            assertThat(http.count(table.toString())).isGreaterThanOrEqualTo(10);
-        }
-    }
-
     /** A connection in JSON to the owner of a new table, with a stream of it bound to the number 0. */
-    private static final class Job implements AutoCloseable {
+    private static final class Job implements WebSocket.Listener, AutoCloseable {
         private static final FrameCodec JSON = FrameCodec.json();
 
         final CompletableFuture<Void> ended = new CompletableFuture<>();
         final String address;
-        final String tableId;
-        volatile boolean reading = true;
         private final BlockingQueue<Frame> frames = new LinkedBlockingQueue<>();
         private final FrameReader reader = new FrameReader(JSON, false, frames::add);
-        private final BareWebSocket socket;
+        private final WebSocket socket;
 
         Job(String name) throws InterruptedException {
             var table = TableName.parse(name);
-            tableId = http.createTable(name);
+            String id = http.createTable(name);
             address = http.get("/v1/tables/" + name + "/manifest")
                     .ok()
                     .findValue("owner")
                     .asText();
-            socket = new BareWebSocket(new Http(address), "/v1/connect?encoding=json");
-            Thread.ofPlatform().daemon().start(this::read);
+            socket = http.client()
+                    .newWebSocketBuilder()
+                    .buildAsync(URI.create(address.replace("http", "ws") + "/v1/connect?encoding=json"), this)
+                    .join();
             assertThat(((Frame.Hello) next()).node()).isEqualTo(address);
-            send(new Frame.Request(1, new Call.OpenStream(table, tableId, 0, "job", "writer", 0)));
+            send(new Frame.Request(1, new Call.OpenStream(table, id, 0, "job", "writer", 0)));
             long token =
                     ((Reply.Opened) ((Frame.Answer) next()).reply()).stream().token();
             send(new Frame.Bind(
-                    0, new Call.Append(table, tableId, 0, "job", token, 0, 0, 0, null, RowFormat.JSONL, new byte[0])));
+                    0, new Call.Append(table, id, 0, "job", token, 0, 0, 0, null, RowFormat.JSONL, new byte[0])));
         }
 
         void send(Frame frame) {
-            JSON.encode(frame, socket::send);
+            JSON.encode(
+                    frame,
+                    bytes -> socket.sendBinary(ByteBuffer.wrap(bytes), true).join());
         }
 
         void sendRaw(int kind, int id, String body) {
@@ -231,14 +170,11 @@ class ConnectionTest {
                     .putInt(body.length())
                     .put((byte) kind)
                     .putInt(id);
-            socket.send(frame.put(body.getBytes(UTF_8)).array());
+            socket.sendBinary(frame.put(body.getBytes(UTF_8)).flip(), true).join();
         }
 
         Frame next() throws InterruptedException {
-            Frame frame = frames.poll(1, TimeUnit.MINUTES);
-            assertThat(frame)
-                    .as("a frame; the connection has ended: %s", ended.isDone())
-                    .isNotNull();
+            Frame frame = frames.take();
             return frame instanceof Frame.Alive ? next() : frame;
         }
 
@@ -252,15 +188,21 @@ class ConnectionTest {
             socket.abort();
         }
 
-        private void read() {
-            do {
-                byte[] message = socket.receive();
-                if (message == null) {
-                    ended.complete(null);
-                    return;
-                }
-                reader.feed(ByteBuffer.wrap(message));
-            } while (reading);
+        @Override
+        public CompletionStage<?> onBinary(WebSocket from, ByteBuffer bytes, boolean last) {
+            reader.feed(bytes);
+            return WebSocket.Listener.super.onBinary(from, bytes, last);
+        }
+
+        @Override
+        public CompletionStage<?> onClose(WebSocket from, int status, String reason) {
+            ended.complete(null);
+            return ended;
+        }
+
+        @Override
+        public void onError(WebSocket from, Throwable error) {
+            ended.complete(null);
         }
 
         @Override

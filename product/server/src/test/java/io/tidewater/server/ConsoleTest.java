@@ -47,14 +47,7 @@ class ConsoleTest {
 
             browser.click("#tables a");
             browser.awaitText("#table", "Tablet 0");
-            assertThat(browser.text("#table"))
-                    .contains(
-                            "2\topen\t1,234",
-                            "1\tin the base table",
-                            "<b>bold</b> int",
-                            "Last write",
-                            "1,244\t",
-                            " ago");
+            assertThat(browser.text("#table")).contains("2\topen\t1,234", "1\tin the base table", "<b>bold</b> int");
         }
     }
 }

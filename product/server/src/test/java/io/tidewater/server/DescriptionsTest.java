@@ -136,17 +136,7 @@ class DescriptionsTest {
                 .map(MatchResult::group)
                 .toList();
 
-        // A namespace has metrics once it has had work.
-        String table = shared.nameOnSecond("described");
-        shared.second.createTable(table);
-        shared.second.append(table, "s", 0, 3);
-        shared.second.post("/v1/tables/" + table + "/checkpoint", "").ok();
-
-        assertThat(shared.second.get("/metrics").text()).contains(named);
-        assertThat(shared.second.metric("tidewater_namespace_rows_total{namespace=\"described\"}"))
-                .isEqualTo(3);
-        assertThat(shared.second.metric("tidewater_namespace_append_seconds_count{namespace=\"described\"}"))
-                .isEqualTo(1);
+        assertThat(shared.first.get("/metrics").text()).contains(named);
     }
 
     private void assertVariants(String union, String tag, List<Class<?>> types) {

@@ -13,7 +13,6 @@ import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import java.io.IOException;
 import java.net.Socket;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -44,22 +43,6 @@ class IdleConnectionsTest {
         use(oldest);
         use(newcomer);
         assertThat(connections.shed()).isOne();
-    }
-
-    @Test
-    void thoseThatAreNoLongerUsedGoOnceThePortIsCrowded() throws IOException {
-        var roomy = new Connections(4, Duration.ZERO);
-        try (var wider =
-                new BarePort(1, roomy, Endpoint.of("HEAD", "/", exchange -> exchange.answer(Answer.json(List.of()))))) {
-            List<Socket> unused = List.of(use(wider.connect()), use(wider.connect()), use(wider.connect()));
-            assertThat(roomy.shed()).isZero();
-
-            use(wider.connect());
-
-            for (Socket socket : unused) {
-                assertClosed(socket);
-            }
-        }
     }
 
     @Test

@@ -2,12 +2,10 @@ package io.tidewater.server;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Type;
 import io.tidewater.client.Tidewater;
-import io.tidewater.client.scan.Scan;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.ServerSocket;
@@ -41,17 +39,14 @@ class MovingScanTest {
             }
             try (var client = Tidewater.connect(first.address() + ",http://" + later)) {
                 client.createTable(TABLE, "id long, padding string");
-                append(client, 0, 100);
-                String position = client.checkpoint(TABLE).position();
-                append(client, 100, MERGED);
-                Receipt receipt = client.checkpoint(TABLE);
+                append(client, 0, MERGED);
+                client.checkpoint(TABLE);
                 append(client, MERGED, ALL);
                 List<Long> all = new Reader(client, ScanRequest.all()).finish();
                 var readers = List.of(
                         new Reader(client, ScanRequest.all()),
                         new Reader(client, ScanRequest.all().withWhere("id != 5 and id != 50000")),
-                        new Reader(client, ScanRequest.all().withLimit(MERGED + 7L)),
-                        new Reader(client.scanSince(receipt, position)));
+                        new Reader(client, ScanRequest.all().withLimit(MERGED + 7L)));
                 var second = new Http(cluster.startNode(Map.of("listen", later)).address());
                 TestCluster.awaitSettled(second, 2);
                 client.addColumn(TABLE, "late", Type.INT);
@@ -68,7 +63,6 @@ class MovingScanTest {
                                 .filter(id -> id != 5 && id != 50_000)
                                 .toList());
                 assertThat(readers.get(2).finish()).isEqualTo(all.subList(0, MERGED + 7));
-                assertThat(readers.get(3).finish()).isEqualTo(all.subList(100, MERGED));
             }
         }
     }
@@ -91,11 +85,7 @@ class MovingScanTest {
         private final List<Long> ids = new ArrayList<>();
 
         Reader(Tidewater client, ScanRequest request) {
-            this(client.scan(TABLE, request));
-        }
-
-        Reader(Scan scan) {
-            batches = scan.iterator();
+            batches = client.scan(TABLE, request).iterator();
             take(batches.next());
         }
 

@@ -143,7 +143,7 @@ class OverloadTest {
             client.checkpoint("big.damaged");
             // The last of a hundred files lies beyond what a scan reads ahead, so rows go out before it is missed.
             List<String> last = store.bucket(ShardStriping.INSTANCE).list("objects/", "").join().keys().stream()
-                    .filter(key -> key.matches(".*d99-\\w+\\.parquet"))
+                    .filter(key -> key.contains("-d99-"))
                     .toList();
             assertThat(last).hasSize(1);
             store.bucket(ShardStriping.INSTANCE).delete(last).join();

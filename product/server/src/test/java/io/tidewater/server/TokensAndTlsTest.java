@@ -23,7 +23,6 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.security.KeyPairGenerator;
 import java.security.KeyStore;
 import java.util.ArrayList;
 import java.util.Base64;
@@ -53,14 +52,13 @@ class TokensAndTlsTest {
     private static TestCluster cluster;
     private static String peer;
     private static KeyStore keys;
-    private static String certificate;
     private static Http stranger;
     private static Http admin;
     private static Http reader;
 
     @BeforeAll
     static void start() throws Exception {
-        keys = selfSigned("RSA");
+        keys = selfSigned();
         Path tokens = Files.writeString(
                 dir.resolve("tokens"),
                 String.join(
@@ -69,7 +67,7 @@ class TokensAndTlsTest {
                         "admin * " + ADMIN,
                         "write web " + WEB_WRITER,
                         "read web,docs " + WEB_READER));
-        certificate = pem("CERTIFICATE", keys.getCertificate("node").getEncoded());
+        String certificate = pem("CERTIFICATE", keys.getCertificate("node").getEncoded());
         cluster = new TestCluster(
                 dir,
                 Map.of(
@@ -99,23 +97,7 @@ class TokensAndTlsTest {
     }
 
     @Test
-    void anRsaKeySignsWithEachDigestThatAClientMayAskFor() throws Exception {
-        SSLContext tls = trusting(keys).sslContext();
-        for (String scheme : List.of("rsa_pss_rsae_sha256", "rsa_pss_rsae_sha384", "rsa_pss_rsae_sha512")) {
-            try (var socket = (SSLSocket) tls.getSocketFactory()
-                    .createSocket("127.0.0.1", URI.create(peer).getPort())) {
-                var parameters = socket.getSSLParameters();
-                parameters.setSignatureSchemes(new String[] {scheme});
-                socket.setSSLParameters(parameters);
-                socket.startHandshake();
-                assertThat(socket.getSession().getProtocol()).as(scheme).isEqualTo("TLSv1.3");
-            }
-        }
-    }
-
-    @Test
     void aNodeThatIsStartingKeepsTlsClientsWaitingUntilItServes() throws Exception {
-        KeyStore keys = selfSigned("EC");
         var tls = new PemKeyCertOptions()
                 .setCertPath(pem("CERTIFICATE", keys.getCertificate("node").getEncoded()))
                 .setKeyPath(pem(
@@ -133,19 +115,6 @@ class TokensAndTlsTest {
             socket.startHandshake();
             assertThat(socket.getSession().getProtocol()).isEqualTo("TLSv1.3");
         }
-    }
-
-    @Test
-    void aKeyThatIsNotTheCertificatesStopsTheStart() throws Exception {
-        byte[] another = KeyPairGenerator.getInstance("RSA")
-                .generateKeyPair()
-                .getPrivate()
-                .getEncoded();
-        var tls = new PemKeyCertOptions().setCertPath(certificate).setKeyPath(pem("PRIVATE KEY", another));
-        var address = new InetSocketAddress(InetAddress.getLoopbackAddress(), 0);
-
-        assertThatThrownBy(() -> new HttpListener(address, tls, 1, new Connections(10)).close())
-                .hasMessageContaining("tls-key is not the key");
     }
 
     @Test
@@ -228,7 +197,7 @@ class TokensAndTlsTest {
     void theJavaClientWorksWithAScopedToken() {
         try (var client = Tidewater.builder(admin.address())
                 .token(WEB_READER)
-                .caFile(Path.of(certificate))
+                .caFile(dir.resolve("CERTIFICATE"))
                 .build()) {
             assertThat(client.listTables()).extracting(Object::toString).containsExactly("docs.pages", "web.clicks");
             assertThat(client.checkpoint("docs.pages").snapshotId()).isNull();
@@ -298,12 +267,12 @@ class TokensAndTlsTest {
         }
     }
 
-    private static KeyStore selfSigned(String kind) throws IOException, InterruptedException, GeneralSecurityException {
-        Path file = dir.resolve(kind + ".p12");
+    private static KeyStore selfSigned() throws IOException, InterruptedException, GeneralSecurityException {
+        Path file = dir.resolve("keys.p12");
         var command = new ArrayList<>(List.of(
                 Path.of(System.getProperty("java.home"), "bin", "keytool").toString(), "-keystore", file.toString()));
-        command.addAll(List.of(
-                ("-genkeypair -alias node -dname CN=node -ext san=ip:127.0.0.1 -storepass password -keyalg " + kind)
+        command.addAll(
+                List.of("-genkeypair -alias node -keyalg EC -dname CN=node -ext san=ip:127.0.0.1 -storepass password"
                         .split(" ")));
         assertThat(new ProcessBuilder(command).start().waitFor()).isZero();
         return KeyStore.getInstance(file.toFile(), "password".toCharArray());
@@ -312,7 +281,7 @@ class TokensAndTlsTest {
     private static String pem(String label, byte[] der) throws IOException {
         String text = "-----BEGIN %1$s-----\n%2$s\n-----END %1$s-----\n"
                 .formatted(label, Base64.getMimeEncoder().encodeToString(der));
-        return Files.writeString(Files.createTempFile(dir, label, ".pem"), text).toString();
+        return Files.writeString(dir.resolve(label), text).toString();
     }
 
     private static HttpClient trusting(KeyStore keys) throws GeneralSecurityException {

@@ -75,6 +75,10 @@ final class Inventory {
         lingering.add(key);
     }
 
+    void disown(String key) {
+        uncommitted.add(key);
+    }
+
     /** Notes the epoch's uploads that its ledger does not have, wherever they lie. */
     void disown(UploadLedger.Epoch epoch) {
         byEpoch.getOrDefault(epoch.uploads(), List.of()).stream()

@@ -93,13 +93,10 @@ final class TableCheck {
                     .sum();
         }
         // A deleted stream's rows stay, so a table may hold more.
-        if (base.problems().isEmpty() && base.rows() + base.erasedRows() + unpublished < acknowledged) {
+        if (base.problems().isEmpty() && base.rows() + unpublished < acknowledged) {
             faults.add(
-                    "%s holds %d rows%s, but its streams have acknowledged %d",
-                    table.name(),
-                    base.rows() + unpublished,
-                    base.erasedRows() == 0 ? "" : " and has erased " + base.erasedRows(),
-                    acknowledged);
+                    "%s holds %d rows, but its streams have acknowledged %d",
+                    table.name(), base.rows() + unpublished, acknowledged);
         }
         baseRows.add(base.rows());
         unpublishedRows.add(unpublished);

@@ -45,7 +45,7 @@ import org.jspecify.annotations.Nullable;
 /** The steps of one run, and the processes and files that they leave to be cleared away. */
 final class Run implements AutoCloseable {
     /** The blob service must never be what limits a run. */
-    private static final int BLOB_CORES = 8;
+    private static final int BLOB_CORES = 6;
 
     private static final Duration SETUP_LIMIT = Duration.ofMinutes(10);
 

@@ -147,8 +147,7 @@ class BrokenServerTest {
                 receipt.metadataLocation(),
                 null,
                 receipt.readableUntilMillis(),
-                List.of(0L),
-                receipt.position());
+                List.of(0L));
     }
 
     private static Call.Append withRows(Call.Append call, UnaryOperator<RowBatch> change) {

@@ -26,6 +26,7 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** A deliberately broken server: a real node behind a proxy that changes its calls and replies. */
@@ -57,8 +58,14 @@ final class FaultyNode implements Service, AutoCloseable {
     }
 
     @Override
-    public CompletableFuture<Reply> answer(Call<?> call) {
-        return transport
+    public void check(Call<?> call) {}
+
+    @Override
+    public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {}
+
+    @Override
+    public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
+        return () -> transport
                 .send(nodeUrl, List.of(changeCall.apply(call)))
                 .thenApply(replies -> changeReply.apply(call, replies.getFirst()));
     }

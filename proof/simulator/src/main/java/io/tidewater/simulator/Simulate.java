@@ -3,7 +3,6 @@ package io.tidewater.simulator;
 import io.tidewater.simulator.run.Campaign;
 import io.tidewater.simulator.run.RandomRun;
 import java.util.concurrent.Callable;
-import org.jspecify.annotations.Nullable;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Option;
@@ -21,9 +20,6 @@ public final class Simulate implements Callable<Integer> {
 
     @Option(names = "--seeds", description = "How many seeds to run.")
     private long seeds = 1;
-
-    @Option(names = "--nodes", description = "How many nodes each seed starts with. Otherwise it draws 1 to 4.")
-    private @Nullable Integer nodes;
 
     @Option(names = "--threads", description = "How many seeds to run at once.")
     private int threads = Runtime.getRuntime().availableProcessors();
@@ -47,7 +43,7 @@ public final class Simulate implements Callable<Integer> {
     }
 
     private boolean replay() {
-        RandomRun.Result result = RandomRun.run(firstSeed, nodes, System.out::println);
+        RandomRun.Result result = RandomRun.run(firstSeed, System.out::println);
         Throwable failure = result.failure();
         if (failure != null) {
             System.out.println(result.describeFailure());
@@ -59,7 +55,7 @@ public final class Simulate implements Callable<Integer> {
     private boolean search() {
         long startNanos = System.nanoTime();
         Campaign campaign = Campaign.run(
-                firstSeed, seeds, nodes, threads, mostFailures, failed -> System.out.println(failed.describeFailure()));
+                firstSeed, seeds, threads, mostFailures, failed -> System.out.println(failed.describeFailure()));
         if (coverage) {
             campaign.coverage().counts().forEach((what, times) -> System.out.printf("%,14d  %s%n", times, what));
         }

@@ -10,7 +10,6 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshotId absent for a table without rows
  * @param published for each tablet, the generation through which this version holds its rows
- * @param position a short text to save: a later receipt gives the rows since it. See {@link Position}
  */
 public record Receipt(
         TableName table,
@@ -18,8 +17,7 @@ public record Receipt(
         String metadataLocation,
         @Nullable Long snapshotId,
         long readableUntilMillis,
-        List<Long> published,
-        String position) {
+        List<Long> published) {
     /** The positive proof that a checkpoint needs: the same table, and every tablet published far enough. */
     public boolean covers(Ticket ticket) {
         return tableId.equals(ticket.tableId()) && reaches(published, ticket.generations());

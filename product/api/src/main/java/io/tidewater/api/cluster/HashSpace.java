@@ -18,11 +18,6 @@ public final class HashSpace {
         return Integer.toUnsignedLong(hash(table.toString()) + Integer.reverse(tablet));
     }
 
-    /** Where a namespace's calls go. For a table's name it is the position of its home. */
-    public static long positionOf(String name) {
-        return Integer.toUnsignedLong(hash(name));
-    }
-
     public static int tabletOf(String stream, int tablets) {
         return Integer.remainderUnsigned(hash(stream), tablets);
     }

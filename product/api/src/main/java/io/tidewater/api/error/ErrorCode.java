@@ -27,8 +27,6 @@ public enum ErrorCode {
     OFFSET_OVERLAP(409, Remedy.FIX_REQUEST),
     /** The ticket names generations that were never sealed. */
     BAD_TICKET(400, Remedy.FIX_REQUEST),
-    /** The position is malformed, another table's, or later than the receipt that is read. */
-    BAD_POSITION(400, Remedy.FIX_REQUEST),
     /** A queue or the backlog is full. */
     BUSY(429, Remedy.WAIT),
     /** The node is taking the shard over. It may never finish, and another node may have. */

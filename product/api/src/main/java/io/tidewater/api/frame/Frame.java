@@ -9,14 +9,12 @@ public sealed interface Frame {
     /** Stream numbers lie below this, which bounds what a node remembers for a connection. */
     int STREAM_NUMBERS = 1024;
 
-    /**
-     * Whether a node passes a client's call on to its owner. A writer's costs the cluster less on a connection of its
-     * own, while there is room for one.
-     */
-    static boolean isRelayed(Call<?> call, boolean crowded) {
+    /** Whether a node passes a client's call on to its owner. A writer is better off with a connection to the owner. */
+    static boolean isRelayed(Call<?> call) {
         return call instanceof Call.Routed
-                && !(call instanceof Call.BetweenNodes)
-                && (crowded || !(call instanceof Call.Append || call instanceof Call.OpenStream));
+                && !(call instanceof Call.Append
+                        || call instanceof Call.OpenStream
+                        || call instanceof Call.BetweenNodes);
     }
 
     /** {@code bytes} is its size as it came, or 0 if it was not read off a socket. */
@@ -49,9 +47,8 @@ public sealed interface Frame {
      *
      * @param node its address as routes spell it
      * @param allowance the bytes of rows that may be unanswered without an {@link Ask}
-     * @param crowded the node is short of connections, so the client should open no more
      */
-    record Hello(String node, int allowance, Reply.Routes routes, boolean crowded) implements Frame {}
+    record Hello(String node, int allowance, Reply.Routes routes) implements Frame {}
 
     record Answer(int id, Reply reply) implements Frame {}
 

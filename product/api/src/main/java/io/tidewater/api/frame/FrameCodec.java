@@ -78,7 +78,7 @@ public final class FrameCodec {
                     .putLong(appended.nextOffset())
                     .array());
         } else if (frame instanceof Frame.Answer answer && answer.reply() instanceof Reply.Converted converted) {
-            byte[] reply = encode(converted.withRows(NOTHING));
+            byte[] reply = encode(new Reply.Converted(converted.rejected(), NOTHING));
             out.accept(start(REPLY_WITH_ROWS, answer.id(), Integer.BYTES + reply.length, converted.rows().length)
                     .putInt(reply.length)
                     .put(reply)
@@ -134,7 +134,9 @@ public final class FrameCodec {
                 case REPLY -> new Frame.Answer(id, read(body, Reply.class));
                 case REPLY_WITH_ROWS ->
                     new Frame.Answer(
-                            id, read(headOf(body), Reply.Converted.class).withRows(rowsOf(body)));
+                            id,
+                            new Reply.Converted(
+                                    read(headOf(body), Reply.Converted.class).rejected(), rowsOf(body)));
                 case APPENDED -> new Frame.Answer(id, new Reply.Appended(fields.getLong()));
                 case GO -> new Frame.Go(id);
                 case ROUTES -> new Frame.News(read(body, Reply.Routes.class));
@@ -163,8 +165,7 @@ public final class FrameCodec {
         if (request.call() instanceof Call.ConvertRows call) {
             return new Frame.Request(
                     request.id(),
-                    new Call.ConvertRows(
-                            call.table(), call.schema(), call.tagged(), call.setAside(), call.findColumns(), rows));
+                    new Call.ConvertRows(call.table(), call.schema(), call.tagged(), call.setAside(), rows));
         }
         return new Frame.Invalid(
                 request.id(),

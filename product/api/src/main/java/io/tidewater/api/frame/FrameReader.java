@@ -153,7 +153,9 @@ public final class FrameReader {
 
     private Frame appendOf(byte[] rows) {
         try {
-            String text = cursor == null ? null : textOf(cursor);
+            String text = cursor == null
+                    ? null
+                    : UTF_8.newDecoder().decode(ByteBuffer.wrap(cursor)).toString();
             return new Frame.Append(
                     id,
                     fields.getChar(0),
@@ -164,14 +166,6 @@ public final class FrameReader {
         } catch (CharacterCodingException notText) {
             return new Frame.Invalid(id, false, Reply.Failure.of(ErrorCode.BAD_REQUEST, "cursor is not valid UTF-8"));
         }
-    }
-
-    /** The strict decoder is slow to set up, so it only sees text that has the mark of a fault in it. */
-    private static String textOf(byte[] bytes) throws CharacterCodingException {
-        String text = new String(bytes, UTF_8);
-        return text.indexOf('\uFFFD') < 0
-                ? text
-                : UTF_8.newDecoder().decode(ByteBuffer.wrap(bytes)).toString();
     }
 
     private void require(boolean holds, String otherwise) {

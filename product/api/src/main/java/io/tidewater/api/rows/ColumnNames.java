@@ -23,15 +23,6 @@ public final class ColumnNames {
 
     /** The position of the field with this name. An unknown name is refused, since its values would be lost. */
     public int indexOf(String name) {
-        int index = find(name);
-        if (index < 0) {
-            throw new BadRowException("the table has no such column; it has " + Schema.listNames(fields)).within(name);
-        }
-        return index;
-    }
-
-    /** The same, or -1. A row may have a null under an unknown name, since that is no value to lose. */
-    public int find(String name) {
         Integer index = exact.get(name);
         if (index != null) {
             return index;
@@ -39,7 +30,11 @@ public final class ColumnNames {
         if (loose.isEmpty()) {
             fields.forEach(field -> loose.putIfAbsent(field.name().strip(), exact.get(field.name())));
         }
-        return loose.getOrDefault(name.strip(), -1);
+        index = loose.get(name.strip());
+        if (index == null) {
+            throw new BadRowException("the table has no such column; it has " + Schema.listNames(fields)).within(name);
+        }
+        return index;
     }
 
     /** For each field, where it is among the names, or -1 for an optional one that is missing. */

@@ -130,7 +130,14 @@ public final class RowBatch {
 
     /** A copy of these rows, in this order. */
     public RowBatch select(int[] rows) {
-        return new RowBatch(schema, rows.length, Selection.of(columns, rows));
+        RowBatchBuilder selected = builder(schema, rows.length);
+        for (int start = 0, end = 1; start < rows.length; start = end++) {
+            while (end < rows.length && rows[end] == rows[end - 1] + 1) {
+                end++;
+            }
+            selected.appendRange(this, rows[start], rows[end - 1] + 1);
+        }
+        return selected.build(rows.length);
     }
 
     /** These rows in another version or selection of the schema: by field id, reordered, dropped, null or widened. */

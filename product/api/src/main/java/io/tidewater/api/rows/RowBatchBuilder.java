@@ -34,10 +34,7 @@ public final class RowBatchBuilder {
         return columns.get(index);
     }
 
-    /**
-     * Adds one value for each column, in the schema's order, and a struct as a Map or likewise as a List.
-     * {@link Values} lists the classes.
-     */
+    /** Adds one value for each column, in the schema's order, and a struct as a Map or likewise as a List. {@link Values} lists the classes. */
     public RowBatchBuilder addRow(@Nullable Object... values) {
         return add(() -> Arrays.asList(values), true);
     }

@@ -194,14 +194,11 @@ public final class Values {
             found += values[i] != null || byName.containsKey(name) ? 1 : 0;
         }
         if (found < byName.size()) {
-            var known = new ColumnNames(fields);
-            var given = byName.entrySet().stream()
-                    .filter(entry -> entry.getValue() != null || known.find(String.valueOf(entry.getKey())) >= 0)
-                    .toList();
-            int[] positions = known.positionsIn(
-                    given.stream().map(entry -> String.valueOf(entry.getKey())).toList());
+            List<?> given = new ArrayList<>(byName.values());
+            int[] positions = new ColumnNames(fields)
+                    .positionsIn(byName.keySet().stream().map(String::valueOf).toList());
             for (int i = 0; i < values.length; i++) {
-                values[i] = positions[i] < 0 ? null : given.get(positions[i]).getValue();
+                values[i] = positions[i] < 0 ? null : given.get(positions[i]);
             }
         }
         return Arrays.asList(values);

@@ -15,7 +15,6 @@ import org.jspecify.annotations.Nullable;
  * @param count asks for the number of rows in place of the rows
  * @param baseOnly leaves out rows that are not in the base table yet
  * @param format absent for the server's default
- * @param since an earlier receipt's position, which leaves out that receipt's rows. Only a receipt is read with it
  */
 public record ScanRequest(
         @Nullable List<String> columns,
@@ -23,8 +22,7 @@ public record ScanRequest(
         @Nullable Long limit,
         boolean count,
         boolean baseOnly,
-        @Nullable Format format,
-        @Nullable String since) {
+        @Nullable Format format) {
     /** How rows come back. */
     public enum Format {
         /** See {@link ScanStream}. */
@@ -47,34 +45,30 @@ public record ScanRequest(
 
     /** Every column of every acknowledged row. */
     public static ScanRequest all() {
-        return new ScanRequest(null, null, null, false, false, null, null);
+        return new ScanRequest(null, null, null, false, false, null);
     }
 
     public ScanRequest withColumns(@Nullable List<String> names) {
-        return new ScanRequest(names, where, limit, count, baseOnly, format, since);
+        return new ScanRequest(names, where, limit, count, baseOnly, format);
     }
 
     public ScanRequest withWhere(@Nullable String filter) {
-        return new ScanRequest(columns, filter, limit, count, baseOnly, format, since);
+        return new ScanRequest(columns, filter, limit, count, baseOnly, format);
     }
 
     public ScanRequest withLimit(@Nullable Long rows) {
-        return new ScanRequest(columns, where, rows, count, baseOnly, format, since);
+        return new ScanRequest(columns, where, rows, count, baseOnly, format);
     }
 
     public ScanRequest withCount(boolean countOnly) {
-        return new ScanRequest(columns, where, limit, countOnly, baseOnly, format, since);
+        return new ScanRequest(columns, where, limit, countOnly, baseOnly, format);
     }
 
     public ScanRequest withBaseOnly(boolean onlyBase) {
-        return new ScanRequest(columns, where, limit, count, onlyBase, format, since);
+        return new ScanRequest(columns, where, limit, count, onlyBase, format);
     }
 
     public ScanRequest withFormat(Format wanted) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, wanted, since);
-    }
-
-    public ScanRequest withSince(@Nullable String position) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, format, position);
+        return new ScanRequest(columns, where, limit, count, baseOnly, wanted);
     }
 }

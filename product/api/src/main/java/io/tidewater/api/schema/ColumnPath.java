@@ -4,10 +4,8 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import java.util.regex.Pattern;
-import java.util.stream.Stream;
 
 /**
  * Names a field at any depth, as in {@code context.locale}. A name with a dot in it is quoted. On the way through a list
@@ -31,29 +29,7 @@ record ColumnPath(List<String> parents, String name) {
 
     /** The columns with this field added to the end of its struct. */
     List<Field> add(List<Field> columns, Field added) {
-        return change(
-                columns,
-                parents,
-                parent -> inStruct(
-                        parent,
-                        fields ->
-                                Stream.concat(fields.stream(), Stream.of(added)).toList()));
-    }
-
-    /** The columns with this field of a struct replaced by some others, or by none. */
-    List<Field> replace(List<Field> columns, Function<Field, List<Field>> how) {
-        return change(
-                columns,
-                parents,
-                parent -> inStruct(parent, fields -> {
-                    var struct = new Schema(fields);
-                    var changed = new ArrayList<>(fields);
-                    Field old = struct.field(name);
-                    int at = struct.indexOf(name);
-                    changed.remove(at);
-                    changed.addAll(at, how.apply(old));
-                    return changed;
-                }));
+        return change(columns, parents, parent -> withField(parent, added));
     }
 
     /** The columns with this field's type replaced. */
@@ -85,14 +61,16 @@ record ColumnPath(List<String> parents, String name) {
                         : "a " + type + " has no field " + Lexer.show(names.get(0)));
     }
 
-    private Type inStruct(Type parent, UnaryOperator<List<Field>> how) {
+    private Type withField(Type parent, Field added) {
         if (isCollection(parent)) {
-            return withChild(parent, parent.children().size() - 1, child -> inStruct(child, how));
+            return withChild(parent, parent.children().size() - 1, child -> withField(child, added));
         }
         if (!parent.isNested()) {
-            throw refuse("a " + parent + " cannot have the field " + Lexer.show(name));
+            throw refuse("a " + parent + " cannot be given the field " + Lexer.show(name));
         }
-        return parent.withChildren(how.apply(parent.children()));
+        var fields = new ArrayList<>(parent.children());
+        fields.add(added);
+        return parent.withChildren(fields);
     }
 
     private static Type withChild(Type type, int at, UnaryOperator<Type> how) {

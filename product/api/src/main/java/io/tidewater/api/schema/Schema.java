@@ -7,10 +7,8 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Optional;
 import java.util.function.IntSupplier;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 
 /** A table's columns. On the wire it is Iceberg's schema JSON, and {@code toString} is the inverse of {@link #parse}. */
 public record Schema(List<Field> fields) {
@@ -21,7 +19,7 @@ public record Schema(List<Field> fields) {
 
     /** Numbers the fields as Iceberg does for a new table, and validates the result. */
     public static Schema of(List<Field> fields) {
-        return new Schema(numbered(fields, idsAfter(0), false)).validate();
+        return new Schema(numbered(fields, idsAfter(0))).validate();
     }
 
     public static Schema of(Field... fields) {
@@ -89,18 +87,6 @@ public record Schema(List<Field> fields) {
         return new Schema(names.stream().map(this::field).distinct().toList());
     }
 
-    /** The fields at every depth. */
-    public Stream<Field> allFields() {
-        return fields.stream()
-                .flatMap(field ->
-                        Stream.concat(Stream.of(field), new Schema(field.type().children()).allFields()));
-    }
-
-    /** The field with this id, at any depth. */
-    public Optional<Field> findField(int id) {
-        return allFields().filter(field -> field.id() == id).findFirst();
-    }
-
     /** The highest field id at any depth. */
     public int highestId() {
         return highestId(fields);
@@ -118,47 +104,16 @@ public record Schema(List<Field> fields) {
      */
     public Schema addColumn(String path, Type type) {
         ColumnPath column = ColumnPath.parse(path);
-        List<Field> added = numbered(List.of(Field.optional(column.name(), type)), idsAfter(highestId()), false);
+        List<Field> added = numbered(List.of(Field.optional(column.name(), type)), idsAfter(highestId()));
         return new Schema(column.add(fields, added.get(0))).validate();
     }
 
     /** This schema with one column, or a field at a path, of a wider type. See {@link Type#widensTo}. */
     public Schema widen(String path, Type wider) {
-        Schema next = new Schema(existing(path).retype(fields, wider));
+        ColumnPath column = indexOf(path) >= 0 ? new ColumnPath(List.of(), path) : ColumnPath.parse(path);
+        Schema next = new Schema(column.retype(fields, wider));
         next.checkEvolvesFrom(this);
         return next;
-    }
-
-    /** This schema with a column, or a field at a path, under another name. {@code name} is taken as it is. */
-    public Schema renameColumn(String path, String name) {
-        ColumnPath old = existing(path);
-        String parents = String.join(".", old.parents()) + ".";
-        if (!old.parents().isEmpty() && name.regionMatches(true, 0, parents, 0, parents.length())) {
-            throw new TidewaterException(
-                    ErrorCode.BAD_REQUEST,
-                    "a field stays in its struct, so give only its new name: "
-                            + Lexer.show(name.substring(parents.length())));
-        }
-        return new Schema(old.replace(fields, field -> List.of(field.withName(name)))).validate();
-    }
-
-    /** This schema without a column, or a field at a path. */
-    public Schema dropColumn(String path) {
-        return new Schema(existing(path).replace(fields, unused -> List.of())).validate();
-    }
-
-    private ColumnPath existing(String path) {
-        return indexOf(path) >= 0 ? new ColumnPath(List.of(), path) : ColumnPath.parse(path);
-    }
-
-    /** Whether a table's column can have this name. */
-    public static boolean isColumnName(String name) {
-        try {
-            of(Field.optional(name, Type.STRING));
-            return true;
-        } catch (TidewaterException refused) {
-            return false;
-        }
     }
 
     /** Fails unless this is a valid schema that only adds optional fields to the previous one, or widens its types. */
@@ -181,19 +136,17 @@ public record Schema(List<Field> fields) {
         return highest;
     }
 
-    static IntSupplier idsAfter(int last) {
+    private static IntSupplier idsAfter(int last) {
         return IntStream.iterate(last + 1, id -> id + 1).iterator()::nextInt;
     }
 
-    /** Siblings are numbered before their children, which is Iceberg's order. With {@code keep}, only those without an id. */
-    static List<Field> numbered(List<Field> fields, IntSupplier nextId, boolean keep) {
-        int[] ids = fields.stream()
-                .mapToInt(field -> keep && field.id() > 0 ? field.id() : nextId.getAsInt())
-                .toArray();
+    /** Siblings are numbered before their children, which is Iceberg's order. */
+    private static List<Field> numbered(List<Field> fields, IntSupplier nextId) {
+        int[] ids = IntStream.generate(nextId).limit(fields.size()).toArray();
         List<Field> result = new ArrayList<>();
         for (int i = 0; i < ids.length; i++) {
             Field field = fields.get(i);
-            Type type = field.type().withChildren(numbered(field.type().children(), nextId, keep));
+            Type type = field.type().withChildren(numbered(field.type().children(), nextId));
             result.add(new Field(ids[i], field.name(), type, field.required()));
         }
         return result;

@@ -13,7 +13,7 @@ final class SchemaRules {
     /** Iceberg keeps the ids at the top of the range for its metadata columns. */
     private static final int MAX_ID = Integer.MAX_VALUE - 201;
 
-    /** Spark takes these for Iceberg's metadata columns, and fails on a table's own. */
+    /** Spark takes these for Iceberg's metadata columns, and fails on a table's own, which could never be renamed. */
     private static final Set<String> RESERVED_NAMES =
             Set.of("_file", "_pos", "_deleted", "_spec_id", "_partition", "_row_id", "_last_updated_sequence_number");
 
@@ -91,7 +91,7 @@ final class SchemaRules {
             if (i >= after.size()
                     || after.get(i).id() != old.id()
                     || !after.get(i).name().equals(old.name())) {
-                throw refuse(path, "cannot be dropped, moved or renamed by giving a new schema");
+                throw refuse(path, "cannot be dropped, moved or renamed");
             }
             Field next = after.get(i);
             if (next.required() != old.required()) {

@@ -11,21 +11,9 @@ import java.util.List;
  *
  * @param bytes the size of its rows before compression
  * @param openedAtMillis the owner's wall time when its first row was logged
- * @param cut a delete began after it, so no later generation may be merged with it
  */
 public record Generation(
-        long number,
-        long rows,
-        long bytes,
-        long openedAtMillis,
-        List<PackRange> packed,
-        List<LoggedRows> logged,
-        boolean cut) {
-    public Generation(
-            long number, long rows, long bytes, long openedAtMillis, List<PackRange> packed, List<LoggedRows> logged) {
-        this(number, rows, bytes, openedAtMillis, packed, logged, false);
-    }
-
+        long number, long rows, long bytes, long openedAtMillis, List<PackRange> packed, List<LoggedRows> logged) {
     /** With one entry in place of the batches that are only in the log: their count of rows, at the last one's position. */
     public Generation withoutRows() {
         if (logged.isEmpty()) {
@@ -36,7 +24,7 @@ public record Generation(
         Varint.write(count, bare, 0);
         var leftOut =
                 new LoggedRows(logged.get(logged.size() - 1).position(), LoggedRows.LEFT_OUT, ByteBuffer.wrap(bare));
-        return new Generation(number, rows, bytes, openedAtMillis, packed, List.of(leftOut), cut);
+        return new Generation(number, rows, bytes, openedAtMillis, packed, List.of(leftOut));
     }
 
     /** A byte range of a pack that holds rows of this generation only. */
@@ -44,10 +32,7 @@ public record Generation(
     @JsonPropertyOrder({"key", "offset", "length"})
     public record PackRange(String key, long offset, int length) {}
 
-    /**
-     * One batch in the native encoding, from the log object at {@code position}. Readers share the buffer, and must not
-     * move it.
-     */
+    /** One batch in the native encoding, from the log object at {@code position}. Readers share the buffer, and must not move it. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({"position", "schema_id", "batch"})
     public record LoggedRows(long position, int schemaId, ByteBuffer batch) {

@@ -1,7 +1,6 @@
 package io.tidewater.api.table;
 
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.schema.SchemaHistory;
 import java.util.ArrayList;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -11,10 +10,8 @@ import org.jspecify.annotations.Nullable;
  *
  * @param id a UUID that is never reused
  * @param schemas every schema that the table has had; a schema's id is its index, and the last is current
- * @param partitionBy Iceberg transforms such as {@code day(at)}, in the first schema's names; empty when unpartitioned
+ * @param partitionBy Iceberg transforms such as {@code day(at)}; empty when unpartitioned
  * @param folderSalt moves the table's folder, if its bucket was failing when the table was created
- * @param autoColumns whether it gains the columns that writers bring; only its home keeps this up to date
- * @param autoColumnsVersion how often that has been set, so that a late copy of one setting cannot undo the next
  */
 public record TableDefinition(
         TableName name,
@@ -22,16 +19,14 @@ public record TableDefinition(
         int tablets,
         List<Schema> schemas,
         List<String> partitionBy,
-        @Nullable Integer folderSalt,
-        boolean autoColumns,
-        int autoColumnsVersion) {
+        @Nullable Integer folderSalt) {
     public TableDefinition {
         schemas = List.copyOf(schemas);
         partitionBy = List.copyOf(partitionBy);
     }
 
     public TableDefinition(TableName name, String id, int tablets, List<Schema> schemas, List<String> partitionBy) {
-        this(name, id, tablets, schemas, partitionBy, null, false, 0);
+        this(name, id, tablets, schemas, partitionBy, null);
     }
 
     public int schemaId() {
@@ -49,18 +44,10 @@ public record TableDefinition(
     }
 
     public TableDefinition withSchemas(List<Schema> others) {
-        return new TableDefinition(name, id, tablets, others, partitionBy, folderSalt, autoColumns, autoColumnsVersion);
+        return new TableDefinition(name, id, tablets, others, partitionBy, folderSalt);
     }
 
     public TableDefinition withFolderSalt(int salt) {
-        return new TableDefinition(name, id, tablets, schemas, partitionBy, salt, autoColumns, autoColumnsVersion);
-    }
-
-    public TableDefinition withAutoColumns(boolean on) {
-        return new TableDefinition(name, id, tablets, schemas, partitionBy, folderSalt, on, autoColumnsVersion + 1);
-    }
-
-    public SchemaHistory history() {
-        return new SchemaHistory(schemas);
+        return new TableDefinition(name, id, tablets, schemas, partitionBy, salt);
     }
 }

@@ -24,13 +24,6 @@ public record TableName(String namespace, String name) implements Comparable<Tab
         return new TableName(text.substring(0, dot), text.substring(dot + 1));
     }
 
-    public static String parseNamespace(String text) {
-        if (!isPart(text)) {
-            throw invalid(text);
-        }
-        return text;
-    }
-
     private static boolean isPart(String part) {
         for (int i = 0; i < part.length(); i++) {
             char c = part.charAt(i);

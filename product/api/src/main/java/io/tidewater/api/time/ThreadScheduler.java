@@ -1,22 +1,69 @@
 package io.tidewater.api.time;
 
+import java.security.SecureRandom;
+import java.time.Duration;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.random.RandomGenerator;
 
-/** A {@link Scheduler} on one daemon thread of its own. */
-public final class ThreadScheduler extends ExecutorScheduler implements AutoCloseable {
+/** A {@link Scheduler} on one daemon thread of its own, with the machine's clocks. */
+public final class ThreadScheduler implements Scheduler, AutoCloseable {
+    private final ScheduledThreadPoolExecutor executor;
+    private final Consumer<Throwable> onUncaught;
+
+    // Table ids and writer ids are drawn from it, so two processes must never share a sequence.
+    private final RandomGenerator random = new SecureRandom();
+
+    /** {@code onUncaught} gets whatever a task throws, on the scheduler's thread. Later tasks still run. */
     public ThreadScheduler(String threadName, Consumer<Throwable> onUncaught) {
-        super(oneThread(threadName), onUncaught);
+        this.onUncaught = onUncaught;
+        this.executor = new ScheduledThreadPoolExecutor(
+                1,
+                task -> {
+                    var thread = new Thread(task, threadName);
+                    thread.setDaemon(true);
+                    return thread;
+                },
+                new ThreadPoolExecutor.DiscardPolicy());
+        executor.setRemoveOnCancelPolicy(true);
     }
 
-    private static ScheduledThreadPoolExecutor oneThread(String name) {
-        var executor = new ScheduledThreadPoolExecutor(1, task -> {
-            var thread = new Thread(task, name);
-            thread.setDaemon(true);
-            return thread;
-        });
-        executor.setRemoveOnCancelPolicy(true);
-        return executor;
+    @Override
+    public void execute(Runnable task) {
+        executor.execute(guarded(task));
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        var scheduled = executor.schedule(guarded(task), TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+        return () -> scheduled.cancel(false);
+    }
+
+    private Runnable guarded(Runnable task) {
+        return () -> {
+            try {
+                task.run();
+            } catch (Throwable thrown) {
+                onUncaught.accept(thrown);
+            }
+        };
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return random;
     }
 
     /** Drops every task that has not started, and any that is submitted later. */

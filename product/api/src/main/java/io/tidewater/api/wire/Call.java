@@ -7,7 +7,6 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Merge;
-import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import java.util.List;
@@ -42,12 +41,6 @@ public sealed interface Call<R extends Reply> {
     /** Marks the calls that only nodes may send. */
     interface BetweenNodes {}
 
-    /** A call that removes something or changes what a table is. The node that receives one logs who asked. */
-    interface Audited {
-        /** What is asked, such as {@code drop table web.clicks}. */
-        String action();
-    }
-
     /** Creates a table under an id that the caller draws, so that a repeat is told from a rival. */
     @JsonTypeName("create_table")
     record CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy)
@@ -59,57 +52,10 @@ public sealed interface Call<R extends Reply> {
     /** Makes {@code schema} the one that follows {@code fromSchemaId}. */
     @JsonTypeName("alter_table")
     record AlterTable(TableName table, String tableId, int fromSchemaId, Schema schema)
-            implements ToTablet<Reply.Table>, Audited {
-        @Override
-        public String action() {
-            return "change the columns of " + table + " to (" + schema + ")";
-        }
-    }
-
-    /** Renames the column that {@code column}, a name or a path, means in the schema {@code fromSchemaId}. */
-    @JsonTypeName("rename_column")
-    record RenameColumn(TableName table, String tableId, int fromSchemaId, String column, String to)
-            implements ToTablet<Reply.Table>, Audited {
-        @Override
-        public String action() {
-            return "rename column " + column + " of " + table + " to " + to;
-        }
-    }
-
-    @JsonTypeName("drop_column")
-    record DropColumn(TableName table, String tableId, int fromSchemaId, String column)
-            implements ToTablet<Reply.Table>, Audited {
-        @Override
-        public String action() {
-            return "drop column " + column + " of " + table;
-        }
-    }
-
-    /** Sets whether the table gains the columns that writers bring, unless that has been set since {@code fromVersion}. */
-    @JsonTypeName("set_auto_columns")
-    record SetAutoColumns(TableName table, String tableId, int fromVersion, boolean on)
-            implements ToTablet<Reply.Table>, Audited {
-        @Override
-        public String action() {
-            return "turn auto columns " + (on ? "on" : "off") + " for " + table;
-        }
-    }
-
-    /** A writer has rows with {@code columns} that its schema lacks. The table gains them, if it has opted in. */
-    @JsonTypeName("bring_columns")
-    record BringColumns(TableName table, String tableId, int schemaId, Schema columns)
-            implements ToTablet<Reply.Columns> {}
-
-    @JsonTypeName("measure_table")
-    record MeasureTable(TableName table) implements ToTablet<Reply.Stats> {}
+            implements ToTablet<Reply.Table> {}
 
     @JsonTypeName("drop_table")
-    record DropTable(TableName table, String tableId) implements ToTablet<Reply.Done>, Audited {
-        @Override
-        public String action() {
-            return "drop table " + table + " with id " + tableId;
-        }
-    }
+    record DropTable(TableName table, String tableId) implements ToTablet<Reply.Done> {}
 
     /** Lists, in order, the tables after {@code after} whose home is the shard that holds {@code position}. */
     @JsonTypeName("list_tables")
@@ -136,12 +82,7 @@ public sealed interface Call<R extends Reply> {
 
     @JsonTypeName("delete_stream")
     record DeleteStream(TableName table, String tableId, int tablet, String stream, long token)
-            implements ToTablet<Reply.Done>, Audited {
-        @Override
-        public String action() {
-            return "delete stream \"" + stream + "\" of " + table;
-        }
-    }
+            implements ToTablet<Reply.Done> {}
 
     /**
      * Appends one atomic batch, which may be empty to move only the cursor. Appends to a stream that share a request
@@ -172,11 +113,9 @@ public sealed interface Call<R extends Reply> {
      * @param table where the rows are bound, which the caller must be allowed to write
      * @param tagged the rows are tagged JSON, not an Arrow stream
      * @param setAside reads on past a row that does not fit
-     * @param findColumns if the rows bring columns that the schema lacks, gives only those
      */
     @JsonTypeName("convert_rows")
-    record ConvertRows(
-            TableName table, Schema schema, boolean tagged, boolean setAside, boolean findColumns, byte[] rows)
+    record ConvertRows(TableName table, Schema schema, boolean tagged, boolean setAside, byte[] rows)
             implements Call<Reply.Converted> {}
 
     /**
@@ -184,92 +123,10 @@ public sealed interface Call<R extends Reply> {
      *
      * @param tableId may be left out for the home tablet, whose reply gives it
      * @param trigger also queues a pass
-     * @param all asks the home to seal the other tablets too
      */
     @JsonTypeName("seal")
-    record Seal(TableName table, @Nullable String tableId, int tablet, boolean trigger, boolean all)
-            implements ToTablet<Reply.Sealed> {
-        public Seal(TableName table, @Nullable String tableId, int tablet, boolean trigger) {
-            this(table, tableId, tablet, trigger, false);
-        }
-    }
-
-    /** Begins a delete: seals as {@link Seal} does, and sees to it that no later row is merged with the sealed ones. */
-    @JsonTypeName("cut")
-    record Cut(TableName table, @Nullable String tableId, int tablet) implements ToTablet<Reply.Sealed> {}
-
-    /**
-     * Takes the rows that pass {@code where} out of the base table, and waits up to {@code waitMillis} for that. The
-     * work stops if the call is not sent again.
-     *
-     * @param id drawn at random for each delete, and the same in all its calls
-     * @param generations of each tablet's cut, which must be published. Later ones lose no rows
-     * @param schemaId of the schema whose columns {@code where} names
-     */
-    @JsonTypeName("delete_rows")
-    record DeleteRows(
-            TableName table,
-            String tableId,
-            String id,
-            List<Long> generations,
-            int schemaId,
-            String where,
-            long waitMillis)
-            implements ToTablet<Reply.Deleted>, Audited {
-        @Override
-        public String action() {
-            return "delete from " + table + " where " + where;
-        }
-    }
-
-    /**
-     * Rewrites the files that lie outside the table's present folder, and waits up to {@code waitMillis} for the last.
-     * The work stops if the call is not sent again.
-     *
-     * @param id drawn at random, and the same in each repeat
-     */
-    @JsonTypeName("gather")
-    record Gather(TableName table, String tableId, String id, long waitMillis) implements ToTablet<Reply.Progress> {}
-
-    /** A call about the retention of a {@code subject}, which is a table's name or a namespace. */
-    sealed interface OfRetention extends Routed<Reply.Kept> {
-        String subject();
-
-        /** Absent for a namespace. */
-        default @Nullable TableName table() {
-            return subject().contains(".") ? TableName.parse(subject()) : null;
-        }
-
-        default String namespace() {
-            TableName table = table();
-            return table == null ? TableName.parseNamespace(subject()) : table.namespace();
-        }
-
-        @Override
-        default long position() {
-            return HashSpace.positionOf(subject());
-        }
-    }
-
-    @JsonTypeName("read_retention")
-    record ReadRetention(String subject) implements Routed<Reply.Kept>, OfRetention {}
-
-    /**
-     * Replaces the subject's own retention, if that is still as it was read.
-     *
-     * @param retention absent to have none
-     */
-    @JsonTypeName("set_retention")
-    record SetRetention(
-            String subject,
-            @Nullable String tableId,
-            long version,
-            @Nullable Retention retention) implements Routed<Reply.Kept>, OfRetention, Audited {
-        @Override
-        public String action() {
-            return "set the retention of " + subject + " to " + (retention == null ? "none" : retention);
-        }
-    }
+    record Seal(TableName table, @Nullable String tableId, int tablet, boolean trigger)
+            implements ToTablet<Reply.Sealed> {}
 
     /** Queues a pass over the tablet's sealed generations. It is never rejected, and a repeat adds nothing. */
     @JsonTypeName("compact")

@@ -8,11 +8,9 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
-import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -61,26 +59,6 @@ public sealed interface Reply {
     @JsonTypeName("table")
     record Table(TableDefinition definition, BaseTable base, Receipt receipt) implements Reply {}
 
-    /** The table with its schemas up to the one that the writer should use from now on, which may be its own. */
-    @JsonTypeName("columns")
-    record Columns(TableDefinition definition) implements Reply {}
-
-    /**
-     * A table's size. {@code bytes} and {@code files} are of its current data files.
-     *
-     * @param rows every acknowledged row, the unmerged ones included
-     * @param unmergedBytes before compression
-     * @param lastWriteMillis absent if no row has been appended, or none since format 1
-     */
-    @JsonTypeName("stats")
-    record Stats(
-            long rows,
-            long bytes,
-            long files,
-            long unmergedRows,
-            long unmergedBytes,
-            @Nullable Long lastWriteMillis) implements Reply {}
-
     /** One shard's tables. The next shard starts at {@code end}. */
     @JsonTypeName("tables")
     record Tables(List<TableName> tables, long end) implements Reply {}
@@ -97,56 +75,21 @@ public sealed interface Reply {
 
     /** The rows that do not fit, counted from 0, and the others as an Arrow stream. */
     @JsonTypeName("converted")
-    record Converted(
-            List<Rejected> rejected, byte[] rows, @Nullable Schema newColumns) implements Reply {
+    record Converted(List<Rejected> rejected, byte[] rows) implements Reply {
         public record Rejected(long row, String message) {}
-
-        public Converted withRows(byte[] others) {
-            return new Converted(rejected, others, newColumns);
-        }
     }
 
     /**
      * One tablet's part of a ticket.
      *
      * @param receipt from the home, the current base table, which may cover the ticket already
-     * @param generations the whole ticket, if the home was asked to seal all tablets and they answered in time
      */
     @JsonTypeName("sealed")
     record Sealed(
             String tableId,
             int tablets,
             long generation,
-            @Nullable Receipt receipt,
-            @Nullable List<Long> generations) implements Reply {
-        public Sealed(String tableId, int tablets, long generation, @Nullable Receipt receipt) {
-            this(tableId, tablets, generation, receipt, null);
-        }
-    }
-
-    /**
-     * How far a delete has come.
-     *
-     * @param rows how many it has removed
-     * @param cause why its last attempt failed, if it did
-     */
-    @JsonTypeName("deleted")
-    record Deleted(long rows, boolean done, @Nullable String cause) implements Reply {}
-
-    /**
-     * How long a table or a namespace keeps its rows.
-     *
-     * @param version with {@code tableId}, what a change must quote
-     * @param own absent if none is set
-     * @param inForce a table's own, or else its namespace's if the table has that column
-     */
-    @JsonTypeName("kept")
-    record Kept(
-            String subject,
-            @Nullable String tableId,
-            long version,
-            @Nullable Retention own,
-            Retention inForce) implements Reply {}
+            @Nullable Receipt receipt) implements Reply {}
 
     /**
      * How far a tablet's sealed generations have come.
@@ -197,7 +140,6 @@ public sealed interface Reply {
             List<Merge> merges,
             List<Generation> generations,
             long openGeneration,
-            long lastWriteMillis,
             @Nullable Table table,
             @Nullable Progress progress)
             implements Reply {}

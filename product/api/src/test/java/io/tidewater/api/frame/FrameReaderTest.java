@@ -33,7 +33,7 @@ class FrameReaderTest {
             new Frame.Ping(6));
     private static final Reply.Routes ROUTES = new Reply.Routes(List.of(), List.of("a"));
     private static final List<Frame> OF_A_NODE = List.of(
-            new Frame.Hello("a", 100, ROUTES, true),
+            new Frame.Hello("a", 100, ROUTES),
             new Frame.Answer(1, new Reply.Done()),
             new Frame.Answer(2, new Reply.Appended(13)),
             new Frame.Go(5),

@@ -1,6 +1,5 @@
 package io.tidewater.blob.s3;
 
-import io.tidewater.store.s3.SigningKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.DigestInputStream;
@@ -12,7 +11,7 @@ final class VerifiedInputStream extends DigestInputStream {
     private boolean verified;
 
     VerifiedInputStream(InputStream body, String expectedHex) {
-        super(body, SigningKey.newSha256());
+        super(body, SignatureV4.newSha256());
         this.expectedHex = expectedHex;
     }
 

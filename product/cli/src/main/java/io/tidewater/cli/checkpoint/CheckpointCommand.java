@@ -37,8 +37,7 @@ public final class CheckpointCommand extends ClientAction {
             String metadataLocation,
             String readableUntil,
             String tableId,
-            List<Long> published,
-            String position) {}
+            List<Long> published) {}
 
     @Parameters(paramLabel = "TABLE", arity = "0..*", description = "The tables, which are checkpointed side by side.")
     private List<TableName> tables = new ArrayList<>();
@@ -124,9 +123,8 @@ public final class CheckpointCommand extends ClientAction {
                         receipt.metadataLocation(),
                         until,
                         receipt.tableId(),
-                        receipt.published(),
-                        receipt.position()),
-                "%s: %s, readable until %s\n  %s\n  position %s"
-                        .formatted(receipt.table(), version, until, receipt.metadataLocation(), receipt.position()));
+                        receipt.published()),
+                "%s: %s, readable until %s\n  %s"
+                        .formatted(receipt.table(), version, until, receipt.metadataLocation()));
     }
 }

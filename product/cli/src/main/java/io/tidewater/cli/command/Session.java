@@ -2,7 +2,6 @@ package io.tidewater.cli.command;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -12,7 +11,6 @@ import io.tidewater.client.Tidewater;
 import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
-import io.tidewater.client.table.Removals;
 import io.tidewater.client.table.Tables;
 import io.tidewater.server.settings.Spelling;
 import java.time.Duration;
@@ -59,14 +57,6 @@ public final class Session implements AutoCloseable {
 
     public Checkpoints checkpoints() {
         return client.async().checkpoints();
-    }
-
-    public Removals removals() {
-        return client.async().removals();
-    }
-
-    public long count(TableName table, ScanRequest request) {
-        return client.count(table.toString(), request);
     }
 
     public Scans scans() {

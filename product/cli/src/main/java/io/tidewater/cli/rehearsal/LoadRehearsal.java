@@ -14,9 +14,8 @@ import java.util.Objects;
 import java.util.concurrent.atomic.AtomicInteger;
 
 /**
- * The part of a node's training run that commands cannot give: ingest, bursts of checkpoints and the death of a peer,
- * with TLS and partitions as deployed. A node compiles at start whatever ran hot here, so that its first burst and its
- * first takeover are not interpreted.
+ * The part of a node's training run that commands cannot give: ingest, bursts of checkpoints and the death of a peer, with TLS and partitions as deployed. A
+ * node compiles at start whatever ran hot here, so that its first burst and its first takeover are not interpreted.
  */
 final class LoadRehearsal {
     /** Packing, trimming and deleting all come round several times in the few seconds. */

@@ -2,11 +2,8 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.NewColumns;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Call;
 import io.tidewater.bench.report.Words;
 import io.tidewater.cli.command.ClientAction;
 import io.tidewater.cli.command.Exit;
@@ -67,12 +64,8 @@ public final class AppendCommand extends ClientAction {
         }
         TableDefinition definition =
                 session.await(table, session.tables().describe(table)).definition();
-        if (definition.autoColumns()) {
-            definition = withNewColumns(definition, inputs, session, terminal);
-        }
-        Schema schema = definition.schema();
         inputs.stream()
-                .flatMap(input -> input.folders().unusedBy(schema).stream())
+                .flatMap(input -> input.folders().unusedBy(definition.schema()).stream())
                 .distinct()
                 .forEach(key ->
                         terminal.note("note: folders named " + key + "=... are ignored: the table has no such column"));
@@ -90,27 +83,6 @@ public final class AppendCommand extends ClientAction {
                         + (inputs.size() == 1 ? " of this file." : " of these files.");
         return report(
                 terminal, result, "Appended " + Words.counted(result.rows(), "row") + " to " + table + "." + earlier);
-    }
-
-    /** The files are checked first, so that a load that is refused adds no column. */
-    private TableDefinition withNewColumns(
-            TableDefinition before, List<Input> inputs, Session session, Terminal terminal) throws IOException {
-        var found = new NewColumns(before.schema());
-        for (Input input : inputs) {
-            input.show(found);
-        }
-        Schema brought = found.result().orElse(null);
-        if (brought == null) {
-            return before;
-        }
-        new Load(inputs, before.history().with(brought), terminal);
-        TableDefinition after = session.await(
-                        session.call(new Call.BringColumns(table, before.id(), before.schemaId(), brought)))
-                .definition();
-        if (after.schemaId() > before.schemaId()) {
-            terminal.note("note: " + table + " has gained " + brought);
-        }
-        return after;
     }
 
     private Result appendFiles(

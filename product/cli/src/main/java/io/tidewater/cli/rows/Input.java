@@ -2,10 +2,8 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.schema.Type;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.batch.BatchReader;
@@ -13,7 +11,6 @@ import io.tidewater.formats.context.FolderValues;
 import io.tidewater.formats.context.FooterTypes;
 import io.tidewater.formats.context.PandasIndex;
 import io.tidewater.formats.csv.CsvOptions;
-import io.tidewater.formats.json.JsonNewColumns;
 import io.tidewater.lake.parquet.LocalParquetFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -63,18 +60,6 @@ public final class Input {
 
     public Schema inferSchema() throws IOException {
         return folders.addTo(ownSchema());
-    }
-
-    /** Reads it once more than loading it does, so a pipe is kept on disk. */
-    void show(NewColumns columns) throws IOException {
-        onDisk();
-        if (streamed.orElse(null) == FileFormat.JSONL) {
-            try (InputStream in = FileFormat.unzipped(open())) {
-                JsonNewColumns.find(in, columns);
-            }
-        } else {
-            columns.declare(new Type.Struct(ownSchema().fields()));
-        }
     }
 
     private Schema ownSchema() throws IOException {

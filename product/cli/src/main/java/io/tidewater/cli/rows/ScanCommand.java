@@ -1,6 +1,5 @@
 package io.tidewater.cli.rows;
 
-import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.TableName;
@@ -27,7 +26,6 @@ import picocli.CommandLine.Parameters;
         footer = {
             "tidewater scan web.clicks --columns id,url --limit 10",
             "tidewater scan web.clicks --where \"id > 1 and url = '/cart'\" --count",
-            "tidewater scan web.clicks --since start",
             "tidewater scan web.clicks --format parquet > clicks.parquet"
         })
 public final class ScanCommand extends ClientAction {
@@ -47,19 +45,6 @@ public final class ScanCommand extends ClientAction {
 
     @Option(names = "--base-only", description = "Leave out rows that are not in the base table yet.")
     private boolean baseOnly;
-
-    @Option(
-            names = "--receipt",
-            paramLabel = "FILE",
-            description = "Read exactly the version that `tidewater checkpoint --json` printed. - is standard input.")
-    private @Nullable String receiptFile;
-
-    @Option(
-            names = "--since",
-            paramLabel = "POSITION",
-            description = "Only the rows after an earlier receipt: its position, a file that holds either, or start."
-                    + " Without --receipt, it checkpoints first, and prints the next position on standard error.")
-    private @Nullable String since;
 
     @Option(names = "--columns", split = ",", paramLabel = "NAME", description = "Only these columns, in this order.")
     private @Nullable List<String> columns;
@@ -95,42 +80,23 @@ public final class ScanCommand extends ClientAction {
                 && chosen == Format.TABLE
                 && limit == null
                 && terminal.watched().out();
-        String position = since == null ? null : SavedReceipts.position(since, table, terminal);
-        Receipt receipt = receiptToRead(session, terminal);
         var request = new ScanRequest(
                 columns == null ? null : columns.stream().map(String::strip).toList(),
                 where,
                 glance ? Long.valueOf(SCREENFUL + 1) : limit,
                 count,
                 baseOnly,
-                ScanRequest.Format.NATIVE,
-                position);
-        boolean whole = limit == null;
-        try (var scan = receipt == null
-                ? session.scans().read(table, request, opening -> session.await(table, opening))
-                : session.scans().read(receipt, request, opening -> session.await(table, opening))) {
+                ScanRequest.Format.NATIVE);
+        try (var scan = session.scans().read(table, request, opening -> session.await(table, opening))) {
             if (count) {
                 terminal.print(Long.toString(scan.count()));
             } else if (glance) {
-                RowBatch rows = scan.readAll();
-                whole = rows.rowCount() <= SCREENFUL;
-                glanceAt(rows, terminal);
+                glanceAt(scan.readAll(), terminal);
             } else {
                 write(scan, chosen, terminal);
             }
         }
-        // Whoever went on from the position after reading only a part would miss the rest.
-        if (receipt != null && receiptFile == null && whole) {
-            terminal.note("Next time: --since " + receipt.position());
-        }
         return Exit.DONE;
-    }
-
-    private @Nullable Receipt receiptToRead(Session session, Terminal terminal) throws IOException {
-        if (receiptFile != null) {
-            return SavedReceipts.read(receiptFile, table, terminal);
-        }
-        return since == null ? null : session.await(table, session.checkpoints().checkpoint(table));
     }
 
     private static void glanceAt(RowBatch rows, Terminal terminal) {

@@ -15,7 +15,6 @@ record Description(
         String tableId,
         int tablets,
         List<String> partitionBy,
-        boolean autoColumns,
         int schemaId,
         List<Column> columns,
         @Nullable Long snapshotId,
@@ -30,7 +29,6 @@ record Description(
                 table.id(),
                 table.tablets(),
                 table.partitionBy(),
-                table.autoColumns(),
                 table.schemaId(),
                 table.schema().fields().stream()
                         .map(field -> new Column(
@@ -48,17 +46,13 @@ record Description(
 
     @Override
     public String toString() {
-        return facts() + "\n\n" + columnList();
-    }
-
-    TextTable facts() {
-        return new TextTable()
+        TextTable facts = new TextTable()
                 .row("table", table)
                 .row("id", tableId)
                 .row("tablets", tablets)
                 .row("partitioned by", partitionBy.isEmpty() ? "-" : String.join(", ", partitionBy))
-                .row("auto columns", autoColumns ? "on" : "off")
                 .row("snapshot", snapshotId == null ? "-" : snapshotId)
                 .row("metadata", metadataLocation);
+        return facts + "\n\n" + columnList();
     }
 }

@@ -18,11 +18,7 @@ public final class TableCommand implements Group {
                 DescribeCommand.class,
                 ColumnCommand.Add.class,
                 ColumnCommand.Widen.class,
-                RenameColumnCommand.class,
-                DropColumnCommand.class,
-                AutoColumnsCommand.class,
                 DropCommand.class,
-                GatherCommand.class,
                 LocationsCommand.class);
     }
 }

@@ -105,7 +105,7 @@ class DiagnosisTest {
 
     private static Reason tablet(Progress progress) {
         var table = new TableDefinition(ORDERS, "id", 1, List.of(Schema.parse("id long")), List.of());
-        var view = new Reply.TabletView(table, 0, "7", 1, "http://a", 0, List.of(), List.of(), 2, 0, null, progress);
+        var view = new Reply.TabletView(table, 0, "7", 1, "http://a", 0, List.of(), List.of(), 2, null, progress);
         return Diagnosis.ofTablet(view).orElseThrow();
     }
 }

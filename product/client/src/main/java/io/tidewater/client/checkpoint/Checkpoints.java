@@ -27,10 +27,6 @@ public final class Checkpoints {
     /** A ticket, and the base table as the home held it when it sealed. */
     private record Sealing(Ticket ticket, @Nullable Receipt receipt) {}
 
-    private interface Seals {
-        Call.Routed<Reply.Sealed> of(@Nullable String tableId, int tablet);
-    }
-
     public Checkpoints(Caller caller, Scheduler scheduler) {
         this.caller = caller;
         this.scheduler = scheduler;
@@ -44,18 +40,13 @@ public final class Checkpoints {
     public CompletableFuture<Receipt> checkpoint(TableName table, CheckpointListener listener) {
         return Operation.run(
                 caller,
-                operation -> seal(
-                                operation,
-                                table,
-                                (id, tablet) -> new Call.Seal(table, id, tablet, true, tablet == 0),
-                                listener)
-                        .thenCompose(sealing -> {
-                            listener.sealed(sealing.ticket());
-                            Receipt current = sealing.receipt();
-                            return current != null && current.covers(sealing.ticket())
-                                    ? CompletableFuture.completedFuture(current)
-                                    : TicketWatch.start(operation, scheduler, sealing.ticket(), listener);
-                        }));
+                operation -> seal(operation, table, true, listener).thenCompose(sealing -> {
+                    listener.sealed(sealing.ticket());
+                    Receipt current = sealing.receipt();
+                    return current != null && current.covers(sealing.ticket())
+                            ? CompletableFuture.completedFuture(current)
+                            : TicketWatch.start(operation, scheduler, sealing.ticket(), listener);
+                }));
     }
 
     /** Checkpoints the tables side by side, and gives their receipts in order. One failure fails the whole. */
@@ -73,19 +64,10 @@ public final class Checkpoints {
 
     /** The first step alone. It triggers no pass. */
     public CompletableFuture<Ticket> seal(TableName table) {
-        return ticket(table, (id, tablet) -> new Call.Seal(table, id, tablet, false));
-    }
-
-    /** The same for a delete, which must be able to tell the ticket's rows from later ones. */
-    public CompletableFuture<Ticket> cut(TableName table) {
-        return ticket(table, (id, tablet) -> new Call.Cut(table, id, tablet));
-    }
-
-    private CompletableFuture<Ticket> ticket(TableName table, Seals calls) {
         return Operation.run(
                 caller,
                 operation ->
-                        seal(operation, table, calls, CheckpointListener.NONE).thenApply(Sealing::ticket));
+                        seal(operation, table, false, CheckpointListener.NONE).thenApply(Sealing::ticket));
     }
 
     /** The second step alone: queues a pass for each tablet, and gives each one's progress. */
@@ -114,38 +96,31 @@ public final class Checkpoints {
     }
 
     private CompletableFuture<Sealing> seal(
-            Operation operation, TableName table, Seals calls, CheckpointListener listener) {
+            Operation operation, TableName table, boolean trigger, CheckpointListener listener) {
         return operation
-                .call(calls.of(null, 0), cause -> listener.retrying(table, 0, cause))
+                .call(new Call.Seal(table, null, 0, trigger), cause -> listener.retrying(table, 0, cause))
                 .thenCompose(home -> {
-                    if (home.generations() != null) {
-                        return CompletableFuture.completedFuture(sealing(table, List.of(home), home.generations()));
-                    }
                     List<CompletableFuture<Reply.Sealed>> seals = new ArrayList<>();
                     seals.add(CompletableFuture.completedFuture(home));
                     IntStream.range(1, home.tablets())
                             .forEach(tablet -> seals.add(operation.call(
-                                    calls.of(home.tableId(), tablet),
+                                    new Call.Seal(table, home.tableId(), tablet, trigger),
                                     cause -> listener.retrying(table, tablet, cause))));
-                    return operation
-                            .all(seals)
-                            .thenApply(all -> sealing(
-                                    table,
-                                    all,
-                                    all.stream().map(Reply.Sealed::generation).toList()));
+                    return operation.all(seals).thenApply(all -> new Sealing(ticketOf(table, all), home.receipt()));
                 });
     }
 
-    private Sealing sealing(TableName table, List<Reply.Sealed> seals, List<Long> generations) {
+    private Ticket ticketOf(TableName table, List<Reply.Sealed> seals) {
         Reply.Sealed home = seals.get(0);
         for (Reply.Sealed seal : seals) {
             Receipt receipt = seal.receipt();
-            if (seal.tablets() != generations.size()
+            if (seal.tablets() != seals.size()
                     || !seal.tableId().equals(home.tableId())
                     || (receipt != null && !receipt.table().equals(table))) {
                 throw new TidewaterException(ErrorCode.INTERNAL, "a seal of " + table + " was answered with " + seal);
             }
         }
-        return new Sealing(new Ticket(table, home.tableId(), generations, scheduler.wallMillis()), home.receipt());
+        List<Long> generations = seals.stream().map(Reply.Sealed::generation).toList();
+        return new Ticket(table, home.tableId(), generations, scheduler.wallMillis());
     }
 }

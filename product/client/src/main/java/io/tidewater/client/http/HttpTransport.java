@@ -21,8 +21,8 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Carries calls over one WebSocket to each node. An instance has connections of its own but shares its thread with
- * others, so a process can hold thousands. Thread-safe.
+ * Carries calls over one WebSocket to each node. An instance has connections of its own but shares its thread with others, so a
+ * process can hold thousands. Thread-safe.
  */
 public final class HttpTransport implements Transport, AutoCloseable {
 

@@ -5,11 +5,18 @@ import io.netty.channel.EventLoopGroup;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
 import io.netty.util.concurrent.DefaultThreadFactory;
-import io.tidewater.api.time.ExecutorScheduler;
+import io.tidewater.api.time.Scheduler;
+import java.security.SecureRandom;
+import java.time.Duration;
+import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.Semaphore;
+import java.util.concurrent.TimeUnit;
+import java.util.random.RandomGenerator;
 
 /** A Netty event loop as a scheduler. */
-public final class LoopScheduler extends ExecutorScheduler {
+public final class LoopScheduler implements Scheduler {
+    private static final RandomGenerator RANDOM = new SecureRandom();
+
     private final EventLoop loop;
 
     /** The few daemon threads that every client in the process shares, so that a client has no thread of its own. */
@@ -22,7 +29,6 @@ public final class LoopScheduler extends ExecutorScheduler {
     }
 
     public LoopScheduler(EventLoop loop) {
-        super(loop, LoopScheduler::report);
         this.loop = loop;
     }
 
@@ -39,7 +45,33 @@ public final class LoopScheduler extends ExecutorScheduler {
         return loop;
     }
 
-    private static void report(Throwable thrown) {
-        Thread.currentThread().getUncaughtExceptionHandler().uncaughtException(Thread.currentThread(), thrown);
+    @Override
+    public void execute(Runnable task) {
+        try {
+            loop.execute(task);
+        } catch (RejectedExecutionException stopped) {
+            // The node's port has closed, and with it every connection that the task could serve.
+        }
+    }
+
+    @Override
+    public Timer schedule(Duration delay, Runnable task) {
+        var scheduled = loop.schedule(task, TimeUnit.NANOSECONDS.convert(delay), TimeUnit.NANOSECONDS);
+        return () -> scheduled.cancel(false);
+    }
+
+    @Override
+    public long nanoTime() {
+        return System.nanoTime();
+    }
+
+    @Override
+    public long wallMillis() {
+        return System.currentTimeMillis();
+    }
+
+    @Override
+    public RandomGenerator random() {
+        return RANDOM;
     }
 }

@@ -1,17 +1,14 @@
 package io.tidewater.client.link;
 
-import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.frame.Frame;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /** Sends one connection's appends as the node has room for them. Each stream keeps its order, and holds up no other. */
@@ -22,11 +19,6 @@ final class Credits {
     /** A stream that has a number, and its appends that have been asked for and not sent. */
     record Stream(int number, Deque<Outgoing> asked) {}
 
-    private static final long SLOW_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    /** The allowances of thousands of clients add up to far more than a node holds, so a slow one is sent little unasked. */
-    private static final int ALLOWANCE_DIVISOR_WHILE_SLOW = 16;
-
     private final int allowance;
     private final Writer writer;
 
@@ -35,9 +27,6 @@ final class Credits {
 
     private long unaskedBytes;
 
-    /** As much of the allowance as the last answer to an append makes it wise to use. */
-    private int usable;
-
     interface Writer {
         /** Sends a frame for a call, or fails the call and returns false. */
         boolean write(Outgoing outgoing, Frame frame);
@@ -45,7 +34,6 @@ final class Credits {
 
     Credits(int allowance, Writer writer) {
         this.allowance = allowance;
-        this.usable = allowance;
         this.writer = writer;
     }
 
@@ -65,7 +53,7 @@ final class Credits {
         int bytes = append.rows().length;
         if (stream == null) {
             return;
-        } else if (stream.asked.isEmpty() && unaskedBytes + bytes <= usable) {
+        } else if (stream.asked.isEmpty() && unaskedBytes + bytes <= allowance) {
             outgoing.unaskedBytes = bytes;
             unaskedBytes += bytes;
             write(outgoing, stream);
@@ -79,15 +67,6 @@ final class Credits {
     void granted(Outgoing outgoing) {
         outgoing.granted = true;
         sendGranted(outgoing.queue);
-    }
-
-    void answered(Outgoing outgoing, Reply reply, long nowNanos) {
-        if (outgoing.call instanceof Call.Append) {
-            boolean busy = reply instanceof Reply.Failure failure && failure.code() == ErrorCode.BUSY;
-            boolean slow = nowNanos - outgoing.madeNanos > SLOW_NANOS;
-            usable = busy ? 0 : slow ? allowance / ALLOWANCE_DIVISOR_WHILE_SLOW : allowance;
-        }
-        ended(outgoing);
     }
 
     /** The call has been answered or cancelled. */

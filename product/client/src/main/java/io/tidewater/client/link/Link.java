@@ -50,8 +50,7 @@ final class Link implements Dialer.Receiver {
         this.address = address;
         this.pingNanos = links.loop.nanoTime();
         // A handshake in a crowd takes longer than a keep-alive, and turning to another node would add to the crowd.
-        // But a frozen node's heirs are serving by then, and its checkpoints should not be waiting here.
-        this.heardNanos = pingNanos + SILENT_NANOS / 2;
+        this.heardNanos = pingNanos + SILENT_NANOS;
         this.pipe = dialer.dial(address, this);
         names.add(address);
     }
@@ -97,7 +96,7 @@ final class Link implements Dialer.Receiver {
             Outgoing outgoing = unanswered.remove(answer.id());
             if (outgoing != null && credits != null) {
                 carriedSincePing |= answer.reply() instanceof Reply.Appended;
-                credits.answered(outgoing, answer.reply(), heardNanos);
+                credits.ended(outgoing);
                 outgoing.reply.complete(answer.reply());
             }
         } else if (frame instanceof Frame.Go go) {
@@ -178,7 +177,6 @@ final class Link implements Dialer.Receiver {
         if (links.alias(hello.node(), this)) {
             names.add(hello.node());
         }
-        links.tell(watcher -> watcher.crowding(hello.crowded()));
         links.tell(watcher -> watcher.learned(address, hello.routes()));
         report(Health.UP);
         List.copyOf(unanswered.values()).forEach(this::transmit);

@@ -34,9 +34,6 @@ final class Dispatcher implements Transport.Watcher {
     /** Calls wait out the pause of a node that failed, so that it gets one new connection and not one for each call. */
     private final Map<String, Scheduler.Timer> resting = new HashMap<>();
 
-    /** The last node to greet this client was short of connections. */
-    private boolean crowded;
-
     Dispatcher(Transport transport, Scheduler scheduler, Nodes nodes, boolean relayed) {
         this.transport = transport;
         this.scheduler = scheduler;
@@ -76,11 +73,6 @@ final class Dispatcher implements Transport.Watcher {
     }
 
     @Override
-    public void crowding(boolean isCrowded) {
-        crowded = isCrowded;
-    }
-
-    @Override
     public void learned(@Nullable String greeter, Reply.Routes routes) {
         nodes.learn(routes.nodes());
         if (table.learnAll(routes.routes())) {
@@ -116,8 +108,7 @@ final class Dispatcher implements Transport.Watcher {
     }
 
     private boolean mayBeRelayed(Pending pending) {
-        return pending.position == Pending.ANYWHERE
-                || (relayed && !pending.straight && Frame.isRelayed(pending.call, crowded));
+        return pending.position == Pending.ANYWHERE || (relayed && !pending.straight && Frame.isRelayed(pending.call));
     }
 
     /** A handshake costs more than all of a checkpoint's calls, so a connection that is there is the one to use. */

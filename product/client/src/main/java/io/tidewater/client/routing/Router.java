@@ -52,11 +52,6 @@ public final class Router implements Caller, AutoCloseable {
             }
 
             @Override
-            public void crowding(boolean crowded) {
-                scheduler.execute(() -> dispatcher.crowding(crowded));
-            }
-
-            @Override
             public void learned(@Nullable String greeter, Reply.Routes routes) {
                 scheduler.execute(() -> dispatcher.learned(greeter, routes));
             }

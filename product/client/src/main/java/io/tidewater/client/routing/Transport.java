@@ -33,9 +33,6 @@ public interface Transport {
     interface Watcher {
         void changed(String address, Health health);
 
-        /** Whether the node that has just greeted this client is short of connections. */
-        default void crowding(boolean crowded) {}
-
         /** Some or all of the routes. {@code greeter} is the address dialled, if they are its first words. */
         default void learned(@Nullable String greeter, Reply.Routes routes) {}
     }

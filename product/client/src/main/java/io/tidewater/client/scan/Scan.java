@@ -1,6 +1,5 @@
 package io.tidewater.client.scan;
 
-import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
@@ -114,12 +113,7 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
         Response before = response;
         before.download.close();
         if (part == Part.BASE) {
-            try {
-                response = begin("?resume=" + before.download.header(ScanStream.RESUME_HEADER) + "&skip=" + baseRows);
-            } catch (TidewaterException refused) {
-                // Its version has expired, which does not mean that the table has gone.
-                throw refused.code() == ErrorCode.NO_SUCH_TABLE ? broken : refused;
-            }
+            response = begin("?resume=" + before.download.header(ScanStream.RESUME_HEADER) + "&skip=" + baseRows);
         } else {
             held.clear();
             heldBytes = 0;

@@ -1,7 +1,5 @@
 package io.tidewater.client.scan;
 
-import io.tidewater.api.checkpoint.PinnedName;
-import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
@@ -42,28 +40,18 @@ public final class Scans {
 
     /** Gives the response in the request's format, as soon as it begins. Read it on another thread, and close it. */
     public CompletableFuture<Download> open(TableName table, ScanRequest request) {
-        return open(table, table.toString(), request, "");
+        return open(table, request, "");
     }
 
     /** Blocks until the scan has begun. {@code await} does the waiting, also whenever the scan must move to another node. */
     public Scan read(TableName table, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
-        return read(table, table.toString(), request, await);
-    }
-
-    /** The same for exactly the version that a receipt names. */
-    public Scan read(Receipt receipt, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
-        return read(receipt.table(), PinnedName.of(receipt), request, await);
-    }
-
-    private Scan read(
-            TableName table, String name, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
         ScanRequest asked = request.withFormat(ScanRequest.Format.NATIVE);
-        return new Scan(asked, query -> await.apply(open(table, name, asked, query)));
+        return new Scan(asked, query -> await.apply(open(table, asked, query)));
     }
 
-    private CompletableFuture<Download> open(TableName table, String name, ScanRequest request, String query) {
+    private CompletableFuture<Download> open(TableName table, ScanRequest request, String query) {
         var opened = new CompletableFuture<Download>();
-        String path = "/v1/tables/" + URLEncoder.encode(name, StandardCharsets.UTF_8) + "/scan" + query;
+        String path = "/v1/tables/" + URLEncoder.encode(table.toString(), StandardCharsets.UTF_8) + "/scan" + query;
         scheduler.execute(() -> attempt(table, path, request, 0, opened));
         return opened;
     }

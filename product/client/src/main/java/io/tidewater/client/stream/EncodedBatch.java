@@ -5,9 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -16,7 +14,7 @@ import java.util.Map;
  * Rows that have passed the server's own checks. Bad rows must be found before a batch gets its offset: renumbering the
  * batches behind a refused one would give one offset two meanings, and a late copy of the first could then be stored.
  */
-record EncodedBatch(Schema schema, int schemaId, int rowCount, byte[] bytes) {
+record EncodedBatch(int schemaId, int rowCount, byte[] bytes) {
     static EncodedBatch of(TableDefinition table, RowBatch batch, StreamOptions.RejectedRows onRejected) {
         int schemaId = table.schemas().lastIndexOf(batch.schema());
         if (schemaId < 0) {
@@ -27,22 +25,13 @@ record EncodedBatch(Schema schema, int schemaId, int rowCount, byte[] bytes) {
         }
         byte[] bytes = BatchCodec.encode(batch);
         try {
-            return new EncodedBatch(batch.schema(), schemaId, BatchCodec.validate(batch.schema(), bytes), bytes);
+            return new EncodedBatch(schemaId, BatchCodec.validate(batch.schema(), bytes), bytes);
         } catch (BadRowException bad) {
             if (bad.row() < 0) {
                 throw bad;
             }
             return of(table, withoutBadRows(batch, onRejected), StreamOptions.RejectedRows.FAIL);
         }
-    }
-
-    /** The rows of several batches of one schema, in order. */
-    static EncodedBatch join(List<EncodedBatch> batches) {
-        EncodedBatch first = batches.get(0);
-        RowBatch rows = BatchCodec.decodeAll(
-                first.schema,
-                batches.stream().map(batch -> ByteBuffer.wrap(batch.bytes)).toList());
-        return new EncodedBatch(first.schema, first.schemaId, rows.rowCount(), BatchCodec.encode(rows));
     }
 
     private static RowBatch withoutBadRows(RowBatch batch, StreamOptions.RejectedRows onRejected) {

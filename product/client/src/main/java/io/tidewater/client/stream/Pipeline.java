@@ -8,30 +8,18 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.routing.Caller;
 import java.util.ArrayDeque;
-import java.util.ArrayList;
 import java.util.Deque;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Keeps one stream's batches in flight and acknowledges them in order. A batch is sent unchanged however often it is
  * sent, and the first final failure fails every batch behind it, for good. Its state lives on the scheduler.
- *
- * <p>While the node is late, small batches wait here and then go as one. Most of a small append's cost does not depend
- * on its rows, so a backlog is then cheaper to store than the same rows would have been on time (journal/backlogs.md).
  */
 final class Pipeline {
     /** A node bounds its unanswered calls, of which one stream should not have all. Credits bound their bytes. */
     private static final int MOST_UNDER_WAY = 5_000;
-
-    /** Longer than an append takes on a node that keeps up. */
-    private static final long LATE_NANOS = TimeUnit.MILLISECONDS.toNanos(500);
-
-    /** Beside this many bytes of rows, an append's own cost is small. */
-    private static final int MOST_JOINED_BYTES = 256 << 10;
 
     private final Caller caller;
     private final Scheduler scheduler;
@@ -47,22 +35,12 @@ final class Pipeline {
 
     private @Nullable TidewaterException failure;
 
-    /** One of the writer's batches. */
-    private record Part(EncodedBatch batch, long nextOffset, CompletableFuture<Long> acknowledged) {}
-
-    /** One append. It can take more parts until it is first sent. */
     private static final class Slot {
-        final List<Part> parts = new ArrayList<>(1);
-        final long offset;
-        final long sequence;
-        long bytes;
-        long sentNanos;
+        final Call.Append call;
+        final long nextOffset;
+        final CompletableFuture<Long> acknowledged;
+
         boolean stored;
-
-        @Nullable
-        String cursor;
-
-        Call.@Nullable Append call;
 
         @Nullable
         TidewaterException refusal;
@@ -70,28 +48,10 @@ final class Pipeline {
         @Nullable
         Future<?> attempt;
 
-        Slot(long offset, long sequence) {
-            this.offset = offset;
-            this.sequence = sequence;
-        }
-
-        Part last() {
-            return parts.get(parts.size() - 1);
-        }
-
-        boolean isEmpty() {
-            return last().nextOffset == offset;
-        }
-
-        boolean canGrow() {
-            return call == null && !isEmpty() && bytes < MOST_JOINED_BYTES;
-        }
-
-        boolean takes(EncodedBatch batch) {
-            return canGrow()
-                    && batch.rowCount() > 0
-                    && batch.schemaId() == last().batch.schemaId()
-                    && bytes + batch.bytes().length <= MOST_JOINED_BYTES;
+        Slot(Call.Append call, long nextOffset, CompletableFuture<Long> acknowledged) {
+            this.call = call;
+            this.nextOffset = nextOffset;
+            this.acknowledged = acknowledged;
         }
     }
 
@@ -108,15 +68,19 @@ final class Pipeline {
                 acknowledged.completeExceptionally(failure);
                 return;
             }
-            Slot slot = unsent.peekLast();
-            if (slot == null || !slot.takes(batch)) {
-                slot = new Slot(offset, ++sequence);
-                slot.cursor = cursorAtRisk();
-                unsent.add(slot);
-            }
-            slot.parts.add(new Part(batch, offset + batch.rowCount(), acknowledged));
-            slot.bytes += batch.bytes().length;
-            slot.cursor = cursor != null ? cursor : slot.cursor;
+            var call = new Call.Append(
+                    stream.table(),
+                    stream.tableId(),
+                    stream.tablet(),
+                    stream.stream(),
+                    token,
+                    offset,
+                    ++sequence,
+                    batch.schemaId(),
+                    cursor != null ? cursor : cursorAtRisk(),
+                    RowFormat.NATIVE,
+                    batch.bytes());
+            unsent.add(new Slot(call, offset + batch.rowCount(), acknowledged));
             sendWhatMay();
         });
     }
@@ -124,7 +88,7 @@ final class Pipeline {
     /** An empty batch leaves no gap when it is overtaken, and may never arrive, so the next batch repeats its cursor. */
     private @Nullable String cursorAtRisk() {
         Slot previous = unsent.isEmpty() ? underWay.peekLast() : unsent.peekLast();
-        return previous != null && previous.isEmpty() ? previous.cursor : null;
+        return previous != null && previous.nextOffset == previous.call.offset() ? previous.call.cursor() : null;
     }
 
     void abandon(TidewaterException cause) {
@@ -133,45 +97,16 @@ final class Pipeline {
 
     private void sendWhatMay() {
         draining &= !underWay.isEmpty();
-        while (!draining && !unsent.isEmpty() && underWay.size() < MOST_UNDER_WAY && !waitsForMore()) {
+        while (!draining && !unsent.isEmpty() && underWay.size() < MOST_UNDER_WAY) {
             underWay.add(unsent.remove());
             send(underWay.getLast());
         }
     }
 
-    private boolean waitsForMore() {
-        return !underWay.isEmpty()
-                && unsent.size() == 1
-                && unsent.element().canGrow()
-                && scheduler.nanoTime() - underWay.element().sentNanos > LATE_NANOS;
-    }
-
-    private Call.Append callOf(Slot slot) {
-        if (slot.call == null) {
-            EncodedBatch batch = slot.parts.size() == 1
-                    ? slot.last().batch
-                    : EncodedBatch.join(slot.parts.stream().map(Part::batch).toList());
-            slot.call = new Call.Append(
-                    stream.table(),
-                    stream.tableId(),
-                    stream.tablet(),
-                    stream.stream(),
-                    token,
-                    slot.offset,
-                    slot.sequence,
-                    batch.schemaId(),
-                    slot.cursor,
-                    RowFormat.NATIVE,
-                    batch.bytes());
-        }
-        return slot.call;
-    }
-
     @SuppressWarnings("ReferenceEquality")
     private void send(Slot slot) {
         boolean first = underWay.peek() == slot;
-        CompletableFuture<Reply.Appended> attempt = caller.call(callOf(slot), cause -> retried(slot, cause));
-        slot.sentNanos = scheduler.nanoTime();
+        CompletableFuture<Reply.Appended> attempt = caller.call(slot.call, cause -> retried(slot, cause));
         slot.attempt = attempt;
 
         attempt.whenCompleteAsync(
@@ -186,34 +121,32 @@ final class Pipeline {
     /** What follows a refused batch would be read only to be refused too. The batch itself is sent again by the caller. */
     private void retried(Slot refused, TidewaterException cause) {
         if (cause.code() == ErrorCode.BUSY && refused.attempt != null) {
-            takeBackFrom(refused.sequence + 1);
+            takeBackFrom(refused.call.sequence() + 1);
         }
     }
 
     private void takeBackFrom(long firstSequence) {
         draining = true;
-        while (!underWay.isEmpty() && underWay.getLast().sequence >= firstSequence) {
+        while (!underWay.isEmpty() && underWay.getLast().call.sequence() >= firstSequence) {
             Slot slot = underWay.removeLast();
             if (slot.attempt != null) {
                 slot.attempt.cancel(false);
                 slot.attempt = null;
             }
-            slot.stored = false;
-            slot.refusal = null;
-            unsent.addFirst(slot);
+            unsent.addFirst(new Slot(slot.call, slot.nextOffset, slot.acknowledged));
         }
     }
 
     /** A gap is a reordering unless every earlier batch had been acknowledged when this one was sent. */
     private void answered(Slot slot, boolean sentFirst, Reply.Appended reply, @Nullable TidewaterException refusal) {
-        if (refusal == null && reply.nextOffset() == slot.last().nextOffset) {
+        if (refusal == null && reply.nextOffset() == slot.nextOffset) {
             slot.stored = true;
         } else if (refusal == null) {
-            String message = "a batch that ends at " + slot.last().nextOffset + " was acknowledged as ending at "
-                    + reply.nextOffset();
+            String message =
+                    "a batch that ends at " + slot.nextOffset + " was acknowledged as ending at " + reply.nextOffset();
             slot.refusal = new TidewaterException(ErrorCode.INTERNAL, message);
         } else if (refusal.code() == ErrorCode.OFFSET_GAP && !sentFirst) {
-            takeBackFrom(slot.sequence);
+            takeBackFrom(slot.call.sequence());
         } else {
             slot.refusal = refusal;
         }
@@ -225,7 +158,7 @@ final class Pipeline {
         while (!underWay.isEmpty() && underWay.element().stored) {
             Slot slot = underWay.remove();
             slot.attempt = null;
-            slot.parts.forEach(part -> part.acknowledged.complete(part.nextOffset));
+            slot.acknowledged.complete(slot.nextOffset);
         }
         Slot oldest = underWay.peek();
         if (oldest != null && oldest.refusal != null) {
@@ -246,7 +179,7 @@ final class Pipeline {
             if (slot.attempt != null) {
                 slot.attempt.cancel(false);
             }
-            slot.parts.forEach(part -> part.acknowledged.completeExceptionally(cause));
+            slot.acknowledged.completeExceptionally(cause);
         }
     }
 }

@@ -3,16 +3,15 @@ package io.tidewater.client.stream;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.api.wire.Call;
-import io.tidewater.client.routing.Caller;
 import java.nio.charset.StandardCharsets;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -24,12 +23,11 @@ public final class StreamWriter {
     /** What a batch holds besides its rows, so that the buffer also bounds a flood of empty ones. */
     private static final int BATCH_OVERHEAD_BYTES = 256;
 
-    private final Caller caller;
+    private final TableDefinition table;
     private final String name;
     private final StreamOptions options;
     private final Pipeline pipeline;
 
-    private volatile TableDefinition table;
     private long nextOffset;
     private @Nullable String cursor;
     private long bufferedBytes;
@@ -37,8 +35,7 @@ public final class StreamWriter {
     private @Nullable CompletableFuture<Void> room;
     private @Nullable TidewaterException ended;
 
-    StreamWriter(TableDefinition table, StreamState opened, StreamOptions options, Pipeline pipeline, Caller caller) {
-        this.caller = caller;
+    StreamWriter(TableDefinition table, StreamState opened, StreamOptions options, Pipeline pipeline) {
         this.table = table;
         this.name = opened.name();
         this.options = options;
@@ -56,7 +53,7 @@ public final class StreamWriter {
         return table;
     }
 
-    /** The schema when the stream was opened, or when it last brought a column. */
+    /** The schema when the stream was opened. It stays valid for this writer however the table changes. */
     public Schema schema() {
         return table.schema();
     }
@@ -86,47 +83,20 @@ public final class StreamWriter {
         return enqueue(batch, newCursor);
     }
 
-    /**
-     * The same for rows given by column name. It cannot wait for a new column, so if the table gains those, it refuses a
-     * batch that brings one as {@code schema_conflict}: call {@link #bringColumns}, and append it again.
-     */
+    /** The same for rows given by column name. */
     public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String newCursor) {
-        return append(rows, newCursor, null);
-    }
-
-    /** The same for a caller that can wait, with {@code waiter}, for the columns that the rows bring. */
-    public CompletableFuture<Long> append(
-            Iterable<? extends Map<String, ?>> rows,
-            @Nullable String newCursor,
-            @Nullable Consumer<CompletableFuture<?>> waiter) {
         checkRoom();
-        return enqueue(
-                NamedRows.fit(rows, schema(), options.onRejected(), brought -> {
-                    if (waiter != null) {
-                        waiter.accept(bringColumns(brought));
-                    } else if (table.autoColumns()) {
-                        throw new TidewaterException(
-                                ErrorCode.SCHEMA_CONFLICT,
-                                "the rows bring new columns (" + brought + "): call bringColumns first");
-                    }
-                    return schema();
-                }),
-                newCursor);
-    }
-
-    /**
-     * Has the table gain these columns if it has opted in, and moves this writer to the table's schema if that has any of
-     * them. {@link NewColumns} finds those of some rows. Gives the schema to write in; earlier ones stay valid.
-     */
-    public CompletableFuture<Schema> bringColumns(Schema columns) {
-        TableDefinition known = table;
-        return caller.call(new Call.BringColumns(known.name(), known.id(), known.schemaId(), columns))
-                .thenApply(reply -> adopt(reply.definition()));
-    }
-
-    private synchronized Schema adopt(TableDefinition newer) {
-        table = newer.schemaId() >= table.schemaId() ? newer : table;
-        return table.schema();
+        RowBatchBuilder builder = RowBatch.builder(schema());
+        long index = 0;
+        for (Map<String, ?> row : rows) {
+            try {
+                builder.addRow(row);
+            } catch (BadRowException bad) {
+                options.onRejected().reject(row, bad.atRow(index));
+            }
+            index++;
+        }
+        return enqueue(builder.build(), newCursor);
     }
 
     /** Moves the cursor without rows, for a job whose input was all filtered out. */

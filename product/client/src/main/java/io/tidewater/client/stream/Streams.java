@@ -42,7 +42,7 @@ public final class Streams {
                 operation -> operation.call(open).thenApply(opened -> {
                     var pipeline = new Pipeline(
                             caller, scheduler, open, opened.stream().token());
-                    return new StreamWriter(table, opened.stream(), options, pipeline, caller);
+                    return new StreamWriter(table, opened.stream(), options, pipeline);
                 }));
     }
 

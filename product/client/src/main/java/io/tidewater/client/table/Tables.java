@@ -14,7 +14,6 @@ import io.tidewater.client.routing.Ids;
 import io.tidewater.client.routing.Operation;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Function;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -58,34 +57,8 @@ public final class Tables {
         return alter(table, schema -> schema.widen(column, wider));
     }
 
-    /** Renames a column or a nested field. Writers that are open carry on, under the old name. */
-    public CompletableFuture<Reply.Table> renameColumn(TableName table, String column, String name) {
-        return change(table, from -> new Call.RenameColumn(table, from.id(), from.schemaId(), column, name));
-    }
-
-    /** Drops a column or a nested field. Writers that are open carry on, and no reader sees their values for it. */
-    public CompletableFuture<Reply.Table> dropColumn(TableName table, String column) {
-        return change(table, from -> new Call.DropColumn(table, from.id(), from.schemaId(), column));
-    }
-
-    /** Sets whether the table gains the columns that writers bring. */
-    public CompletableFuture<Reply.Table> setAutoColumns(TableName table, boolean on) {
-        return change(table, from -> new Call.SetAutoColumns(table, from.id(), from.autoColumnsVersion(), on));
-    }
-
-    /** The table's size with every acknowledged row, and when it was last written. */
-    public CompletableFuture<Reply.Stats> stats(TableName table) {
-        return caller.call(new Call.MeasureTable(table));
-    }
-
     /** Applies {@code change} to the current schema, and again to a newer one if someone else gets in first. */
     public CompletableFuture<Reply.Table> alter(TableName table, UnaryOperator<Schema> change) {
-        return change(
-                table, from -> new Call.AlterTable(table, from.id(), from.schemaId(), change.apply(from.schema())));
-    }
-
-    private CompletableFuture<Reply.Table> change(
-            TableName table, Function<TableDefinition, Call.Routed<Reply.Table>> change) {
         return Operation.run(
                 caller,
                 operation -> operation
@@ -94,25 +67,25 @@ public final class Tables {
     }
 
     private static CompletableFuture<Reply.Table> alter(
-            Caller caller, TableDefinition from, Function<TableDefinition, Call.Routed<Reply.Table>> change) {
-        Call.Routed<Reply.Table> call = change.apply(from);
-        return caller.call(call).exceptionallyCompose(thrown -> {
-            TidewaterException refusal = TidewaterException.from(thrown);
-            if (refusal.code() != ErrorCode.SCHEMA_CONFLICT) {
-                throw refusal;
-            }
-            return caller.call(new Call.DescribeTable(from.name())).thenCompose(current -> {
-                TableDefinition now = current.definition();
-                if (!now.id().equals(from.id()) || now.schemaId() <= from.schemaId()) {
-                    throw refusal;
-                }
-                // The conflict may be with this very change, if its first answer was lost.
-                return call instanceof Call.AlterTable wanted
-                                && now.schemas().get(from.schemaId() + 1).equals(wanted.schema())
-                        ? CompletableFuture.completedFuture(current)
-                        : alter(caller, now, change);
-            });
-        });
+            Caller caller, TableDefinition from, UnaryOperator<Schema> change) {
+        Schema wanted = change.apply(from.schema());
+        return caller.call(new Call.AlterTable(from.name(), from.id(), from.schemaId(), wanted))
+                .exceptionallyCompose(thrown -> {
+                    TidewaterException refusal = TidewaterException.from(thrown);
+                    if (refusal.code() != ErrorCode.SCHEMA_CONFLICT) {
+                        throw refusal;
+                    }
+                    return caller.call(new Call.DescribeTable(from.name())).thenCompose(current -> {
+                        TableDefinition now = current.definition();
+                        if (!now.id().equals(from.id()) || now.schemaId() <= from.schemaId()) {
+                            throw refusal;
+                        }
+                        // The conflict may be with this very change, if its first answer was lost.
+                        return now.schemas().get(from.schemaId() + 1).equals(wanted)
+                                ? CompletableFuture.completedFuture(current)
+                                : alter(caller, now, change);
+                    });
+                });
     }
 
     /** Drops the table that has this name now. A retry can never drop a later table of the same name. */

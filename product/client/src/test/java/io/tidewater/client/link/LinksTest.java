@@ -2,7 +2,6 @@ package io.tidewater.client.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.frame.Frame;
 import io.tidewater.api.frame.Pipe;
 import io.tidewater.api.table.TableName;
@@ -11,7 +10,6 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.fake.FakeClock;
 import io.tidewater.client.fake.FakeNodes;
-import io.tidewater.client.routing.Transport;
 import io.tidewater.client.routing.Transport.Health;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -28,7 +26,7 @@ class LinksTest {
             (address, receiver) -> {
                 var socket = new Socket(receiver);
                 sockets.add(socket);
-                clock.execute(() -> socket.say(new Frame.Hello("a", ALLOWANCE, FakeNodes.allOn("a"), false)));
+                clock.execute(() -> socket.say(new Frame.Hello("a", ALLOWANCE, FakeNodes.allOn("a"))));
                 return socket;
             },
             clock);
@@ -99,36 +97,6 @@ class LinksTest {
         socket().say(new Frame.Go(1));
 
         assertThat(socket().appendsSent()).containsExactly(3, 1, 2);
-    }
-
-    @Test
-    void aNodeThatIsSlowOrBusyIsAskedForCreditUntilItIsQuickAgain() {
-        append("job", ALLOWANCE / 2);
-        clock.runFor(Duration.ofMillis(800));
-        socket().say(new Frame.Answer(1, new Reply.Appended(1)));
-        append("job", ALLOWANCE / 2);
-        socket().say(new Frame.Answer(2, Reply.Failure.of(ErrorCode.BUSY, "full")));
-        append("job", ALLOWANCE / 2);
-        assertThat(socket().appendsSent()).containsExactly(1);
-
-        socket().say(new Frame.Go(3));
-        socket().say(new Frame.Answer(3, new Reply.Appended(2)));
-        append("other", ALLOWANCE / 2);
-
-        assertThat(socket().appendsSent()).containsExactly(1, 3, 4);
-    }
-
-    @Test
-    void aNodeThatFreezesBeforeItsHelloIsSilentByTheTimeThatItsHeirsServe() {
-        var frozen = new Links((address, receiver) -> new Socket(receiver), clock);
-        var health = new ArrayList<Transport.Health>();
-        frozen.watch((address, now) -> health.add(now));
-        frozen.send("a", List.of(new Call.GetStatus()));
-
-        clock.runFor(Duration.ofMillis(1_400));
-        assertThat(health).isEmpty();
-        clock.runFor(Duration.ofMillis(200));
-        assertThat(health).containsExactly(Transport.Health.SILENT);
     }
 
     @Test

@@ -29,7 +29,6 @@ final class ScriptedNodes implements Transport {
     private final List<Step> steps = new ArrayList<>();
     private final List<String> unexpected = new ArrayList<>();
     private final Scheduler clock;
-    private final boolean crowded;
 
     private final Map<String, JsonNode> greetings = new HashMap<>();
     private final Set<String> dialled = new HashSet<>();
@@ -37,7 +36,6 @@ final class ScriptedNodes implements Transport {
 
     ScriptedNodes(JsonNode scenario, Scheduler clock) {
         this.clock = clock;
-        this.crowded = scenario.path("crowded").asBoolean();
         scenario.get("script").forEach(step -> steps.add(new Step(step, new ArrayList<>())));
         greetings.putAll(scenario.get("hello")
                 .propertyStream()
@@ -65,7 +63,6 @@ final class ScriptedNodes implements Transport {
     }
 
     private void tell(String greeter, JsonNode routes) {
-        watchers.forEach(watcher -> watcher.crowding(crowded));
         watchers.forEach(watcher -> watcher.learned(greeter, Wire.JSON.convertValue(routes, Reply.Routes.class)));
     }
 

@@ -99,42 +99,7 @@ class StreamWriterTest {
         assertThat(node.stored).isEqualTo(100);
     }
 
-    @Test
-    void batchesThatComeWhileTheNodeIsLateGoAsOneAndAreEachAcknowledged() {
-        StreamWriter writer = open(StreamOptions.defaults());
-        writer.append(row("/late"));
-        clock.runFor(Duration.ofSeconds(1));
-        var first = writer.append(row("/a"), "c1");
-        var second = writer.append(row("/b"), "c2");
-        var third = writer.append(row("/c"));
-        assertThat(answer(new Reply.Appended(1))).hasFieldOrPropertyWithValue("offset", 0L);
-
-        var joined = (Call.Append) answer(new Reply.Appended(4));
-
-        assertThat(BatchCodec.decode(OLD, joined.rows()).rows())
-                .containsExactly(Map.of("url", "/a"), Map.of("url", "/b"), Map.of("url", "/c"));
-        assertThat(joined.cursor()).isEqualTo("c2");
-        assertThat(List.of(first.join(), second.join(), third.join())).containsExactly(2L, 3L, 4L);
-    }
-
-    @Test
-    void aLateNodeIsStillSentBatchesThatCannotGrow() {
-        StreamWriter writer = open(StreamOptions.defaults());
-        nodes.requests.clear();
-        writer.append(row("/late"));
-        clock.runFor(Duration.ofSeconds(1));
-        writer.append(row("/older-schema"));
-        writer.append(RowBatch.builder(NEW).addRow("/newer-schema", 1L).build());
-        writer.saveCursor("no rows");
-        writer.append(row("x".repeat(1 << 20)));
-        clock.runFor(Duration.ZERO);
-
-        assertThat(nodes.requests)
-                .extracting(request -> ((Call.Append) request.calls().get(0)).offset())
-                .containsExactly(0L, 1L, 2L, 3L, 3L);
-    }
-
-    /** Takes batches, also from requests that the client has given up. */
+    /** Takes batches of one row, also from requests that the client has given up. */
     private static final class OftenFull {
         private final Random random;
         private long stored;
@@ -151,9 +116,8 @@ class StreamWriterTest {
             if (offset > stored) {
                 return Reply.Failure.of(ErrorCode.OFFSET_GAP, "gap");
             }
-            long end = offset + BatchCodec.rowCount(((Call.Append) call).rows());
-            stored = Math.max(stored, end);
-            return new Reply.Appended(end);
+            stored = Math.max(stored, offset + 1);
+            return new Reply.Appended(offset + 1);
         }
     }
 

@@ -57,7 +57,7 @@ public final class EarlyReplay {
         }
         Manifest manifest = state.resultNow().manifest();
         packs = manifest.holdings().packs();
-        heldBytes = manifest.holdings().memoryBytes();
+        heldBytes = manifest.holdings().loggedBytes();
         if (snapshotPosition > manifest.position()) {
             forget(begunAtSnapshot);
         } else {

@@ -2,6 +2,7 @@ package io.tidewater.core.claim;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Manifest;
@@ -10,9 +11,10 @@ import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayDeque;
+import java.util.Collections;
+import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
-import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import org.jspecify.annotations.Nullable;
@@ -221,38 +223,24 @@ public final class Replay {
     }
 
     private CompletableFuture<Manifest> apply(ShardId shard, CompletableFuture<Manifest> start, long from, long last) {
-        Queue<CompletableFuture<LogObject>> ahead = new ArrayDeque<>();
-        for (long position = from; position <= last && ahead.size() < WINDOW; position++) {
-            ahead.add(read(shard, position));
+        Deque<CompletableFuture<?>> turns = new ArrayDeque<>(Collections.nCopies(WINDOW, Futures.done()));
+        CompletableFuture<Manifest> applied = start;
+        for (long position = from; position <= last; position++) {
+            long at = position;
+            CompletableFuture<LogObject> fetched = turns.remove()
+                    .thenCompose(_ -> fetch(Keys.log(shard, at)))
+                    .thenApplyAsync(bytes -> LogObject.decode(shard, at, bytes), background);
+            // On whichever thread brings the later of the two, since a change of thread for each would wait for a core.
+            applied = applied.thenCombine(fetched, (manifest, object) -> {
+                if (!manifest.isContinuedBy(object)) {
+                    throw new Torn(Keys.log(shard, at), "does not follow from the object before it");
+                }
+                manifest.apply(object);
+                return manifest;
+            });
+            turns.add(applied);
         }
-        return start.thenCompose(manifest -> applyRest(manifest, ahead, last));
-    }
-
-    /**
-     * Runs on whichever thread brings the next object, since a change of thread for each would wait for a core. A read's
-     * future is made only when it begins: one made earlier grows old, and the collector then keeps all that it was given.
-     */
-    private CompletableFuture<Manifest> applyRest(
-            Manifest manifest, Queue<CompletableFuture<LogObject>> ahead, long last) {
-        while (!ahead.isEmpty() && ahead.element().isDone()) {
-            LogObject object = ahead.remove().join();
-            if (!manifest.isContinuedBy(object)) {
-                throw new Torn(
-                        Keys.log(manifest.shard(), object.position()), "does not follow from the object before it");
-            }
-            manifest.apply(object);
-            if (object.position() + WINDOW <= last) {
-                ahead.add(read(manifest.shard(), object.position() + WINDOW));
-            }
-        }
-        return ahead.isEmpty()
-                ? CompletableFuture.completedFuture(manifest)
-                : ahead.element().thenCompose(_ -> applyRest(manifest, ahead, last));
-    }
-
-    private CompletableFuture<LogObject> read(ShardId shard, long position) {
-        return fetch(Keys.log(shard, position))
-                .thenApplyAsync(bytes -> LogObject.decode(shard, position, bytes), background);
+        return applied;
     }
 
     private CompletableFuture<byte[]> fetch(String key) {

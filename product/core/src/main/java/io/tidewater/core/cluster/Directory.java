@@ -11,7 +11,6 @@ import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.IdentityHashMap;
@@ -37,6 +36,8 @@ public final class Directory {
      */
     public record Orphan(ShardId shard, String taker, Duration overdue) {}
 
+    private static final Duration REST = Duration.ofSeconds(30);
+
     private static final Comparator<Holder> CREDIBILITY = Comparator.<Holder, Boolean>comparing(
                     holder -> holder.node().storeReachable())
             .thenComparing(holder -> holder.shard().serving())
@@ -47,7 +48,6 @@ public final class Directory {
     private final Timing timing;
     private final Map<ShardId, Holder> lastHolders = new HashMap<>();
     private final Map<ShardId, Long> lastLoads = new HashMap<>();
-    private final Map<String, String> givers = new HashMap<>();
     private final Map<ShardId, Long> takeAtNanos = new HashMap<>();
     private final Map<CompletableFuture<Reply>, List<Route>> doubters = new LinkedHashMap<>();
     private Map<String, Holder> holders = Map.of();
@@ -55,12 +55,13 @@ public final class Directory {
     private Reply.Routes routes = new Reply.Routes(List.of(), List.of());
     private List<Orphan> orphans = List.of();
     private long patientUntilNanos;
-    private double capacity;
+    private long changedNanos;
 
     public Directory(ShardMap map, Scheduler loop, Timing timing) {
         this.map = map;
         this.loop = loop;
         this.timing = timing;
+        this.changedNanos = loop.nanoTime();
         this.patientUntilNanos = loop.nanoTime();
     }
 
@@ -70,11 +71,6 @@ public final class Directory {
     }
 
     public void update(List<NodeStatus> live, Heirs heirs) {
-        double capacityNow = live.stream().mapToDouble(Placement::capacityOf).sum();
-        if (capacityNow != capacity) {
-            capacity = capacityNow;
-            givers.clear();
-        }
         holders = new HashMap<>();
         for (NodeStatus node : live) {
             for (ShardStatus shard : node.shards()) {
@@ -86,7 +82,10 @@ public final class Directory {
         for (ShardId shard : map.shards()) {
             Holder holder = holders.get(shard.name());
             if (holder != null && holder.node().storeReachable()) {
-                noteHolder(shard, holder, live);
+                lastHolders.put(shard, holder);
+                if (holder.shard().serving()) {
+                    lastLoads.put(shard, holder.shard().load());
+                }
                 takeAtNanos.remove(shard);
             } else {
                 unheld.add(shard);
@@ -106,27 +105,6 @@ public final class Directory {
                         Duration.ofNanos(loop.nanoTime() - takeAtNanos.getOrDefault(deal.getKey(), 0L))))
                 .toList();
         publish(dealt, live);
-    }
-
-    private void noteHolder(ShardId shard, Holder holder, List<NodeStatus> live) {
-        Holder last = lastHolders.put(shard, holder);
-        if (holder.shard().serving()) {
-            Long load = lastLoads.put(shard, holder.shard().load());
-            if (load != null && load != holder.shard().load()) {
-                givers.remove(shard.name());
-            }
-        }
-        if (last != null && !last.node().run().equals(holder.node().run())) {
-            boolean given = live.stream()
-                    .anyMatch(node ->
-                            node.run().equals(last.node().run()) && Placement.isAble(node) && !node.failedLately());
-            givers.compute(shard.name(), (_, _) -> given ? last.node().address() : null);
-        }
-    }
-
-    /** For each shard that a sound node gave away, that node, until the shard's load or the cluster's capacity changes. */
-    public Map<String, String> givers() {
-        return Collections.unmodifiableMap(givers);
     }
 
     private Map<ShardId, String> deal(List<ShardId> unheld, Heirs heirs) {
@@ -159,11 +137,6 @@ public final class Directory {
                 : shard.parent(map.roots()).map(this::lastLoadOf).orElse(0L) / 2;
     }
 
-    /** Says what load a shard that is about to be born will have. */
-    public void expectLoad(ShardId child, long load) {
-        lastLoads.put(child, load);
-    }
-
     /** A live node that lets a shard go has usually passed it on, and news of the taker is on its way. */
     private Duration graceFor(ShardId shard, List<NodeStatus> live) {
         Holder last = lastHolders.get(shard);
@@ -193,6 +166,7 @@ public final class Directory {
                 live.stream().map(NodeStatus::address).toList());
         if (!next.equals(routes)) {
             routes = next;
+            changedNanos = loop.nanoTime();
             routesByShard = fresh;
             doubters.entrySet().stream()
                     .filter(doubter -> replaces(doubter.getValue()))
@@ -212,6 +186,11 @@ public final class Directory {
 
     public @Nullable Holder holderOf(ShardId shard) {
         return holders.get(shard.name());
+    }
+
+    /** Whether no route has changed for as long as a load takes to show. */
+    public boolean isAtRest() {
+        return loop.nanoTime() - changedNanos > REST.toNanos();
     }
 
     public List<Orphan> orphans() {

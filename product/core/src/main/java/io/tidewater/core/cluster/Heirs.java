@@ -34,24 +34,25 @@ public final class Heirs {
     public Map<ShardId, String> inheritance(String heir, ShardMap map) {
         var owners = new LinkedHashMap<ShardId, String>();
         for (String address : ableRing.before(heir, Ring.REACH)) {
-            of(Objects.requireNonNull(able.get(address))).forEach((shard, taker) -> {
-                if (taker.equals(heir)) {
-                    owners.put(ShardId.parse(shard, map.roots()), address);
-                }
-            });
+            deal(shardsOf(Objects.requireNonNull(able.get(address))), heirsOf(address), _ -> 0)
+                    .forEach((shard, taker) -> {
+                        if (taker.address().equals(heir)) {
+                            owners.put(ShardId.parse(shard, map.roots()), address);
+                        }
+                    });
         }
         return owners;
     }
 
     /**
-     * The taker of each shard of a node that has failed. An heir that has itself failed lately passes its turn, if most
-     * have not: sparing one of two sinks the other. One that is only full does not, since in a burst all are, by turns.
+     * The taker of each shard of a node that has failed. An heir that has itself failed lately passes its turn. One that
+     * is only full does not: in a burst all are, by turns, and any other node would have to replay the log.
      */
     Map<String, String> of(NodeStatus failed) {
         List<NodeStatus> heirs = heirsOf(failed.address());
         List<NodeStatus> sound =
                 heirs.stream().filter(heir -> !heir.failedLately()).toList();
-        List<NodeStatus> fit = 2 * sound.size() > heirs.size() ? sound : heirs;
+        List<NodeStatus> fit = 2 * sound.size() >= heirs.size() ? sound : heirs;
         Map<String, NodeStatus> dealt = deal(shardsOf(failed), heirs, _ -> 0);
         dealt.putAll(deal(
                 dealt.keySet().stream()

@@ -1,6 +1,7 @@
 package io.tidewater.core.cluster;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
@@ -15,6 +16,7 @@ import io.tidewater.core.layout.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -43,13 +45,15 @@ public final class Membership {
     private final Supplier<NodeStatus> ownStatus;
     private final Runnable onChange;
     private final Witness witness;
-    private final OwnHeartbeat heartbeat;
     private final Lag lag;
     private final TreeMap<String, Peer> peers = new TreeMap<>();
+    private int restarts;
+    private List<String> formerShards = List.of();
     private boolean ringChanged;
     private long latenessNanos;
     private long slownessNanos;
     private long lastTickNanos;
+    private long lastHeartbeatNanos;
     private long nextDiscoveryNanos;
 
     /** How long it has been out of touch with most peers, leaving out the time for which somebody's lag explains that. */
@@ -68,7 +72,6 @@ public final class Membership {
         this.ownStatus = ownStatus;
         this.onChange = onChange;
         this.witness = new Witness(env.store());
-        this.heartbeat = new OwnHeartbeat(address, env, timing, witness, ownStatus);
         this.lag = new Lag(loop, timing);
     }
 
@@ -76,21 +79,39 @@ public final class Membership {
     public CompletableFuture<Integer> join() {
         return Upgrade.ifNeeded(env, timing)
                 .thenRun(() -> NewBuckets.watch(env))
-                .thenCompose(_ -> heartbeat.fetchLastRun())
-                .thenCompose(_ -> heartbeat.beat().exceptionally(_ -> null))
+                .thenCompose(
+                        _ -> loop.resume(Heartbeat.fetch(env.store(), address).exceptionally(_ -> Optional.empty())))
+                .thenCompose(last -> {
+                    restarts = last.filter(
+                                    beat -> loop.wallMillis() - beat.status().startedAtMillis()
+                                            < timing.oblivion().toMillis())
+                            .map(beat -> beat.restarts() + 1)
+                            .orElse(0);
+                    last.ifPresent(beat -> formerShards = beat.status().shards().stream()
+                            .filter(ShardStatus::serving)
+                            .map(ShardStatus::id)
+                            .toList());
+                    return last.map(beat -> keepEvidence(beat.status())).orElseGet(Futures::done);
+                })
+                .thenCompose(_ -> beat().exceptionally(_ -> null))
                 .thenCompose(_ -> discover())
                 .thenApply(_ -> {
                     lastTickNanos = loop.nanoTime();
                     joined = true;
-                    return heartbeat.restarts();
+                    return restarts;
                 });
     }
 
     public CompletableFuture<Void> leave() {
         left = true;
         return Futures.done()
-                .thenComposeAsync(_ -> joined ? heartbeat.keepEvidence(ownStatus.get()) : Futures.done(), loop)
-                .thenCompose(_ -> heartbeat.delete());
+                .thenComposeAsync(_ -> joined ? keepEvidence(ownStatus.get()) : Futures.done(), loop)
+                .thenCompose(_ -> env.store().delete(List.of(Keys.heartbeat(address))));
+    }
+
+    /** A bucket that is down must not keep the node from starting or stopping. */
+    private CompletableFuture<Void> keepEvidence(NodeStatus status) {
+        return loop.cancelAfter(timing.failureTimeout(), witness.keep(status)).handleAsync((_, _) -> null, loop);
     }
 
     public Witness witness() {
@@ -99,7 +120,7 @@ public final class Membership {
 
     /** The shards that the last run of this node was serving when it died. */
     public List<String> formerShards() {
-        return heartbeat.formerShards();
+        return formerShards;
     }
 
     /** How late the last tick came, which is how long tasks queue for the loop. */
@@ -145,8 +166,10 @@ public final class Membership {
                 readHeartbeat(peer, far);
             }
         }
-        if (!left) {
-            heartbeat.beatIfDue(now, anySuspect ? timing.quickHeartbeat() : timing.slowHeartbeat());
+        if (!left
+                && now - lastHeartbeatNanos
+                        >= (anySuspect ? timing.quickHeartbeat() : timing.slowHeartbeat()).toNanos()) {
+            beat();
         }
         if (now - nextDiscoveryNanos >= 0) {
             discover();
@@ -440,6 +463,11 @@ public final class Membership {
             ringChanged = true;
             onChange.run();
         }
+    }
+
+    private CompletableFuture<Void> beat() {
+        lastHeartbeatNanos = loop.nanoTime();
+        return env.store().overwrite(Keys.heartbeat(address), new Heartbeat(ownStatus.get(), restarts).encode());
     }
 
     private CompletableFuture<Void> discover() {

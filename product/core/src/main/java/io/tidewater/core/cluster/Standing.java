@@ -20,10 +20,6 @@ public final class Standing {
     private static final double SMOOTHING = 0.1;
 
     private static final int TIMEOUTS_FULL_BEFORE_HALVING = 5;
-
-    /** A burst, a takeover or a cold compiler fills the cores for a while. Moving shards then would only add to the work. */
-    private static final int PATIENCE_IN_DOUBT = 10;
-
     private static final int MOST_HALVINGS = 5;
 
     /** Only new shards can show whether a slow node has mended, and their writers pay for the try, so it waits longer. */
@@ -37,8 +33,7 @@ public final class Standing {
     private final long ratedCapacity;
     private double delayNanos;
     private boolean full;
-    private long unexplainedNanos;
-    private long observedNanos;
+    private long unexplainedSinceNanos;
     private int halvings;
     private int setbacks;
     private long trustedAtNanos;
@@ -47,7 +42,7 @@ public final class Standing {
         this.loop = loop;
         this.timing = timing;
         this.ratedCapacity = LOAD_PER_CORE * Math.min(cores, MOST_USEFUL_CORES);
-        this.observedNanos = loop.nanoTime();
+        this.unexplainedSinceNanos = loop.nanoTime();
         this.trustedAtNanos = loop.nanoTime();
     }
 
@@ -71,20 +66,17 @@ public final class Standing {
      *
      * @param delay how long work is queueing here
      * @param othersCope nearly all other nodes are at ease, and the store answers this one
-     * @param inDoubt the trouble may pass, or be everybody's: its cores are busy, or no other log has moved meanwhile
      */
-    public void observe(Duration delay, long load, boolean othersCope, boolean inDoubt) {
+    public void observe(Duration delay, long load, boolean othersCope) {
         long now = loop.nanoTime();
-        unexplainedNanos += (now - observedNanos) / (inDoubt ? PATIENCE_IN_DOUBT : 1);
-        observedNanos = now;
         long limit = timing.suspicion().toNanos();
         delayNanos += SMOOTHING * (Math.min(delay.toNanos(), 2 * limit) - delayNanos);
         full = delayNanos > (full ? limit / 2 : limit);
         if (!full || !othersCope || load > ratedCapacity * Placement.FREE_LOAD) {
-            unexplainedNanos = 0;
-        } else if (unexplainedNanos > timing.failureTimeout().toNanos() * TIMEOUTS_FULL_BEFORE_HALVING) {
+            unexplainedSinceNanos = now;
+        } else if (now - unexplainedSinceNanos > timing.failureTimeout().toNanos() * TIMEOUTS_FULL_BEFORE_HALVING) {
             LOG.warn("this node cannot keep up while others can, so it halves the capacity that it offers");
-            unexplainedNanos = 0;
+            unexplainedSinceNanos = now;
             halvings = Math.min(halvings + 1, MOST_HALVINGS);
             setBack(WAITS_AFTER_HALVING);
         }

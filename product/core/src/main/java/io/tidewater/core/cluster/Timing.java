@@ -10,7 +10,7 @@ public record Timing(Duration failureTimeout) {
     }
 
     /** Between pings of a peer that is not watched. A node sends four of those a tick, however many peers it has. */
-    public Duration farPingInterval(int peers) {
+    Duration farPingInterval(int peers) {
         return tick().multipliedBy(1 + peers / 4);
     }
 
@@ -24,10 +24,7 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.dividedBy(6);
     }
 
-    /**
-     * Every node may be reading the heartbeats of peers that it does not watch, and together they must stay under about
-     * 2,000 reads a second.
-     */
+    /** Every node may be reading the heartbeats of peers that it does not watch, and together they must stay under about 2,000 reads a second. */
     Duration heartbeatReadSpacing(int peers, int suspects) {
         return failureTimeout.multipliedBy((long) peers * suspects).dividedBy(2400);
     }
@@ -56,7 +53,7 @@ public record Timing(Duration failureTimeout) {
         return storeTimeout().multipliedBy(2);
     }
 
-    /** The longest that a restarted node keeps TLS clients waiting while it takes back its shards. */
+    /** The longest that a restarted node keeps its port shut while it takes back its shards. */
     public Duration recovery() {
         return failureTimeout.multipliedBy(10);
     }

@@ -2,16 +2,17 @@ package io.tidewater.core.connection;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.frame.FrameReader;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.SequencedMap;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -27,81 +28,27 @@ public final class Budget {
     /** Owners that wait are looked at again once this much has come free, and not for every small append. */
     private static final long WORTH_A_LOOK = 64 << 10;
 
-    /** With more writers waiting than this, it is the node that is full, and not a table or two that are stuck. */
-    private static final int CROWD = 8;
-
-    /** A crowd is not granted this fraction. Calls that come unasked cannot wait, and would all be refused. */
-    private static final int RESERVE_DIVISOR = 8;
-
     private final long maxBytes;
     private final int maxCalls;
-    private final @Nullable Budget passedOn;
     private final Map<Object, Account> accounts = new HashMap<>();
-    private final SequencedMap<Object, Deque<Share>> waiting = new LinkedHashMap<>();
+    private final SequencedSet<Account> waiting = new LinkedHashSet<>();
     private final SequencedMap<Object, Long> earnedSinceRefusal = new LinkedHashMap<>();
     private long bytes;
     private long calls;
     private long refusals;
     private long freed;
 
-    /** The first in line waits for the node to have room, so new asks go behind it. */
-    private boolean exhausted;
+    private static final class Account {
+        final Object owner;
+        final Deque<Share> asks = new ArrayDeque<>(0);
+        long bytes;
 
-    /** What one owner holds. */
-    final class Account {
-        private final Object owner;
-        private int asks;
-        private long held;
-        private int opened;
-
-        private Account(Object owner) {
+        Account(Object owner) {
             this.owner = owner;
-        }
-
-        Object owner() {
-            return owner;
-        }
-
-        /** A share that holds one call of this many bytes. */
-        Share admit(int callBytes) {
-            var share = new Share(owner);
-            synchronized (Budget.this) {
-                share.account = this;
-                try {
-                    share.addCalls(1);
-                    share.addBytes(callBytes);
-                } catch (TidewaterException noRoom) {
-                    calls -= share.heldCalls;
-                    throw noRoom;
-                }
-            }
-            return share;
-        }
-
-        void close() {
-            synchronized (Budget.this) {
-                opened--;
-                forgetIfUnused();
-            }
-        }
-
-        private boolean isUnused() {
-            return opened == 0 && held == 0 && asks == 0;
-        }
-
-        private void forgetIfUnused() {
-            if (isUnused()) {
-                accounts.remove(owner, this);
-            }
         }
     }
 
     public Budget(long maxBytes, int maxCalls) {
-        this(maxBytes, maxCalls, new Budget(maxBytes, maxCalls, null));
-    }
-
-    private Budget(long maxBytes, int maxCalls, @Nullable Budget passedOn) {
-        this.passedOn = passedOn;
         this.maxBytes = maxBytes;
         this.maxCalls = maxCalls;
     }
@@ -111,37 +58,21 @@ public final class Budget {
         return new Budget(256 << 20, 1_000_000);
     }
 
-    /**
-     * As much again, for the appends that other nodes pass on. Each holds room at its first node while it waits for room
-     * here, so with one budget two nodes that were full of appends for each other would wait for ever. Nothing in this
-     * one waits for another node's room. The counts below include it.
-     */
-    Budget passedOn() {
-        return Objects.requireNonNull(passedOn);
-    }
-
     public synchronized long bytes() {
-        return bytes + (passedOn == null ? 0 : passedOn.bytes());
+        return bytes;
     }
 
     public synchronized long calls() {
-        return calls + (passedOn == null ? 0 : passedOn.calls());
+        return calls;
     }
 
     public synchronized long refusals() {
-        return refusals + (passedOn == null ? 0 : passedOn.refusals());
+        return refusals;
     }
 
     /** A share that holds nothing yet. Owners are told apart by {@code equals}. */
     public Share shareOf(Object owner) {
         return new Share(owner);
-    }
-
-    /** Keeps the owner's account until it is closed, so that its calls need not look it up. */
-    synchronized Account open(Object owner) {
-        Account account = accounts.computeIfAbsent(owner, Account::new);
-        account.opened++;
-        return account;
     }
 
     /** Notes how an owner's append ended: stored, or refused for now. */
@@ -163,43 +94,25 @@ public final class Budget {
     }
 
     private boolean mayGrant(Account account, long more) {
-        return hasRoom(account.held, 0, more)
-                && (account.held == 0
-                        || account.held + more <= earnedSinceRefusal.getOrDefault(account.owner, Long.MAX_VALUE));
+        return hasRoom(account.bytes, 0, more)
+                && (account.bytes == 0
+                        || account.bytes + more <= earnedSinceRefusal.getOrDefault(account.owner, Long.MAX_VALUE));
     }
 
-    /**
-     * Writers take turns, and each one's asks keep their order. In a crowd, one that waits only for the node to have room
-     * is not passed over, or under a lasting overload nothing but the smallest asks would ever fit.
-     */
+    /** Owners take turns, and each one's asks keep their order. */
     private List<Runnable> grantWhatFits() {
         var granted = new ArrayList<Runnable>();
         freed = 0;
-        exhausted = false;
-        for (int passedOver = 0; !exhausted && passedOver < waiting.size(); ) {
-            Map.Entry<Object, Deque<Share>> writer = waiting.firstEntry();
-            Share first = writer.getValue().element();
-            Account account = first.open();
-            boolean fits = mayGrant(account, first.asked);
-            if (fits && sparesTheReserve(first.asked)) {
-                waiting.putLast(writer.getKey(), writer.getValue());
-                first.leaveLine();
-                granted.add(first.grant(account));
-                passedOver = 0;
-            } else if (waiting.size() > CROWD && (fits || account.held == 0)) {
-                exhausted = true;
-            } else {
-                waiting.putLast(writer.getKey(), writer.getValue());
-                passedOver++;
+        for (Account account : List.copyOf(waiting)) {
+            while (!account.asks.isEmpty() && mayGrant(account, account.asks.element().asked)) {
+                granted.add(account.asks.remove().grant(account));
+                waiting.addLast(account);
+            }
+            if (account.asks.isEmpty()) {
+                waiting.remove(account);
             }
         }
         return granted;
-    }
-
-    private boolean sparesTheReserve(long more) {
-        return waiting.size() <= CROWD
-                || bytes <= maxBytes / 4
-                || bytes + more <= maxBytes - maxBytes / RESERVE_DIVISOR;
     }
 
     private TidewaterException busy(String why) {
@@ -212,7 +125,6 @@ public final class Budget {
         private Object owner;
         private @Nullable Account account;
         private @Nullable Runnable onGrant;
-        private @Nullable Object writer;
         private long asked;
         private long heldBytes;
         private int heldCalls;
@@ -226,7 +138,7 @@ public final class Budget {
         public void expect(long more) {
             synchronized (Budget.this) {
                 Account known = account != null ? account : accounts.get(owner);
-                if (!hasRoom(known == null ? 0 : known.held, heldBytes, more)) {
+                if (!hasRoom(known == null ? 0 : known.bytes, heldBytes, more)) {
                     throw busy("holds " + (bytes - heldBytes) + " bytes of other requests (request-memory)");
                 }
             }
@@ -255,31 +167,16 @@ public final class Budget {
 
         /** Waits for room. {@code granted} runs once the bytes are held, on any thread. Gives true if it has run. */
         public boolean ask(long more, Runnable granted) {
-            return ask(owner, more, granted);
-        }
-
-        /** The same, but a few bytes are not counted, so that they wait for nothing. */
-        public void askUnlessSmall(long more, Runnable granted) {
-            if (more <= FrameReader.SMALL_BYTES) {
-                granted.run();
-            } else {
-                ask(more, granted);
-            }
-        }
-
-        /** The same for one of an owner's writers, each of which has its own place in the line. */
-        boolean ask(Object asker, long more, Runnable granted) {
             Runnable now = null;
             synchronized (Budget.this) {
                 Account own = open();
                 asked = more;
                 onGrant = granted;
-                if (!exhausted && !waiting.containsKey(asker) && mayGrant(own, more) && sparesTheReserve(more)) {
+                if (own.asks.isEmpty() && mayGrant(own, more)) {
                     now = grant(own);
                 } else {
-                    writer = asker;
-                    own.asks++;
-                    waiting.computeIfAbsent(asker, _ -> new ArrayDeque<>(1)).add(this);
+                    own.asks.add(this);
+                    waiting.add(own);
                 }
             }
             if (now != null) {
@@ -308,11 +205,9 @@ public final class Budget {
                 }
                 released = true;
                 calls -= heldCalls;
-                boolean ownerWaits = account != null && account.asks > 0;
+                boolean ownerWaits = account != null && !account.asks.isEmpty();
                 giveBack();
-                if (exhausted
-                        || ownerWaits
-                        || (!waiting.isEmpty() && (freed >= WORTH_A_LOOK || bytes <= maxBytes / 4))) {
+                if (!waiting.isEmpty() && (ownerWaits || freed >= WORTH_A_LOOK || bytes <= maxBytes / 4)) {
                     granted = grantWhatFits();
                 }
             }
@@ -320,18 +215,10 @@ public final class Budget {
         }
 
         private Account open() {
-            if (account == null || account.isUnused()) {
+            if (account == null || (account.bytes == 0 && account.asks.isEmpty())) {
                 account = accounts.computeIfAbsent(owner, Account::new);
             }
             return account;
-        }
-
-        private void leaveLine() {
-            if (writer != null) {
-                waiting.computeIfPresent(writer, (_, asks) -> asks.remove(this) && asks.isEmpty() ? null : asks);
-                open().asks--;
-                writer = null;
-            }
         }
 
         private Runnable grant(Account own) {
@@ -342,7 +229,7 @@ public final class Budget {
         }
 
         private void hold(Account own, long more) {
-            own.held += more;
+            own.bytes += more;
             heldBytes += more;
             bytes += more;
         }
@@ -352,8 +239,13 @@ public final class Budget {
             if (own != null) {
                 freed += heldBytes;
                 hold(own, -heldBytes);
-                leaveLine();
-                own.forgetIfUnused();
+                if (onGrant != null) {
+                    own.asks.remove(this);
+                }
+                if (own.bytes == 0 && own.asks.isEmpty()) {
+                    accounts.remove(own.owner, own);
+                    waiting.remove(own);
+                }
                 account = null;
             }
         }

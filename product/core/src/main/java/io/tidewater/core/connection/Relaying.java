@@ -34,14 +34,13 @@ public final class Relaying {
         peers.watch(this::changed);
     }
 
-    public boolean isForAnother(Call<?> call, boolean crowded) {
-        return Frame.isRelayed(call, crowded) && isAnothers(((Call.Routed<?>) call).position());
-    }
-
     /** An owner that is silent here may only be cut from this node, so the client is left to try it itself. */
-    public boolean isAnothers(long position) {
-        String owner = routes.ownerOf(position);
-        return owner != null && !owner.equals(address) && !silent.contains(owner);
+    public boolean isForAnother(Call<?> call) {
+        if (!Frame.isRelayed(call)) {
+            return false;
+        }
+        String owner = ownerOf(call);
+        return !owner.equals(address) && !silent.contains(owner);
     }
 
     /** This node, if none is known. */

@@ -9,13 +9,12 @@ import io.tidewater.api.frame.Pipe;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.shard.Sender;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -23,10 +22,7 @@ import org.jspecify.annotations.Nullable;
  * shows that the node is alive. It runs on its {@link Sessions}' loop, and throws on a frame that breaks the protocol.
  */
 public final class Session {
-    static final long KEEP_ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
-
-    /** Few appends take longer, and those that came with them should not join them in the tail. */
-    private static final long HOLD_NANOS = TimeUnit.MILLISECONDS.toNanos(200);
+    private static final long KEEP_ALIVE_NANOS = TimeUnit.MILLISECONDS.toNanos(300);
 
     private static final long DEADLINE_NANOS = Deadlines.CALL.toNanos();
     private static final long LOOK_AT_DEADLINES_NANOS = TimeUnit.SECONDS.toNanos(1);
@@ -34,14 +30,9 @@ public final class Session {
     private final Sessions sessions;
     private final Pipe pipe;
     private final Service service;
-    private final Budget appends;
     private final Map<Integer, Unanswered> unanswered = new LinkedHashMap<>();
     private final StreamNumbers streams;
     private @Nullable Company company;
-
-    // The calls that have ended, whose replies go with the next write.
-    private @Nullable Unanswered firstHeld;
-    private @Nullable Unanswered lastHeld;
 
     /** The routes as its client last heard them, or nothing if that is another node. */
     Reply.@Nullable Routes told;
@@ -52,6 +43,7 @@ public final class Session {
     private long lookedNanos;
     private boolean midFrame;
     private boolean watched;
+    private boolean unflushed;
     private boolean flushDue;
     private boolean closed;
 
@@ -62,30 +54,18 @@ public final class Session {
         RUNNING
     }
 
-    private final class Unanswered implements Sender, Runnable {
+    private static final class Unanswered {
         final int id;
         final Budget.Share share;
         Stage stage = Stage.AWAITED;
         long dueNanos;
         int bytes;
-        volatile boolean dropped;
-
-        /** For an append that has come. */
-        StreamNumbers.@Nullable Bound stream;
-
-        long cameNanos;
-
-        @Nullable
-        Reply outcome;
 
         @Nullable
         Company company;
 
         @Nullable
-        Unanswered nextHeld;
-
-        @Nullable
-        CompletableFuture<? extends Reply> reply;
+        CompletableFuture<?> reply;
 
         /** For an append that has had to wait for credit. */
         @Nullable
@@ -94,22 +74,6 @@ public final class Session {
         Unanswered(int id, Budget.Share share) {
             this.id = id;
             this.share = share;
-        }
-
-        @Override
-        public void answer(Reply given) {
-            outcome = given;
-            sessions.post(this);
-        }
-
-        @Override
-        public boolean hasLeft() {
-            return dropped;
-        }
-
-        @Override
-        public void run() {
-            ended(this);
         }
 
         void stopWaiting(boolean goesOn) {
@@ -121,27 +85,23 @@ public final class Session {
 
     /**
      * Appends that arrived together. A write to a socket costs more than all the rest of an append, so their
-     * acknowledgements wait for the last of them, for any other write, or for {@link #HOLD_NANOS}.
+     * acknowledgements wait for the last of them, or for the next write, which is a keep-alive at the latest.
      */
     private static final class Company {
-        int running;
+        int unanswered;
     }
 
-    Session(Sessions sessions, Pipe pipe, Service service, Budget appends) {
+    Session(Sessions sessions, Pipe pipe, Service service) {
         this.sessions = sessions;
         this.pipe = pipe;
         this.service = service;
-        this.appends = appends;
-        this.streams = new StreamNumbers(service, appends);
+        this.streams = new StreamNumbers(service);
         this.heardNanos = sessions.loop.nanoTime();
     }
 
     /** Bytes have come, whose frames follow. */
     public void beginRead() {
         heardNanos = sessions.loop.nanoTime();
-        if (isIdle()) {
-            sentNanos = heardNanos;
-        }
     }
 
     /** Those bytes have been taken. With {@code unfinished} they ended within a frame. */
@@ -150,8 +110,9 @@ public final class Session {
         company = null;
         if (!watched && !isIdle()) {
             watched = true;
+            sentNanos = heardNanos;
             lookedNanos = heardNanos;
-            sessions.watch(this, HOLD_NANOS);
+            sessions.watch(this);
         }
         sessions.flush();
     }
@@ -162,7 +123,7 @@ public final class Session {
             Unanswered granted = unanswered.get(id);
             // The frame has a header and a cursor besides the rows that were asked for.
             if (granted == null || granted.stage != Stage.AWAITED || bytes > granted.bytes + FrameReader.SMALL_BYTES) {
-                admit(id, appends, this, bytes);
+                admit(id, sessions.port.clients(), this, bytes);
             }
             return true;
         } catch (TidewaterException refused) {
@@ -198,7 +159,6 @@ public final class Session {
         closed = true;
         midFrame = false;
         List.copyOf(unanswered.values()).forEach(this::drop);
-        streams.clear();
         sessions.forget(this);
     }
 
@@ -220,28 +180,23 @@ public final class Session {
                     ? register(request.id(), budget.shareOf(this))
                     : admit(request.id(), budget, this, request.bytes());
         }
-        begin(entry);
-        entry.dueNanos += TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
-        appendedLast = call instanceof Call.Append;
-        Unanswered running = entry;
-        entry.reply = service.answer(call);
-        entry.reply.whenComplete((value, thrown) -> running.answer(thrown == null ? value : Reply.Failure.of(thrown)));
+        begin(entry, call);
+        await(entry, call, service.prepare(call).get());
     }
 
     private void ask(Frame.Ask ask) {
-        StreamNumbers.Bound stream = streams.get(ask.stream());
+        Call.Append shared = streams.get(ask.stream()).shared();
         if (ask.bytes() < 0 || ask.bytes() > Limits.MAX_REQUEST_BYTES) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED, "a call may have at most " + Limits.MAX_REQUEST_BYTES + " bytes");
         }
-        Unanswered entry = register(ask.id(), stream.account.admit(0));
+        Unanswered entry = admit(ask.id(), sessions.port.clients(), shared.table(), 0);
         entry.stage = Stage.ASKING;
         entry.bytes = ask.bytes();
         boolean granted = entry.share.ask(
-                stream,
                 ask.bytes(),
                 () -> sessions.post(() -> {
-                    if (!entry.dropped) {
+                    if (isCurrent(entry)) {
                         entry.stage = Stage.AWAITED;
                         entry.dueNanos = sessions.loop.nanoTime() + DEADLINE_NANOS;
                         send(new Frame.Go(entry.id));
@@ -249,67 +204,53 @@ public final class Session {
                 }));
         if (!granted) {
             entry.letIn = new CompletableFuture<>();
-            service.waits(stream.binding, ask.bytes(), entry.letIn);
+            service.waits(shared, ask.bytes(), entry.letIn);
         }
     }
 
     private void append(Frame.Append frame) {
         StreamNumbers.Bound stream = streams.get(frame.stream());
-        Unanswered entry = admit(frame, stream);
-        begin(entry);
-        appendedLast = true;
-        entry.stream = stream;
-        entry.cameNanos = heardNanos;
-        if (frame.rows().length > FrameReader.SMALL_BYTES || stream.lastStart != null) {
-            appendAside(entry, frame, stream);
+        Call.Append call = stream.complete(frame);
+        Unanswered known = unanswered.get(frame.id());
+        int bytes = frame.rows().length;
+        Unanswered entry;
+        try {
+            entry = known != null && known.stage == Stage.AWAITED && bytes <= known.bytes
+                    ? known
+                    : admit(frame.id(), sessions.port.clients(), call.table(), bytes);
+            entry.share.passTo(call.table());
+        } catch (TidewaterException noRoom) {
+            service.waits(stream.shared(), bytes, CompletableFuture.completedFuture(false));
+            throw noRoom;
+        }
+        begin(entry, call);
+        if (bytes > FrameReader.SMALL_BYTES || !stream.lastStart.isDone()) {
+            appendAside(entry, call, stream);
             return;
         }
         if (company == null) {
             company = new Company();
         }
         entry.company = company;
-        company.running++;
-        service.prepare(stream.binding, frame, entry).run();
+        company.unanswered++;
+        await(entry, call, service.prepare(call).get());
     }
 
     /** Large batches are checked side by side on other threads, and still start in their stream's order. */
-    @SuppressWarnings("ReferenceEquality")
-    private void appendAside(Unanswered entry, Frame.Append frame, StreamNumbers.Bound stream) {
-        CompletableFuture<Runnable> prepared = CompletableFuture.supplyAsync(
-                () -> service.prepare(stream.binding, frame, entry), sessions.port.bulk());
-        var started = new CompletableFuture<Void>();
-        CompletableFuture<?> before = Objects.requireNonNullElse(stream.lastStart, prepared);
-        stream.lastStart = started;
-        CompletableFuture.allOf(before, prepared)
-                .whenCompleteAsync(
+    private void appendAside(Unanswered entry, Call.Append call, StreamNumbers.Bound stream) {
+        CompletableFuture<Supplier<CompletableFuture<? extends Reply>>> prepared =
+                CompletableFuture.supplyAsync(() -> service.prepare(call), sessions.port.bulk());
+        stream.lastStart = CompletableFuture.allOf(stream.lastStart, prepared)
+                .handleAsync(
                         (_, _) -> {
-                            if (!entry.dropped) {
-                                guard(entry.id, () -> prepared.join().run());
+                            if (isCurrent(entry)) {
+                                guard(
+                                        entry.id,
+                                        () -> await(entry, call, prepared.join().get()));
                             }
-                            if (stream.lastStart == started) {
-                                stream.lastStart = null;
-                            }
-                            started.complete(null);
+                            return null;
                         },
                         sessions::post);
-    }
-
-    private Unanswered admit(Frame.Append frame, StreamNumbers.Bound stream) {
-        Unanswered known = unanswered.get(frame.id());
-        int bytes = frame.rows().length;
-        try {
-            if (known != null && known.stage == Stage.AWAITED && bytes <= known.bytes) {
-                known.share.passTo(stream.account.owner());
-                return known;
-            }
-            drop(known);
-            Unanswered entry = register(frame.id(), stream.account.admit(bytes));
-            entry.bytes = bytes;
-            return entry;
-        } catch (TidewaterException noRoom) {
-            service.waits(stream.binding, bytes, CompletableFuture.completedFuture(false));
-            throw noRoom;
-        }
     }
 
     private Unanswered admit(int id, Budget budget, Object owner, int bytes) {
@@ -328,45 +269,25 @@ public final class Session {
         return entry;
     }
 
-    private void begin(Unanswered entry) {
+    private void begin(Unanswered entry, Call<?> call) {
         entry.stage = Stage.RUNNING;
         entry.stopWaiting(true);
-        entry.dueNanos = heardNanos + DEADLINE_NANOS;
+        appendedLast = call instanceof Call.Append;
+        entry.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
     }
 
-    private void ended(Unanswered entry) {
-        if (lastHeld == null) {
-            firstHeld = entry;
-        } else {
-            lastHeld.nextHeld = entry;
-        }
-        lastHeld = entry;
-        if (entry.company == null
-                || --entry.company.running == 0
-                || !(entry.outcome instanceof Reply.Appended)
-                || sessions.loop.nanoTime() - entry.cameNanos >= HOLD_NANOS) {
-            flushSoon();
-        }
-    }
-
-    private void writeReply(Unanswered entry, long now) {
-        Reply outcome = Objects.requireNonNull(entry.outcome);
-        StreamNumbers.Bound stream = entry.stream;
-        if (stream != null) {
-            boolean refused = outcome instanceof Reply.Failure failure && failure.code() == ErrorCode.BUSY;
-            appends.note(stream.account.owner(), entry.bytes, refused);
-            if (outcome instanceof Reply.Appended) {
-                service.acknowledged(stream.binding, now - entry.cameNanos);
+    private void await(Unanswered entry, Call<?> call, CompletableFuture<? extends Reply> reply) {
+        entry.reply = reply;
+        reply.whenComplete((value, thrown) -> sessions.post(() -> {
+            Reply outcome = thrown == null ? value : Reply.Failure.of(thrown);
+            if (call instanceof Call.Append append) {
+                boolean refused = outcome instanceof Reply.Failure failure && failure.code() == ErrorCode.BUSY;
+                sessions.port.clients().note(append.table(), entry.bytes, refused);
             }
-        }
-        if (!entry.dropped) {
-            try {
+            if (isCurrent(entry)) {
                 answer(entry, outcome);
-            } catch (RuntimeException unwritable) {
-                // Its caller would otherwise wait for ever, and the other connections' replies would stay behind.
-                refuse(entry.id, unwritable);
             }
-        }
+        }));
     }
 
     private void refuse(int id, Throwable why) {
@@ -376,15 +297,28 @@ public final class Session {
 
     private void answer(Unanswered entry, Reply reply) {
         drop(entry);
-        send(new Frame.Answer(entry.id, reply));
+        Company others = entry.company;
+        if (others != null && others.unanswered > 0 && reply instanceof Reply.Appended) {
+            pipe.write(new Frame.Answer(entry.id, reply));
+            unflushed = true;
+        } else {
+            send(new Frame.Answer(entry.id, reply));
+        }
+    }
+
+    @SuppressWarnings("ReferenceEquality") // An id may have been used again.
+    private boolean isCurrent(Unanswered entry) {
+        return unanswered.get(entry.id) == entry;
     }
 
     private void drop(@Nullable Unanswered entry) {
         if (entry != null) {
-            entry.dropped = true;
             unanswered.remove(entry.id);
             entry.share.release();
             entry.stopWaiting(false);
+            if (entry.company != null) {
+                entry.company.unanswered--;
+            }
             if (entry.reply != null && !entry.reply.isDone()) {
                 entry.reply.cancel(false);
             }
@@ -411,22 +345,18 @@ public final class Session {
     }
 
     void flush() {
-        sentNanos = sessions.loop.nanoTime();
-        lastHeld = null;
-        while (firstHeld != null) {
-            Unanswered entry = firstHeld;
-            firstHeld = entry.nextHeld;
-            writeReply(entry, sentNanos);
-        }
         flushDue = false;
+        unflushed = false;
+        sentNanos = sessions.loop.nanoTime();
         if (!closed) {
             sessions.addNews(this, pipe);
             pipe.flush();
         }
     }
 
-    void tick(long now) {
-        if (firstHeld != null) {
+    /** Returns whether there is more to watch. */
+    boolean tick(long now) {
+        if (unflushed && isIdle()) {
             flushSoon();
         } else if (!isIdle() && now - sentNanos >= KEEP_ALIVE_NANOS) {
             send(new Frame.Alive(0));
@@ -436,11 +366,7 @@ public final class Session {
             enforceDeadlines(now);
         }
         watched = !isIdle();
-        if (watched) {
-            long keepAliveNanos = flushDue ? KEEP_ALIVE_NANOS : sentNanos + KEEP_ALIVE_NANOS - now;
-            long holdNanos = heardNanos + HOLD_NANOS - now;
-            sessions.watch(this, holdNanos > 0 ? Math.min(holdNanos, keepAliveNanos) : keepAliveNanos);
-        }
+        return watched;
     }
 
     private void enforceDeadlines(long now) {

@@ -16,8 +16,6 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.Executor;
 import java.util.concurrent.atomic.AtomicBoolean;
-import java.util.stream.Collectors;
-import java.util.stream.Stream;
 
 /** The connections of one of a node's socket threads. They share one timer, and one wake-up for many replies. */
 public final class Sessions {
@@ -42,12 +40,7 @@ public final class Sessions {
     final Port port;
     final Scheduler loop;
     private final Set<Session> open = new LinkedHashSet<>();
-
-    /** The sessions to look at with each of the coming ticks. Touching one costs a cache miss, so none is looked at early. */
-    private final List<List<Session>> watched = Stream.<List<Session>>generate(ArrayList::new)
-            .limit(Session.KEEP_ALIVE_NANOS / TICK.toNanos() + 1)
-            .collect(Collectors.toCollection(ArrayList::new));
-
+    private final List<Session> watched = new ArrayList<>();
     private final List<Session> written = new ArrayList<>();
     private final Queue<Runnable> posted = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean drainDue = new AtomicBoolean();
@@ -66,13 +59,12 @@ public final class Sessions {
     /** Greets a client. {@code listens} is false for another node, which has its own view of the routes. */
     public Session open(Pipe pipe, Service service, boolean listens) {
         announce();
-        var session = new Session(
-                this, pipe, service, listens ? port.clients() : port.clients().passedOn());
+        var session = new Session(this, pipe, service);
         if (listens) {
             open.add(session);
             session.told = routes;
         }
-        session.send(new Frame.Hello(port.address(), port.allowanceBytes(), routes, service.isCrowded()));
+        session.send(new Frame.Hello(port.address(), port.allowanceBytes(), routes));
         flush();
         return session;
     }
@@ -96,10 +88,9 @@ public final class Sessions {
         written.clear();
     }
 
-    /** Ticks the session once, in about this long, which is at most the time between keep-alives. */
-    void watch(Session session, long inNanos) {
-        watched.get(Math.clamp(Math.ceilDiv(inNanos, TICK.toNanos()), 0, watched.size() - 1))
-                .add(session);
+    /** The session is ticked until it says that it is idle. */
+    void watch(Session session) {
+        watched.add(session);
         if (!ticking) {
             ticking = true;
             loop.schedule(TICK, this::tick);
@@ -120,10 +111,8 @@ public final class Sessions {
 
     private void tick() {
         long now = loop.nanoTime();
-        List<Session> due = watched.removeFirst();
-        watched.add(new ArrayList<>());
-        due.forEach(session -> session.tick(now));
-        ticking = !watched.stream().allMatch(List::isEmpty);
+        watched.removeIf(session -> !session.tick(now));
+        ticking = !watched.isEmpty();
         if (ticking) {
             loop.schedule(TICK, this::tick);
         }

@@ -3,12 +3,11 @@ package io.tidewater.core.connection;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.frame.Frame;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.shard.Binding;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** The streams to which one connection has given numbers. */
@@ -17,27 +16,41 @@ final class StreamNumbers {
     private static final int LONGEST_REFUSAL = 512;
 
     private final Service service;
-    private final Budget budget;
 
     /** For each number a {@link Bound}, or why it could not be bound. */
     private @Nullable Object[] bound = new Object[0];
 
     static final class Bound {
-        final Binding binding;
-        final Budget.Account account;
+        private final Call.Append shared;
 
-        /** While appends are being checked on other threads: ends when the newest has been handed to the node. */
-        @Nullable
-        CompletableFuture<?> lastStart;
+        /** Ends when the stream's newest append has been handed to the node. */
+        CompletableFuture<?> lastStart = Futures.done();
 
-        private Bound(Binding binding, Budget.Account account) {
-            this.binding = binding;
-            this.account = account;
+        private Bound(Call.Append shared) {
+            this.shared = shared;
+        }
+
+        Call.Append shared() {
+            return shared;
+        }
+
+        Call.Append complete(Frame.Append frame) {
+            return new Call.Append(
+                    shared.table(),
+                    shared.tableId(),
+                    shared.tablet(),
+                    shared.stream(),
+                    shared.token(),
+                    frame.offset(),
+                    frame.sequence(),
+                    shared.schemaId(),
+                    frame.cursor(),
+                    shared.format(),
+                    frame.rows());
         }
     }
 
-    StreamNumbers(Service service, Budget budget) {
-        this.budget = budget;
+    StreamNumbers(Service service) {
         this.service = service;
     }
 
@@ -52,16 +65,16 @@ final class StreamNumbers {
             spoil(number, Reply.Failure.of(wrong));
             return;
         }
-        makeRoomAt(number);
-        bound[number] = new Bound(new Binding(shared), budget.open(shared.table()));
+        put(number, new Bound(shared));
     }
 
     void spoil(int number, Reply.Failure why) {
         String message = why.message();
-        makeRoomAt(number);
-        bound[number] = message.length() <= LONGEST_REFUSAL
-                ? why
-                : Reply.Failure.of(why.code(), message.substring(0, LONGEST_REFUSAL) + "...");
+        put(
+                number,
+                message.length() <= LONGEST_REFUSAL
+                        ? why
+                        : Reply.Failure.of(why.code(), message.substring(0, LONGEST_REFUSAL) + "..."));
     }
 
     /** Throws what was wrong with the number's binding. */
@@ -74,20 +87,13 @@ final class StreamNumbers {
         };
     }
 
-    void clear() {
-        IntStream.range(0, bound.length).forEach(this::makeRoomAt);
-    }
-
-    private void makeRoomAt(int number) {
+    private void put(int number, Object value) {
         if (number < 0 || number >= Frame.STREAM_NUMBERS) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "stream numbers end at " + Frame.STREAM_NUMBERS);
         }
         if (number >= bound.length) {
             bound = Arrays.copyOf(bound, Math.min(Frame.STREAM_NUMBERS, 2 * number + 2));
         }
-        if (bound[number] instanceof Bound former) {
-            former.account.close();
-        }
-        bound[number] = null;
+        bound[number] = value;
     }
 }

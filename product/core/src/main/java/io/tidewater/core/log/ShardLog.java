@@ -7,7 +7,6 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
@@ -41,25 +40,8 @@ public final class ShardLog {
         NOW
     }
 
-    /**
-     * A record, or without one a request for proof of ownership.
-     *
-     * @param tablet the record's, if its sender has looked it up
-     */
-    private record Entry(
-            @Nullable LogRecord record, @Nullable Tablet tablet, Pace pace, long bytes, Outcome outcome) {}
-
-    private static final class Promise extends CompletableFuture<Reply> implements Outcome {
-        @Override
-        public void ended(Reply reply) {
-            complete(reply);
-        }
-
-        @Override
-        public void failed(Throwable why) {
-            completeExceptionally(why);
-        }
-    }
+    /** A record, or without one a request for proof of ownership. */
+    private record Entry(@Nullable LogRecord record, Pace pace, long bytes, CompletableFuture<Reply> outcome) {}
 
     private final Manifest manifest;
     private final Environment env;
@@ -68,8 +50,6 @@ public final class ShardLog {
     private final Supplier<Duration> gather;
     private final Deque<Entry> waiting = new ArrayDeque<>();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
-    private final List<Runnable> afterWrite = new ArrayList<>();
-    private Runnable beforeWrite = () -> {};
     private List<Entry> sending = List.of();
     private Scheduler.@Nullable Timer wakeUp;
     private String whyClosed = "";
@@ -95,16 +75,6 @@ public final class ShardLog {
      */
     public CompletableFuture<Reply> submit(LogRecord record, Pace pace) {
         return enqueue(record, pace);
-    }
-
-    /** Like {@link #submit}, for an append to a tablet of this log's manifest. */
-    public void append(LogRecord.Append record, Tablet tablet, Outcome outcome) {
-        enqueue(new Entry(record, tablet, Pace.GATHER, sizeOf(record), outcome));
-    }
-
-    /** The task may submit records, which then share the write. */
-    public void beforeEachWrite(Runnable task) {
-        beforeWrite = task;
     }
 
     /** Like {@link #submit}, but a record that is refused fails the future. */
@@ -138,11 +108,12 @@ public final class ShardLog {
         CompletableFuture<Reply> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
         waiting.addFirst(waiting.removeLast());
         sending.stream()
-                .filter(entry -> entry.record() instanceof LogRecord.Batch rows
+                .filter(entry -> entry.record() instanceof LogRecord.OfTablet rows
+                        && (rows instanceof LogRecord.Append || rows instanceof LogRecord.Uploaded)
                         && rows.tablet().index() == tablet.index()
                         && rows.tablet().table().equals(tablet.table()))
                 .findAny()
-                .ifPresentOrElse(_ -> afterWrite.add(rowsAreFinal), rowsAreFinal);
+                .ifPresentOrElse(rows -> rows.outcome().thenRun(rowsAreFinal), rowsAreFinal);
         return sealed;
     }
 
@@ -165,7 +136,7 @@ public final class ShardLog {
         heldBytes = 0;
         closed.complete(null);
         TidewaterException moved = moved();
-        abandoned.forEach(entry -> entry.outcome().failed(moved));
+        abandoned.forEach(entry -> entry.outcome().completeExceptionally(moved));
     }
 
     public String whyClosed() {
@@ -200,24 +171,16 @@ public final class ShardLog {
     }
 
     private CompletableFuture<Reply> enqueue(@Nullable LogRecord record, Pace pace) {
-        var outcome = new Promise();
-        enqueue(new Entry(record, null, pace, sizeOf(record), outcome));
-        return outcome;
-    }
-
-    private void enqueue(Entry entry) {
         if (!isOpen()) {
-            entry.outcome().failed(moved());
-            return;
+            return CompletableFuture.failedFuture(moved());
         }
+        long bytes = RECORD_OVERHEAD_BYTES + (record instanceof LogRecord.Append append ? append.batch().length : 0);
+        var entry = new Entry(record, pace, bytes, new CompletableFuture<>());
         waiting.add(entry);
-        heldBytes += entry.bytes();
-        urgent += entry.pace() == Pace.NOW ? 1 : 0;
+        heldBytes += bytes;
+        urgent += pace == Pace.NOW ? 1 : 0;
         arrangeFlush();
-    }
-
-    private static long sizeOf(@Nullable LogRecord record) {
-        return RECORD_OVERHEAD_BYTES + (record instanceof LogRecord.Append append ? append.batch().length : 0);
+        return entry.outcome();
     }
 
     /** The gathering time runs from the last send, so a quiet shard writes at once and a busy one at a fixed rate. */
@@ -236,8 +199,6 @@ public final class ShardLog {
     }
 
     private void flush() {
-        flushQueued = true;
-        beforeWrite.run();
         flushQueued = false;
         if (wakeUp != null) {
             wakeUp.cancel();
@@ -307,23 +268,14 @@ public final class ShardLog {
     }
 
     private void counted(LogObject object) {
-        var tablets = new ArrayList<@Nullable Tablet>(sending.size());
-        for (Entry entry : sending) {
-            if (entry.record() != null) {
-                tablets.add(entry.tablet());
-            }
-        }
-        Iterator<Reply> outcomes = manifest.apply(object, tablets::get).iterator();
+        Iterator<Reply> outcomes = manifest.apply(object).iterator();
         counters.increment(Counters.Count.LOG_OBJECTS);
         List<Entry> stored = sending;
         sending = List.of();
-        List<Runnable> waited = List.copyOf(afterWrite);
-        afterWrite.clear();
         for (Entry entry : stored) {
             heldBytes -= entry.bytes();
-            entry.outcome().ended(entry.record() == null ? new Reply.Done() : outcomes.next());
+            entry.outcome().complete(entry.record() == null ? new Reply.Done() : outcomes.next());
         }
-        waited.forEach(Runnable::run);
         if (stored.getFirst().record() instanceof LogRecord.Fence) {
             close("its log has ended");
         }

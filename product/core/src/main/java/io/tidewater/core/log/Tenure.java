@@ -109,19 +109,14 @@ public final class Tenure {
                 .thenCompose(outcome -> outcome);
     }
 
-    /** Calls another shard, through any changes of its owner. Cancelling the future abandons the call. */
+    /** Calls another shard, through any changes of its owner. */
     public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
         if (log.isClosed()) {
             return CompletableFuture.failedFuture(log.moved());
         }
         CompletableFuture<R> reply = caller.call(call);
         calls.add(reply);
-        CompletableFuture<R> outcome = resume(reply);
-        outcome.whenComplete((_, _) -> {
-            calls.remove(reply);
-            reply.cancel(false);
-        });
-        return outcome;
+        return resume(reply).whenComplete((_, _) -> calls.remove(reply));
     }
 
     public Due dueNow(TableName table) {

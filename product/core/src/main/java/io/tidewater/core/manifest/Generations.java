@@ -22,7 +22,6 @@ public final class Generations {
         final List<LoggedRows> logged = new ArrayList<>();
         long rows;
         long bytes;
-        boolean cut;
 
         Unmerged(long openedAtMillis) {
             this.openedAtMillis = openedAtMillis;
@@ -34,9 +33,6 @@ public final class Generations {
 
     /** The generations after the merged ones. The open one is here only once it has rows. */
     private final List<Unmerged> unmerged = new ArrayList<>();
-
-    /** The open one, if it has been found. Each append needs it, and finding it reads four other objects. */
-    private @Nullable Unmerged knownOpen;
 
     private long retiredThrough;
     private long open;
@@ -52,7 +48,6 @@ public final class Generations {
             var restored = new Unmerged(generation.openedAtMillis());
             restored.rows = generation.rows();
             restored.bytes = generation.bytes();
-            restored.cut = generation.cut();
             restored.logged.addAll(generation.logged());
             generation.packed().forEach(range -> restored.packed.add(holdings.use(range)));
             unmerged.add(restored);
@@ -95,7 +90,7 @@ public final class Generations {
     }
 
     public long openBytes() {
-        Unmerged generation = findOpen();
+        Unmerged generation = find(open);
         return generation == null ? 0 : generation.bytes;
     }
 
@@ -133,8 +128,7 @@ public final class Generations {
                     generation.bytes,
                     generation.openedAtMillis,
                     List.copyOf(generation.packed),
-                    List.copyOf(generation.logged),
-                    generation.cut));
+                    List.copyOf(generation.logged)));
         }
         return copies;
     }
@@ -152,7 +146,7 @@ public final class Generations {
     }
 
     private Unmerged grow(int rows, int moreBytes, long atMillis) {
-        Unmerged generation = findOpen();
+        Unmerged generation = find(open);
         if (generation == null) {
             generation = new Unmerged(atMillis);
             unmerged.add(generation);
@@ -164,17 +158,8 @@ public final class Generations {
 
     /** An empty generation stays open, so that seals that come together share one. */
     void seal() {
-        if (findOpen() != null) {
+        if (find(open) != null) {
             open++;
-            knownOpen = null;
-        }
-    }
-
-    /** Rule R13: rows that are merged already are apart from all later ones, and the others must stay so. */
-    void cut() {
-        seal();
-        if (!unmerged.isEmpty()) {
-            unmerged.getLast().cut = true;
         }
     }
 
@@ -214,11 +199,6 @@ public final class Generations {
         }
         generation.packed.add(place, holdings.use(range));
         long before = sizeOf(generation.logged);
-        for (LoggedRows batch : generation.logged) {
-            if (batch.position() <= pack.through()) {
-                holdings.free(batch.batch());
-            }
-        }
         generation.logged.removeIf(batch -> batch.position() <= pack.through());
         account(0, sizeOf(generation.logged) - before);
     }
@@ -244,18 +224,9 @@ public final class Generations {
     private void release(List<Unmerged> generations) {
         for (Unmerged generation : generations) {
             generation.packed.forEach(holdings::release);
-            generation.logged.forEach(batch -> holdings.free(batch.batch()));
             account(-generation.bytes, -sizeOf(generation.logged));
         }
         generations.clear();
-        knownOpen = null;
-    }
-
-    private @Nullable Unmerged findOpen() {
-        if (knownOpen == null) {
-            knownOpen = find(open);
-        }
-        return knownOpen;
     }
 
     private @Nullable Unmerged find(long number) {

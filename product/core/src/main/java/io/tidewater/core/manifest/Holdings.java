@@ -42,11 +42,6 @@ public final class Holdings {
         return loggedBytes;
     }
 
-    /** The memory that the logged rows keep from being collected. */
-    public long memoryBytes() {
-        return loggedBytes + slabs.deadBytes();
-    }
-
     /** The packs in use, in the order in which they were written. */
     public List<Pack> packs() {
         return packs.values().stream().map(use -> use.pack).toList();
@@ -100,11 +95,7 @@ public final class Holdings {
     }
 
     ByteBuffer keep(byte[] batch) {
-        return slabs.keep(batch, memoryBytes());
-    }
-
-    void free(ByteBuffer batch) {
-        slabs.free(batch);
+        return slabs.keep(batch, loggedBytes);
     }
 
     private Use useOf(String key) {

@@ -19,7 +19,6 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.function.IntFunction;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -110,11 +109,6 @@ public final class Manifest {
 
     /** Applies the next object, and gives each record's outcome. */
     public List<Reply> apply(LogObject object) {
-        return apply(object, _ -> null);
-    }
-
-    /** The same, with fewer look-ups: {@code found} may give what {@link #find} once gave for the record at an index. */
-    public List<Reply> apply(LogObject object, IntFunction<@Nullable Tablet> found) {
         if (!isContinuedBy(object)) {
             throw new IllegalStateException("shard " + shard + " at position " + position + ", epoch " + epoch
                     + " cannot apply position " + object.position() + ", epoch " + object.epoch());
@@ -125,15 +119,15 @@ public final class Manifest {
 
         var outcomes = new ArrayList<Reply>(object.records().size());
         for (LogRecord record : object.records()) {
-            outcomes.add(applyOne(record, found.apply(outcomes.size())));
+            outcomes.add(apply(record));
         }
         return outcomes;
     }
 
-    private Reply applyOne(LogRecord record, @Nullable Tablet found) {
+    private Reply apply(LogRecord record) {
         switch (record) {
             case LogRecord.OfTablet ofTablet -> {
-                Tablet tablet = found != null && !found.isDropped() ? found : find(ofTablet.tablet());
+                Tablet tablet = find(ofTablet.tablet());
                 if (tablet == null) {
                     return noSuchTable(ofTablet.tablet());
                 }
@@ -160,8 +154,23 @@ public final class Manifest {
 
     private Reply apply(LogRecord.OfTablet record, Tablet tablet) {
         switch (record) {
-            case LogRecord.Batch batch -> {
-                return append(batch, tablet);
+            case LogRecord.Append append -> {
+                return append(
+                        append,
+                        tablet,
+                        () -> tablet.generations()
+                                .add(
+                                        new Generation.LoggedRows(
+                                                position, append.schemaId(), holdings.keep(append.batch())),
+                                        append.rows(),
+                                        writtenAtMillis));
+            }
+            case LogRecord.Uploaded uploaded -> {
+                return append(uploaded.append(), tablet, () -> {
+                    ledger.commit(uploaded.upload());
+                    holdings.add(new Holdings.Pack(uploaded.key(), uploaded.sizeBytes()));
+                    tablet.generations().add(uploaded, writtenAtMillis);
+                });
             }
             case LogRecord.Open open -> {
                 int proper =
@@ -178,13 +187,12 @@ public final class Manifest {
             }
             case LogRecord.Seal _ -> {
                 tablet.generations().seal();
-                return sealed(tablet);
+                return new Reply.Sealed(
+                        tablet.definition().id(),
+                        tablet.definition().tablets(),
+                        tablet.generations().sealedThrough(),
+                        null);
             }
-            case LogRecord.Cut _ -> {
-                tablet.generations().cut();
-                return sealed(tablet);
-            }
-            case LogRecord.Retain retain -> tablet.retain(retain.keeping());
             case LogRecord.Merged merged -> {
                 if (!tablet.generations().merge(merged.merge())) {
                     return outOfTurn("a merge", tablet);
@@ -200,18 +208,12 @@ public final class Manifest {
             }
             case LogRecord.Retired retired -> tablet.generations().retire(retired.through());
             case LogRecord.Installed installed -> tablet.markInstalled(installed.schemas());
-            case LogRecord.AutoColumns auto -> tablet.setAutoColumns(auto);
             case LogRecord.Drop _ -> tablet.drop();
         }
         return DONE;
     }
 
-    private Reply append(LogRecord.Batch batch, Tablet tablet) {
-        LogRecord.Append append = batch.append();
-        Reply.Failure outdated = tablet.refusalOf(append);
-        if (outdated != null) {
-            return outdated;
-        }
+    private Reply append(LogRecord.Append append, Tablet tablet, Runnable addRows) {
         switch (tablet.streams().append(append, rationBytes())) {
             case Streams.Refused refused -> {
                 return refused.failure();
@@ -219,27 +221,11 @@ public final class Manifest {
             case Streams.Duplicate _ -> {}
             case Streams.Fresh _ -> {
                 if (append.rows() > 0) {
-                    tablet.writtenAt(writtenAtMillis);
-                    addRows(batch, tablet.generations());
+                    addRows.run();
                 }
             }
         }
         return new Reply.Appended(append.offset() + append.rows());
-    }
-
-    private void addRows(LogRecord.Batch batch, Generations generations) {
-        switch (batch) {
-            case LogRecord.Append append ->
-                generations.add(
-                        new Generation.LoggedRows(position, append.schemaId(), holdings.keep(append.batch())),
-                        append.rows(),
-                        writtenAtMillis);
-            case LogRecord.Uploaded uploaded -> {
-                ledger.commit(uploaded.upload());
-                holdings.add(new Holdings.Pack(uploaded.key(), uploaded.sizeBytes()));
-                generations.add(uploaded, writtenAtMillis);
-            }
-        }
     }
 
     private Reply create(LogRecord.Create create) {
@@ -351,14 +337,6 @@ public final class Manifest {
         tablet.shareSchemas(schemas);
         streamBytes += tablet.streams().sizeBytes();
         tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);
-    }
-
-    private static Reply sealed(Tablet tablet) {
-        return new Reply.Sealed(
-                tablet.definition().id(),
-                tablet.definition().tablets(),
-                tablet.generations().sealedThrough(),
-                null);
     }
 
     private static Reply outOfTurn(String what, Tablet tablet) {

@@ -13,7 +13,7 @@ import java.util.TreeSet;
  * manifest that is no record, and is made with every node stopped.
  */
 public final class Mending {
-    /** Positions, epochs, tokens and sequence numbers leap by this, so that none that was lost is given out again. */
+    /** Positions, epochs and tokens leap by this, so that none that the lost part gave out is given out again. */
     private static final long LEAP = 1_000_000;
 
     private final List<Manifest> manifests;
@@ -50,7 +50,6 @@ public final class Mending {
     public static void leap(Manifest manifest, long reached) {
         manifest.leap(Math.max(reached, manifest.position()) + LEAP, manifest.epoch() + LEAP);
         manifest.tablets().forEach(tablet -> tablet.streams().skipTokens(LEAP));
-        manifest.tablets().stream().filter(Tablet::isHome).forEach(home -> home.skipSequences(LEAP));
     }
 
     /**

@@ -5,7 +5,6 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.record.Keeping;
 import java.util.List;
 import java.util.Map;
 import org.jspecify.annotations.Nullable;
@@ -23,18 +22,14 @@ record SavedTablet(
         List<Integer> schemas,
         List<String> partitionBy,
         @Nullable Integer folderSalt,
-        boolean autoColumns,
-        int autoColumnsVersion,
         @Nullable Home home,
-        @Nullable Keeping keeping,
         List<Streams.Entry> streams,
         List<FormerWriters.FormerWriter> formerWriters,
         long lastToken,
         long retiredThrough,
         List<Merge> merges,
         List<Generation> generations,
-        long openGeneration,
-        long lastWriteMillis) {
+        long openGeneration) {
     static SavedTablet of(Tablet tablet, Map<Schema, Integer> schemaIndexes) {
         TableDefinition table = tablet.definition();
         Generations rows = tablet.generations();
@@ -49,18 +44,14 @@ record SavedTablet(
                 schemas,
                 table.partitionBy(),
                 table.folderSalt(),
-                table.autoColumns(),
-                table.autoColumnsVersion(),
                 tablet.isHome() ? tablet.home() : null,
-                tablet.keeping().version() == 0 ? null : tablet.keeping(),
                 tablet.streams().entries(),
                 tablet.streams().formerWriters(),
                 tablet.streams().lastToken(),
                 rows.retiredThrough(),
                 List.copyOf(rows.merges()),
                 rows.unmerged(),
-                rows.open(),
-                tablet.lastWriteMillis());
+                rows.open());
     }
 
     SavedTablet withoutRows() {
@@ -72,37 +63,24 @@ record SavedTablet(
                 schemas,
                 partitionBy,
                 folderSalt,
-                autoColumns,
-                autoColumnsVersion,
                 home,
-                keeping,
                 streams,
                 formerWriters,
                 lastToken,
                 retiredThrough,
                 merges,
                 generations.stream().map(Generation::withoutRows).toList(),
-                openGeneration,
-                lastWriteMillis);
+                openGeneration);
     }
 
     Tablet restore(List<Schema> allSchemas, Holdings holdings) {
         var definition = new TableDefinition(
-                table,
-                tableId,
-                tablets,
-                schemas.stream().map(allSchemas::get).toList(),
-                partitionBy,
-                folderSalt,
-                autoColumns,
-                autoColumnsVersion);
+                table, tableId, tablets, schemas.stream().map(allSchemas::get).toList(), partitionBy, folderSalt);
         return new Tablet(
-                        definition,
-                        index,
-                        new Streams(streams, formerWriters, lastToken),
-                        new Generations(holdings, retiredThrough, merges, generations, openGeneration),
-                        home)
-                .writtenAt(lastWriteMillis)
-                .restoring(keeping);
+                definition,
+                index,
+                new Streams(streams, formerWriters, lastToken),
+                new Generations(holdings, retiredThrough, merges, generations, openGeneration),
+                home);
     }
 }

@@ -59,12 +59,9 @@ public record Snapshot(
         return split && claim != null;
     }
 
-    /**
-     * A child's first state. Positions and epochs carry on, and the lower child takes over what is left to delete. Both
-     * take the ledger, since each must look for orphans in its own tables' folders.
-     */
+    /** A child's first state. Positions and epochs carry on, and the lower child takes over what is left to delete. Both take the ledger, since each must look for orphans in its own tables' folders. */
     public Snapshot childState(ShardId child) {
-        boolean lower = child.start() == shard.start();
+        boolean heir = child.start() == shard.start();
         List<SavedTablet> own = tablets.stream()
                 .filter(tablet -> child.contains(HashSpace.positionOf(tablet.table(), tablet.index())))
                 .toList();
@@ -79,10 +76,10 @@ public record Snapshot(
                 ration,
                 List.of(),
                 tombstones,
-                lower ? estates : List.of(),
+                heir ? estates : List.of(),
                 uploads,
-                lower ? garbagePacks : List.of(),
-                lower ? garbageFiles : List.of(),
+                heir ? garbagePacks : List.of(),
+                heir ? garbageFiles : List.of(),
                 packs,
                 schemas,
                 own);

@@ -27,52 +27,13 @@ public final class Streams {
             long epoch,
             long nextOffset,
             Place savedAt,
-            @Nullable String cursor) {}
-
-    /** An entry that changes in place, so that an append touches this object and no other. */
-    private static final class Live {
-        final String name;
-        final String writer;
-        final long token;
-        final long epoch;
-        long nextOffset;
-        long savedOffset;
-        long savedSequence;
-        long cursorBytes;
-
-        @Nullable
-        String cursor;
-
-        Live(Entry saved) {
-            name = saved.name();
-            writer = saved.writer();
-            token = saved.token();
-            epoch = saved.epoch();
-            nextOffset = saved.nextOffset();
-            save(saved.cursor(), saved.savedAt());
-        }
-
-        void save(@Nullable String next, Place at) {
-            cursor = next;
-            cursorBytes = sizeOf(next);
-            savedOffset = at.offset();
-            savedSequence = at.sequence();
-        }
-
-        Place savedAt() {
-            return new Place(savedOffset, savedSequence);
-        }
-
-        Entry entry() {
-            return new Entry(name, writer, token, epoch, nextOffset, savedAt(), cursor);
-        }
-
+            @Nullable String cursor) {
         StreamState state() {
             return new StreamState(name, token, nextOffset, cursor, epoch);
         }
 
         long sizeBytes() {
-            return ENTRY_BYTES + name.length() + writer.length() + cursorBytes;
+            return ENTRY_BYTES + name.length() + writer.length() + sizeOf(cursor);
         }
     }
 
@@ -98,26 +59,20 @@ public final class Streams {
 
     record Refused(Reply.Failure failure) implements Verdict {}
 
-    private final TreeMap<String, Live> entries = new TreeMap<>();
+    private final TreeMap<String, Entry> entries = new TreeMap<>();
     private final FormerWriters formerWriters;
     private long lastToken;
     private long entryBytes;
-    private long formerBytes;
-
-    // Most tablets have one writer, whose appends all carry the same string, so it need not even be read.
-    private @Nullable String lastName;
-    private @Nullable Live last;
 
     Streams(List<Entry> saved, List<FormerWriters.FormerWriter> formerWriters, long lastToken) {
         saved.forEach(this::put);
         this.formerWriters = new FormerWriters(formerWriters);
-        this.formerBytes = this.formerWriters.sizeBytes();
         this.lastToken = lastToken;
     }
 
     /** About how much memory they take. */
     long sizeBytes() {
-        return entryBytes + formerBytes;
+        return entryBytes + formerWriters.sizeBytes();
     }
 
     List<FormerWriters.FormerWriter> formerWriters() {
@@ -125,11 +80,11 @@ public final class Streams {
     }
 
     public List<StreamState> states() {
-        return entries.values().stream().map(Live::state).toList();
+        return entries.values().stream().map(Entry::state).toList();
     }
 
     List<Entry> entries() {
-        return entries.values().stream().map(Live::entry).toList();
+        return List.copyOf(entries.values());
     }
 
     void skipTokens(long count) {
@@ -142,8 +97,8 @@ public final class Streams {
 
     /** The streams may not grow past {@code ration} bytes. */
     Reply open(LogRecord.Open open, long atMillis, long ration) {
-        Live old = entries.get(open.stream());
-        if (old != null && old.writer.equals(open.writer())) {
+        Entry old = entries.get(open.stream());
+        if (old != null && old.writer().equals(open.writer())) {
             return new Reply.Opened(old.state());
         }
         if (open.once() && formerWriters.include(open.stream(), open.writer())) {
@@ -153,12 +108,12 @@ public final class Streams {
                     open.stream(),
                     "was opened by this writer, and has been opened again or deleted since");
         }
-        if (old != null && open.epoch() < old.epoch) {
+        if (old != null && open.epoch() < old.epoch()) {
             return refuse(
                     ErrorCode.STREAM_FENCED,
                     open,
                     open.stream(),
-                    "was opened with writer epoch " + old.epoch + ", so epoch " + open.epoch() + " may not have it");
+                    "was opened with writer epoch " + old.epoch() + ", so epoch " + open.epoch() + " may not have it");
         }
         if (old == null && entries.size() >= Limits.MAX_STREAMS_PER_TABLET) {
             return refuse(
@@ -171,9 +126,9 @@ public final class Streams {
             return noRoom(open, open.stream());
         }
         if (old != null) {
-            remember(old, atMillis);
+            formerWriters.add(old.name(), old.writer(), atMillis, entries.size());
         }
-        long nextOffset = old == null ? 0 : old.nextOffset;
+        long nextOffset = old == null ? 0 : old.nextOffset();
         var entry = new Entry(
                 open.stream(),
                 open.writer(),
@@ -181,13 +136,14 @@ public final class Streams {
                 open.epoch(),
                 nextOffset,
                 new Place(nextOffset, 0),
-                old == null ? null : old.cursor);
-        return new Reply.Opened(put(entry).state());
+                old == null ? null : old.cursor());
+        put(entry);
+        return new Reply.Opened(entry.state());
     }
 
     Reply delete(LogRecord.Delete delete, long atMillis) {
-        Live entry = entries.get(delete.stream());
-        if (entry != null && entry.token != delete.token()) {
+        Entry entry = entries.get(delete.stream());
+        if (entry != null && entry.token() != delete.token()) {
             return refuse(
                     ErrorCode.STREAM_FENCED,
                     delete,
@@ -195,68 +151,53 @@ public final class Streams {
                     "has been opened again since, so it was not deleted");
         }
         if (entry != null) {
-            entries.remove(entry.name);
+            entries.remove(entry.name());
             entryBytes -= entry.sizeBytes();
-            lastName = null;
-            remember(entry, atMillis);
+            formerWriters.add(entry.name(), entry.writer(), atMillis, entries.size());
         }
         return new Reply.Done();
     }
 
     /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
     Verdict append(LogRecord.Append append, long ration) {
-        Live entry = find(append.stream());
+        Entry entry = entries.get(append.stream());
         if (entry == null) {
             return new Refused(
                     refuse(ErrorCode.NO_SUCH_STREAM, append, append.stream(), "was deleted or never opened"));
         }
-        if (entry.token != append.token()) {
+        if (entry.token() != append.token()) {
             return new Refused(
                     refuse(ErrorCode.STREAM_FENCED, append, append.stream(), "has been opened by another writer"));
         }
         long end = append.offset() + append.rows();
-        if (append.offset() > entry.nextOffset) {
+        if (append.offset() > entry.nextOffset()) {
             return misplaced(ErrorCode.OFFSET_GAP, append, entry);
         }
-        if (append.rows() > 0 && append.offset() < entry.nextOffset) {
-            return end <= entry.nextOffset ? new Duplicate() : misplaced(ErrorCode.OFFSET_OVERLAP, append, entry);
+        if (append.rows() > 0 && append.offset() < entry.nextOffset()) {
+            return end <= entry.nextOffset() ? new Duplicate() : misplaced(ErrorCode.OFFSET_OVERLAP, append, entry);
         }
         var place = new Place(end, append.rows() == 0 ? append.sequence() : 0);
         if (append.rows() == 0 && place.isBefore(entry.savedAt())) {
             return new Duplicate();
         }
-        if (append.cursor() != null) {
-            long growth = sizeOf(append.cursor()) - entry.cursorBytes;
-            if (growth > 0 && sizeBytes() >= ration) {
-                return new Refused(noRoom(append, entry.name));
-            }
-            entry.save(append.cursor(), place);
-            entryBytes += growth;
+        boolean saves = append.cursor() != null;
+        if (sizeOf(append.cursor()) > sizeOf(entry.cursor()) && sizeBytes() >= ration) {
+            return new Refused(noRoom(append, entry.name()));
         }
-        entry.nextOffset = Math.max(end, entry.nextOffset);
+        put(new Entry(
+                entry.name(),
+                entry.writer(),
+                entry.token(),
+                entry.epoch(),
+                Math.max(end, entry.nextOffset()),
+                saves ? place : entry.savedAt(),
+                saves ? append.cursor() : entry.cursor()));
         return new Fresh();
     }
 
-    @SuppressWarnings("ReferenceEquality")
-    private @Nullable Live find(String name) {
-        if (name != lastName) {
-            lastName = name;
-            last = entries.get(name);
-        }
-        return last;
-    }
-
-    private Live put(Entry saved) {
-        var entry = new Live(saved);
-        Live old = entries.put(entry.name, entry);
+    private void put(Entry entry) {
+        Entry old = entries.put(entry.name(), entry);
         entryBytes += entry.sizeBytes() - (old == null ? 0 : old.sizeBytes());
-        lastName = null;
-        return entry;
-    }
-
-    private void remember(Live ended, long atMillis) {
-        formerWriters.add(ended.name, ended.writer, atMillis, entries.size());
-        formerBytes = formerWriters.sizeBytes();
     }
 
     /** A short cursor is part of what every stream is charged. */
@@ -273,12 +214,12 @@ public final class Streams {
                         + sizeBytes() + " bytes. Delete the streams that are finished");
     }
 
-    private static Refused misplaced(ErrorCode code, LogRecord.Append append, Live entry) {
+    private static Refused misplaced(ErrorCode code, LogRecord.Append append, Entry entry) {
         return new Refused(refuse(
                 code,
                 append,
-                entry.name,
-                "continues at offset " + entry.nextOffset + ", but the batch has " + append.rows()
+                entry.name(),
+                "continues at offset " + entry.nextOffset() + ", but the batch has " + append.rows()
                         + " rows from offset " + append.offset()));
     }
 

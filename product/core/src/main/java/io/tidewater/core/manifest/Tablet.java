@@ -1,19 +1,12 @@
 package io.tidewater.core.manifest;
 
-import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Reply;
-import io.tidewater.core.record.Keeping;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /** One table's part of one shard. Tablets compare by identity, so a table made again under its name is another. */
@@ -23,12 +16,7 @@ public final class Tablet {
     private final Generations generations;
     private TableDefinition definition;
     private @Nullable Home home;
-    private Keeping keeping = Keeping.NEVER_SET;
     private boolean removed;
-    private long lastWriteMillis;
-
-    /** What {@link #refusalOf} has found, by schema id. Absent while there is one schema, so most appends read no more. */
-    private @Nullable Map<Integer, Optional<String>> replacedNames;
 
     Tablet(TableDefinition definition, int index, Streams streams, Generations generations, @Nullable Home home) {
         this.ref = new TabletRef(definition.name(), definition.id(), index);
@@ -36,7 +24,6 @@ public final class Tablet {
         this.streams = streams;
         this.generations = generations;
         this.home = home;
-        this.replacedNames = definition.schemaId() > 0 ? new HashMap<>() : null;
     }
 
     static Tablet empty(TableDefinition definition, int index, Holdings holdings, @Nullable Home home) {
@@ -76,23 +63,6 @@ public final class Tablet {
         return Objects.requireNonNull(home, "not the home tablet");
     }
 
-    /** The table's own retention, at its home. */
-    public Keeping keeping() {
-        return keeping;
-    }
-
-    /** Valid only for the version after the current one. */
-    void retain(Keeping next) {
-        if (next.version() == keeping.version() + 1) {
-            keeping = next;
-        }
-    }
-
-    Tablet restoring(@Nullable Keeping saved) {
-        keeping = Objects.requireNonNullElse(saved, Keeping.NEVER_SET);
-        return this;
-    }
-
     public boolean isDropped() {
         return removed || (home != null && home.dropped());
     }
@@ -107,49 +77,6 @@ public final class Tablet {
 
     void addSchema(Schema next) {
         definition = definition.withSchema(next);
-        replacedNames = new HashMap<>();
-    }
-
-    void setAutoColumns(LogRecord.AutoColumns setting) {
-        if (setting.fromVersion() == definition.autoColumnsVersion()) {
-            definition = definition.withAutoColumns(setting.on());
-        }
-    }
-
-    /**
-     * Why the batch cannot be taken, if it has new rows and one of their columns was dropped and the name has been given to
-     * another. Their writer would believe that it fills that one.
-     */
-    Reply.@Nullable Failure refusalOf(LogRecord.Append append) {
-        if (replacedNames == null || append.rows() == 0) {
-            return null;
-        }
-
-        Optional<String> name = replacedNames.computeIfAbsent(
-                append.schemaId(), old -> definition.history().replacedName(old));
-        boolean refused = name.isPresent()
-                && streams.states().stream()
-                        .anyMatch(stream -> stream.name().equals(append.stream())
-                                && stream.token() == append.token()
-                                && stream.nextOffset() == append.offset());
-        return refused ? outdated(ref.table(), name.get()) : null;
-    }
-
-    /** When the newest row was logged, or 0 if none is known to have been. */
-    public long lastWriteMillis() {
-        return lastWriteMillis;
-    }
-
-    Tablet writtenAt(long millis) {
-        lastWriteMillis = millis;
-        return this;
-    }
-
-    public static Reply.Failure outdated(TableName table, String name) {
-        return Reply.Failure.of(
-                ErrorCode.SCHEMA_CONFLICT,
-                "\"" + name + "\" now names another column of " + table
-                        + " than when this stream was opened, so the batch was not taken: open the stream again");
     }
 
     /** Swaps the schemas for the shard's own copies. */
@@ -169,12 +96,6 @@ public final class Tablet {
         var published = new ArrayList<>(old.published());
         published.set(tablet, Math.max(through, published.get(tablet)));
         home = new Home(old.base(), List.copyOf(published), old.installedSchemas(), old.dropped());
-    }
-
-    /** See {@link Mending}. */
-    void skipSequences(long count) {
-        Home old = home();
-        home = new Home(old.base().skipping(count), old.published(), old.installedSchemas(), old.dropped());
     }
 
     void drop() {

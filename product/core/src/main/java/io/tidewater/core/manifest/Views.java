@@ -1,6 +1,5 @@
 package io.tidewater.core.manifest;
 
-import io.tidewater.api.checkpoint.Position;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
@@ -32,8 +31,7 @@ public final class Views {
                 store.locationOf(base.metadataKey()),
                 base.snapshotId(),
                 manifest.writtenAtMillis() + retention.toMillis(),
-                home.home().published(),
-                Position.of(home.definition().id(), base));
+                home.home().published());
     }
 
     public Reply.Table table(Tablet home) {
@@ -60,7 +58,6 @@ public final class Views {
                 List.copyOf(rows.merges()),
                 generations,
                 rows.open(),
-                tablet.lastWriteMillis(),
                 tablet.isHome() ? table(tablet) : null,
                 progress);
     }

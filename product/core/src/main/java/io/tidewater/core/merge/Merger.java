@@ -57,7 +57,7 @@ public final class Merger {
      * and its merge will follow the seal in the log, so the pass need not wait for that write.
      */
     public void triggerAheadOfSeal(Tablet tablet) {
-        publisher.checkpointBegins(tablet, latestStart(tablet));
+        publisher.checkpointBegins(tablet);
         if (tablet.generations().openBytes() > 0) {
             queue(tablet, tablet.generations().open(), Duration.ZERO);
         }
@@ -89,7 +89,7 @@ public final class Merger {
         String slowedBy = tenure.env().store().isThrottling() ? "the store is throttling this node's requests" : null;
         return work == null
                 ? new Progress(Progress.State.COMMITTING, 0, slowedBy, null)
-                : new Progress(work.stage.shown(), pool.placeOf(work), slowedBy, null);
+                : new Progress(work.state, pool.placeOf(work), slowedBy, null);
     }
 
     /** Whether all that is sealed is merged, and waits only because nobody has asked for it. */
@@ -141,8 +141,9 @@ public final class Merger {
     /** A tablet's place in the pool, from when it is queued until it has no sealed generation left. */
     private final class Work implements WorkerPool.Job {
         final Tablet tablet;
-        Stage stage = new Stage.Between();
+        Progress.State state = Progress.State.QUEUED;
         long triggeredThrough;
+        boolean basePrefetched;
         int failures;
 
         @Nullable
@@ -153,6 +154,8 @@ public final class Merger {
 
         /** Of the last trigger, which the pass under way may have begun too early to serve. */
         Due latestDue;
+
+        WorkerPool.@Nullable Worker worker;
 
         Work(Tablet tablet, Due due) {
             this.tablet = tablet;
@@ -170,32 +173,21 @@ public final class Merger {
             triggeredThrough = through;
             latestDue = latestStart(tablet);
             due = latestDue.isBefore(due) ? latestDue : due;
-            switch (stage) {
-                case Stage.Queued _
-                when promoted -> {
-                    prefetch();
-                    pool.enqueue(this, due);
-                }
-                case Stage.Encoding(var worker) -> worker.hasten(due);
-                case Stage.Committing(var worker) -> worker.hasten(due);
-                case Stage.Between _, Stage.Queued _, Stage.Ended _ -> {}
+            if (promoted && state == Progress.State.QUEUED) {
+                prefetch();
+                pool.enqueue(this, due);
+            } else if (worker != null) {
+                worker.hasten(due);
             }
-        }
-
-        /** Goes on to a stage that leads to a pass, unless none is wanted any more, and says whether it did. */
-        private boolean goOnTo(Stage next) {
-            boolean wanted = isPassable(tablet, triggeredThrough);
-            stage = stage.then(wanted ? next : new Stage.Ended());
-            if (!wanted) {
-                works.remove(tablet);
-            }
-            return wanted;
         }
 
         void enqueue() {
-            if (!goOnTo(new Stage.Queued())) {
+            if (!isPassable(tablet, triggeredThrough)) {
+                works.remove(tablet);
                 return;
             }
+            state = Progress.State.QUEUED;
+            basePrefetched = false;
             if (isTriggered()) {
                 prefetch();
             }
@@ -207,18 +199,19 @@ public final class Merger {
         public long bytes() {
             Generations rows = tablet.generations();
             return Math.min(
-                    Pass.mostBytes(tenure.settings()),
+                    tenure.settings().passBytes(),
                     rows.unmergedBytes() - (triggeredThrough == rows.open() ? 0 : rows.openBytes()));
         }
 
         @Override
         public CompletableFuture<?> run(WorkerPool.Worker worker) {
-            if (!goOnTo(new Stage.Encoding(worker))) {
+            if (!isPassable(tablet, triggeredThrough)) {
+                works.remove(tablet);
                 return Futures.done();
             }
-            if (!isTriggered()) {
-                prefetchBase();
-            }
+            state = Progress.State.RUNNING;
+            this.worker = worker;
+            prefetchBase();
             return new Pass(
                             tenure,
                             reader,
@@ -226,7 +219,7 @@ public final class Merger {
                             tablet,
                             Math.max(triggeredThrough, tablet.generations().sealedThrough()))
                     .run(worker, () -> {
-                        stage = stage.then(new Stage.Committing(worker));
+                        state = Progress.State.COMMITTING;
                         worker.encoded();
                     })
                     .whenComplete((_, failure) -> ended(failure));
@@ -238,13 +231,14 @@ public final class Merger {
         }
 
         private void prefetchBase() {
-            if (tablet.isHome()) {
+            if (tablet.isHome() && !basePrefetched) {
+                basePrefetched = true;
                 tenure.env().lake().prefetch(tablet.home().base());
             }
         }
 
         private void ended(@Nullable Throwable failure) {
-            stage = stage.then(new Stage.Between());
+            worker = null;
             due = failure == null && isTriggered()
                     ? latestDue
                     : tenure.dueNow(tablet.ref().table()).plus(slackOf(tablet));
@@ -255,6 +249,7 @@ public final class Merger {
                 enqueue();
                 return;
             }
+            state = Progress.State.FAILING;
             cause = tenure.report("a pass over " + tablet, failure);
             tenure.counters().increment(Counters.Count.PASSES_FAILED);
             // The cause may be that a successor has deleted what this node still believes in (rule R6).

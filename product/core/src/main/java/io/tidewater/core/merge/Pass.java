@@ -6,14 +6,10 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
-import io.tidewater.core.Settings;
-import io.tidewater.core.layout.MergeTag;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.pack.ReadAhead;
 import io.tidewater.core.pack.UnmergedRows;
-import io.tidewater.core.port.Block;
-import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.Due;
@@ -31,7 +27,6 @@ import java.util.stream.IntStream;
  */
 final class Pass {
     private static final int PIECES_AT_ONCE = 4;
-    private static final long PIECE_BYTES = 32 << 20;
 
     /** Until the commit, a file's details are copied into a manifest and a log record, through buffers that double. */
     private static final int DETAIL_COPIES = 6;
@@ -63,34 +58,21 @@ final class Pass {
         long bytes = 0;
         for (Generation generation : tablet.generations().unmerged()) {
             bytes += generation.bytes();
-            if (generation.number() > through || (bytes > mostBytes(tenure.settings()) && !generations.isEmpty())) {
+            if (generation.number() > through || (bytes > tenure.settings().passBytes() && !generations.isEmpty())) {
                 break;
             }
             generations.add(generation);
-            if (generation.cut()) {
-                break;
-            }
         }
-        this.pieces = new ArrayDeque<>(
-                Piece.cut(generations, Math.min(PIECE_BYTES, tenure.settings().passBytes() / 2)));
+        this.pieces = new ArrayDeque<>(Piece.cut(generations, tenure.settings().passBytes() / 2));
         this.pieceCount = pieces.size();
     }
 
-    /**
-     * A tablet has one pass at a time, which mostly waits for uploads and its commit, so only large passes keep up with a
-     * backfill. A node that has little memory for rows keeps them to two pieces.
-     */
-    static long mostBytes(Settings settings) {
-        return Math.min(settings.passBytes(), Math.max(2 * PIECE_BYTES, settings.memoryBytes() / 8));
-    }
-
     CompletableFuture<Void> run(WorkerPool.Worker worker, Runnable encoded) {
-        var tag = new MergeTag(tablet.index(), generations.getLast().number());
         return tenure.uploads()
                 .withLot(
                         tablet.definition(),
                         lot -> CompletableFuture.allOf(IntStream.range(0, PIECES_AT_ONCE)
-                                        .mapToObj(_ -> nextPiece(tag.after(lot.keyPrefix()), worker)
+                                        .mapToObj(_ -> nextPiece(lot.keyPrefix(), worker)
                                                 .whenComplete((_, _) -> pieces.clear()))
                                         .toArray(CompletableFuture[]::new))
                                 .thenCompose(_ -> {
@@ -110,29 +92,13 @@ final class Pass {
         }
         TableDefinition table = tablet.definition();
         String prefix = piece.number() == 0 ? keyPrefix : keyPrefix + "p" + piece.number();
-        Lake lake = tenure.env().lake();
         CompletableFuture<Step> first = reader.fetch(piece.packed())
-                .thenCombineAsync(
-                        encodeLogged(table, piece, worker),
-                        (ranges, logged) -> {
-                            List<Block> blocks = UnmergedRows.blocksOf(ranges, List.of());
-                            logged.forEach(blocks::addAll);
-                            return Step.of(lake.join(table, blocks, prefix, pieceCount));
-                        },
+                .thenApplyAsync(
+                        ranges -> Step.of(tenure.env()
+                                .lake()
+                                .join(table, UnmergedRows.blocksOf(ranges, piece.logged()), prefix, pieceCount)),
                         worker);
         return store(first, Futures.done(), keyPrefix, worker);
-    }
-
-    /** Most of a busy table's pass is encoding the rows that are not packed yet, so each run of them is a slice of its own. */
-    private CompletableFuture<List<List<Block>>> encodeLogged(
-            TableDefinition table, Piece piece, WorkerPool.Worker worker) {
-        List<List<Block>> runs = Block.runs(UnmergedRows.blocksOf(List.of(), piece.logged()));
-        BlockCodec codec = tenure.env().lake().blocks();
-        return runs.size() < 2
-                ? CompletableFuture.completedFuture(runs)
-                : Futures.all(runs.stream()
-                        .map(run -> CompletableFuture.supplyAsync(() -> codec.encode(table, run), worker))
-                        .toList());
     }
 
     /**

@@ -26,10 +26,10 @@ public final class Patrol {
     private final Set<Tablet> sealing = new HashSet<>();
     private long oldestUnmergedAtMillis = Long.MAX_VALUE;
 
-    public Patrol(Tenure tenure, Merger merger, Maintainer maintainer) {
+    public Patrol(Tenure tenure, WorkerPool pool, Merger merger, Publisher publisher) {
         this.tenure = tenure;
         this.merger = merger;
-        this.maintainer = maintainer;
+        this.maintainer = new Maintainer(tenure, pool, publisher);
         tenure.repeat(
                 Collections.min(List.of(LONGEST_INTERVAL, tenure.settings().mergeAge())), this::walk);
     }

@@ -26,7 +26,6 @@ import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
@@ -37,9 +36,6 @@ import org.jspecify.annotations.Nullable;
 public final class Publisher {
     /** Past this a look-up gets the last version, as it would from a table whose commits are slow. */
     private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(3);
-
-    /** Other changes to the table wait behind a checkpoint that gathers its merges, for this long at most. */
-    private static final Duration GATHERING_PATIENCE = Duration.ofSeconds(1);
 
     /** Every snapshot of the shard describes each waiting file. Beside more than these, a version adds little to the bill. */
     private static final int MOST_WAITING_FILES = 32;
@@ -70,7 +66,7 @@ public final class Publisher {
     private final Waiters waiters;
     private final Map<Tablet, Line> lines = new LinkedHashMap<>();
 
-    /** When each table's last checkpoint was due. */
+    /** When each table's last checkpoint began. */
     private final Map<Tablet, Due> checkpoints = new WeakHashMap<>();
 
     /** The generation of each tablet through which a checkpoint or a compaction is waiting for merges. */
@@ -104,36 +100,6 @@ public final class Publisher {
         Scheduler.Timer expiry = tenure.env().loop().schedule(LOOK_UP_PATIENCE, () -> published.complete(null));
         publishMerged(home);
         return published.whenComplete((_, _) -> expiry.cancel());
-    }
-
-    /**
-     * Holds the next version until each tablet that a ticket waits for has a merge for it. Otherwise the last merge would
-     * wait for a version that the first had begun, and then for its own. A table that is busy is not held.
-     */
-    public void gather(Tablet home, CompletableFuture<List<Long>> ticket) {
-        if (lines.containsKey(home)) {
-            return;
-        }
-        inTurn(home, () -> {
-            var gathered = new CompletableFuture<Void>();
-            Scheduler.Timer expiry = tenure.env().loop().schedule(GATHERING_PATIENCE, () -> gathered.complete(null));
-            ticket.thenCompose(generations -> {
-                        CompletableFuture<Void> arrived = waiters.until(home, () -> hasMergesFor(home, generations));
-                        gathered.thenRun(() -> arrived.complete(null));
-                        return arrived;
-                    })
-                    .whenComplete((_, _) -> gathered.complete(null));
-            return gathered.thenRun(expiry::cancel);
-        });
-    }
-
-    /** Any merge will do, since a tablet offers its next only once the last is published. */
-    private boolean hasMergesFor(Tablet home, List<Long> generations) {
-        Line line = lines.get(home);
-        List<Merge> merges = line == null ? List.of() : unpublished(home, line);
-        return IntStream.range(0, generations.size())
-                .allMatch(tablet -> home.home().published().get(tablet) >= generations.get(tablet)
-                        || merges.stream().anyMatch(merge -> merge.tablet() == tablet));
     }
 
     /** Whether merges of this tablet are on their way to the base table, or should be. */
@@ -195,17 +161,17 @@ public final class Publisher {
     /** Sees to it that every committed merge that the home knows of gets published. */
     void publishMerged(Tablet home) {
         Line line = lineOf(home);
-        if (!line.appendDue) {
-            line.appendDue = true;
-            inTurn(home, () -> {
-                line.appendDue = false;
-                List<Merge> merges = unpublished(home, line);
-                CompletableFuture<Void> appended =
-                        merges.isEmpty() ? Futures.done() : commit(home, appending(home, merges, dueOf(home)));
-                return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure));
-            });
+        if (line.appendDue) {
+            return;
         }
-        waiters.changed(home);
+        line.appendDue = true;
+        inTurn(home, () -> {
+            line.appendDue = false;
+            List<Merge> merges = unpublished(home, line);
+            CompletableFuture<Void> appended =
+                    merges.isEmpty() ? Futures.done() : commit(home, appending(home, merges, dueOf(home)));
+            return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure));
+        });
     }
 
     /**
@@ -251,8 +217,8 @@ public final class Publisher {
                                         home.definition(), home.home().base(), prefix, now()))));
     }
 
-    void checkpointBegins(Tablet tablet, Due due) {
-        checkpoints.put(tablet, due);
+    void checkpointBegins(Tablet tablet) {
+        checkpoints.put(tablet, tenure.dueNow(tablet.ref().table()));
     }
 
     /** A version that follows a checkpoint's merges keeps that checkpoint's place, and does not queue behind a burst again. */

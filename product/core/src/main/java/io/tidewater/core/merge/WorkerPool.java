@@ -152,6 +152,11 @@ public final class WorkerPool {
         return slices.new Series(due);
     }
 
+    /** Whether a checkpoint's pass is queued. */
+    public boolean hasTriggered() {
+        return !triggered.isEmpty();
+    }
+
     /** Whether more checkpoints are queued or under way than there are workers. They then need every core. */
     public boolean isInBurst() {
         return triggered.size() + triggeredStarted > workers;

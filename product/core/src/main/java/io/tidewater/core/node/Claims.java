@@ -239,8 +239,7 @@ final class Claims {
         servedEpochs.put(id, manifest.epoch());
         node.counters().increment(Counters.Count.TAKEOVERS);
         var shard = new Shard(manifest, won.snapshotPosition(), node, this::gather);
-        // Or the shard would seem idle here, and draw others to this node.
-        shard.load().state(listener.lastLoadOf(id));
+        shard.load().inherit(listener.lastLoadOf(id));
         shard.log().onClose(() -> closed(id, shard));
         enter(id, new Serving(shard));
     }

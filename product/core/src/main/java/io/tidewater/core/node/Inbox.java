@@ -7,17 +7,12 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
- * Hands calls to the loop in the order of their arrival. Waking a thread costs as much as ten appends, which will wait
- * for their log object anyway. So appends linger, and a log fetches them just before it writes (journal/append-path.md).
- * Thread-safe.
+ * Hands calls to the loop in the order of their arrival. Waking a thread costs more than serving an append, which will
+ * wait for its log object anyway, so appends are handed over a few milliseconds' worth at a time. That saves
+ * a fifth of the request path (journal/one-connection.md). Thread-safe.
  */
 final class Inbox {
     private static final Duration LINGER = Duration.ofMillis(3);
-
-    /** While {@link #CROWD} calls come between two looks, the loop looks this seldom, and nobody has to wake it. */
-    private static final Duration CROWDED_LINGER = Duration.ofMillis(20);
-
-    private static final int CROWD = 32;
 
     /** Timers and stored log objects get their turn between the parts of a flood. */
     private static final int MOST_IN_A_TURN = 256;
@@ -26,7 +21,6 @@ final class Inbox {
     private final Queue<Runnable> tasks = new ConcurrentLinkedQueue<>();
     private final AtomicBoolean dueNow = new AtomicBoolean();
     private final AtomicBoolean dueSoon = new AtomicBoolean();
-    private long takenSinceLook;
 
     Inbox(Scheduler loop) {
         this.loop = loop;
@@ -39,41 +33,26 @@ final class Inbox {
 
     void runSoon(Runnable task) {
         tasks.add(task);
-        if (!dueSoon.get() && dueSoon.compareAndSet(false, true)) {
-            loop.schedule(LINGER, this::look);
+        if (dueSoon.compareAndSet(false, true)) {
+            loop.schedule(LINGER, () -> drain(dueSoon));
         }
     }
 
-    /** Runs what is waiting. On the loop. */
-    void drain() {
+    private void wake() {
+        if (dueNow.compareAndSet(false, true)) {
+            loop.execute(() -> drain(dueNow));
+        }
+    }
+
+    private void drain(AtomicBoolean due) {
+        due.set(false);
         for (int i = 0; i < MOST_IN_A_TURN; i++) {
             Runnable task = tasks.poll();
             if (task == null) {
                 return;
             }
-            takenSinceLook++;
             task.run();
         }
         wake();
-    }
-
-    private void look() {
-        drain();
-        if (takenSinceLook >= CROWD) {
-            loop.schedule(CROWDED_LINGER, this::look);
-        } else {
-            dueSoon.set(false);
-            drain();
-        }
-        takenSinceLook = 0;
-    }
-
-    private void wake() {
-        if (dueNow.compareAndSet(false, true)) {
-            loop.execute(() -> {
-                dueNow.set(false);
-                drain();
-            });
-        }
     }
 }

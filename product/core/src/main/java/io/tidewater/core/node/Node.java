@@ -3,8 +3,6 @@ package io.tidewater.core.node;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.frame.Frame;
-import io.tidewater.api.frame.FrameReader;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -28,12 +26,9 @@ import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.pack.ReadAhead;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.shard.Backlog;
-import io.tidewater.core.shard.Binding;
-import io.tidewater.core.shard.Delivery;
 import io.tidewater.core.shard.NodeResources;
 import io.tidewater.core.shard.Request;
 import io.tidewater.core.shard.RowChecker;
-import io.tidewater.core.shard.Sender;
 import io.tidewater.core.shard.SlowLane;
 import io.tidewater.core.shard.StateBudget;
 import java.util.List;
@@ -41,6 +36,7 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -59,7 +55,7 @@ public final class Node {
     private final RouteFeed routes = new RouteFeed();
     private final Relaying relaying;
     private final NodeResources resources;
-    private @Nullable Member member;
+    private @Nullable Steward steward;
     private boolean started;
 
     /** @param address the base URL at which clients and other nodes reach this one */
@@ -91,10 +87,9 @@ public final class Node {
                 pool,
                 reader,
                 new ReadAhead(reader, env.cache(), env.loop(), settings.memoryBytes() / 16),
-                inbox::drain,
                 checker,
                 new SlowLane(env.loop(), settings.memoryBytes() / 4),
-                new Backlog(settings, env.loop()),
+                new Backlog(settings),
                 new StateBudget(settings),
                 new Stalls(env.loop()));
     }
@@ -108,15 +103,15 @@ public final class Node {
                             var claim = new LogRecord.Claim(
                                     address, new UUID(random.nextLong(), random.nextLong()).toString());
 
-                            member = new Member(claim, resources, new ShardMap(cluster.roots()), membership, peers);
+                            steward = new Steward(claim, resources, new ShardMap(cluster.roots()), membership, peers);
                             return membership.join();
                         },
                         env.loop())
                 .thenAcceptAsync(
                         restarts -> {
                             started = true;
-                            member().start(restarts);
-                            routes.follow(this::handle, member().directory().routes());
+                            steward().start(restarts);
+                            routes.follow(this::handle, steward().directory().routes());
                         },
                         env.loop());
     }
@@ -127,41 +122,48 @@ public final class Node {
      * call's other fields against the stated limits.
      */
     public CompletableFuture<Reply> handle(Call<?> call) {
-        var reply = new CompletableFuture<Reply>();
-        Sender sender = Sender.of(reply);
-        if (call instanceof Call.Append append) {
-            var batch = new Frame.Append(0, 0, append.offset(), append.sequence(), append.cursor(), append.rows());
-            prepare(new Binding(append), batch, sender).run();
-        } else {
-            inbox.runNow(() -> guard(sender, () -> dispatch(call, reply)));
-        }
-        return reply;
+        return prepare(call).get();
     }
 
-    /** The same for an append, in two steps. The first checks its rows, and may run beside that of the batch before. */
-    public Runnable prepare(Binding stream, Frame.Append batch, Sender sender) {
-        Delivery append;
+    /** The same in two steps. The first checks an append's rows, and may run beside that of the batch before. */
+    public Supplier<CompletableFuture<Reply>> prepare(Call<?> call) {
+        var reply = new CompletableFuture<Reply>();
+        LogRecord.Append checked;
         try {
-            append = new Delivery(stream, batch, checker.checkIfKnown(stream, batch), sender);
+            checked = call instanceof Call.Append append ? checker.checkIfKnown(append) : null;
         } catch (RuntimeException e) {
-            return () -> refuse(sender, e);
+            refuse(reply, e);
+            return () -> reply;
         }
-        Runnable task = () -> guard(sender, () -> member().reception().accept(append));
-        return batch.rows().length > FrameReader.SMALL_BYTES ? () -> inbox.runNow(task) : () -> inbox.runSoon(task);
+        Runnable task = () -> {
+            try {
+                dispatch(call, checked, reply);
+            } catch (RuntimeException e) {
+                refuse(reply, e);
+            }
+        };
+        return () -> {
+            if (call instanceof Call.Append) {
+                inbox.runSoon(task);
+            } else {
+                inbox.runNow(task);
+            }
+            return reply;
+        };
     }
 
     /** Counts an append that the port has no room for. See {@link io.tidewater.core.connection.Service#waits}. */
-    public void waits(Binding stream, int bytes, CompletableFuture<Boolean> letIn) {
+    public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
         inbox.runSoon(() -> {
             if (started) {
-                member().reception().waits(stream, bytes, letIn);
+                steward().reception().waits(stream, bytes, letIn);
             }
         });
     }
 
     /** After {@link #start}: completes once the shards that the node's last run died with are served, or after 12 s. */
     public CompletableFuture<Void> recovered() {
-        return member().recovered();
+        return steward().recovered();
     }
 
     /** Names a queue that peers' pings pass through, so that the node can tell being swamped from being cut off. */
@@ -185,31 +187,26 @@ public final class Node {
     /** Hands the node's shards to others and leaves the cluster, for a planned stop. */
     public CompletableFuture<Void> drain() {
         return Futures.done()
-                .thenComposeAsync(_ -> started ? member().drain() : Futures.done(), env.loop())
+                .thenComposeAsync(_ -> started ? steward().drain() : Futures.done(), env.loop())
                 .thenCompose(_ -> membership.leave());
+    }
+
+    public Stalls stalls() {
+        return resources.stalls();
     }
 
     public Counters counters() {
         return counters;
     }
 
-    private void guard(Sender sender, Runnable step) {
-        try {
-            if (!started) {
-                throw new TidewaterException(ErrorCode.UNAVAILABLE, "node " + address + " is starting");
-            }
-            step.run();
-        } catch (RuntimeException e) {
-            refuse(sender, e);
+    private void dispatch(Call<?> call, LogRecord.@Nullable Append checked, CompletableFuture<Reply> reply) {
+        if (!started) {
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "node " + address + " is starting");
         }
-    }
-
-    private void dispatch(Call<?> call, CompletableFuture<Reply> reply) {
         switch (call) {
-            case Call.Routed<?> routed -> member().reception().accept(new Request(routed, reply));
-            case Call.GetRoutes routes -> member().directory().answer(routes, reply);
-            case Call.GetStatus _ -> reply.complete(member().clusterStatus());
-            // The server converts rows itself. The case is named so that the switch needs no default.
+            case Call.Routed<?> routed -> steward().reception().accept(new Request(routed, checked, reply));
+            case Call.GetRoutes routes -> steward().directory().answer(routes, reply);
+            case Call.GetStatus _ -> reply.complete(steward().clusterStatus());
             case Call.ConvertRows _ ->
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST, "rows are converted by the node that receives them");
@@ -224,17 +221,17 @@ public final class Node {
                 reply.complete(new Reply.Pong(status()));
             }
             case Call.AdoptShard adopt -> {
-                member().adopt(adopt.shard());
+                steward().adopt(adopt.shard());
                 reply.complete(new Reply.Pong(status()));
             }
         }
     }
 
-    private static void refuse(Sender sender, RuntimeException why) {
+    private static void refuse(CompletableFuture<Reply> reply, RuntimeException why) {
         if (!(why instanceof TidewaterException)) {
             LoggerFactory.getLogger(Node.class).error("a call failed", why);
         }
-        sender.answer(Reply.Failure.of(why));
+        reply.complete(Reply.Failure.of(why));
     }
 
     /** A process that dies resets its connections, and a ping now finds that nothing listens there. */
@@ -245,16 +242,16 @@ public final class Node {
     }
 
     private NodeStatus status() {
-        return member().status();
+        return steward().status();
     }
 
     private void peersChanged() {
         if (started) {
-            member().peersChanged();
+            steward().peersChanged();
         }
     }
 
-    private Member member() {
-        return Objects.requireNonNull(member, "the node has not started");
+    private Steward steward() {
+        return Objects.requireNonNull(steward, "the node has not started");
     }
 }

@@ -3,15 +3,13 @@ package io.tidewater.core.node;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
-import io.tidewater.core.log.Outcome;
-import io.tidewater.core.shard.Arrival;
-import io.tidewater.core.shard.Binding;
-import io.tidewater.core.shard.Delivery;
 import io.tidewater.core.shard.Request;
 import io.tidewater.core.shard.Shard;
 import java.util.ArrayList;
@@ -37,7 +35,7 @@ final class Reception {
     private final ShardMap map;
     private final Claims claims;
     private final Function<ShardId, Route> routes;
-    private final Map<ShardId, List<Arrival>> held = new HashMap<>();
+    private final Map<ShardId, List<Request>> held = new HashMap<>();
 
     Reception(
             String address,
@@ -54,22 +52,22 @@ final class Reception {
         this.routes = routes;
     }
 
-    void accept(Arrival arrival) {
-        if (arrival.sender().hasLeft()) {
+    void accept(Request request) {
+        if (request.reply().isDone()) {
             return;
         }
-        ShardId id = map.shardAt(arrival.position());
+        ShardId id = map.shardAt(request.call().position());
         switch (claims.stateOf(id)) {
-            case null -> sendBack(arrival);
-            case Claims.Serving(Shard shard) when shard.log().isOpen() -> serve(shard, arrival);
+            case null -> sendBack(request);
+            case Claims.Serving(Shard shard) when shard.log().isOpen() -> serve(shard, request);
             case Claims.Refused(TidewaterException cause)
-            when !cause.code().retryable() -> arrival.sender().answer(Reply.Failure.of(cause));
-            case Claims.Serving _, Claims.Refused _, Claims.Taking _, Claims.Leaving _ -> hold(id, arrival);
+            when !cause.code().retryable() -> request.reply().complete(Reply.Failure.of(cause));
+            case Claims.Serving _, Claims.Refused _, Claims.Taking _, Claims.Leaving _ -> hold(id, request);
         }
     }
 
     /** Notes an append that waits at the port, if its shard is here. */
-    void waits(Binding stream, int bytes, CompletableFuture<Boolean> letIn) {
+    void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
         if (claims.stateOf(map.shardAt(stream.position())) instanceof Claims.Serving(Shard shard)) {
             shard.waiting().add(stream, bytes, letIn);
         }
@@ -80,69 +78,48 @@ final class Reception {
         takeHeld(id).forEach(this::accept);
     }
 
-    private void serve(Shard shard, Arrival arrival) {
-        var outcome = new Outcome() {
-            @Override
-            public void ended(Reply reply) {
-                arrival.sender().answer(reply);
+    private void serve(Shard shard, Request request) {
+        Futures.done().thenCompose(_ -> shard.serve(request)).whenComplete((reply, failure) -> {
+            if (failure == null) {
+                request.reply().complete(reply);
+            } else if (TidewaterException.from(failure).code() == ErrorCode.MOVED) {
+                loop.execute(() -> cutShort(request));
+            } else if (request.reply().complete(Reply.Failure.of(failure))
+                    && TidewaterException.from(failure).code() == ErrorCode.INTERNAL) {
+                LOG.error("a {} call failed", request.call().getClass().getSimpleName(), failure);
             }
-
-            @Override
-            public void failed(Throwable why) {
-                fail(arrival, why);
-            }
-        };
-        try {
-            switch (arrival) {
-                case Delivery append -> shard.append(append, outcome);
-                case Request request -> outcome.follow(shard.serve(request));
-            }
-        } catch (RuntimeException e) {
-            fail(arrival, e);
-        }
-    }
-
-    private void fail(Arrival arrival, Throwable why) {
-        ErrorCode code = TidewaterException.from(why).code();
-        if (code == ErrorCode.MOVED) {
-            loop.execute(() -> cutShort(arrival));
-        } else if (!arrival.sender().hasLeft()) {
-            if (code == ErrorCode.INTERNAL) {
-                LOG.error("a call failed", why);
-            }
-            arrival.sender().answer(Reply.Failure.of(why));
-        }
+        });
     }
 
     /**
      * A call that the log's end cut short starts again, unless it is an append. That may be stored, and if a second copy
      * were refused, its sender would conclude that it is not.
      */
-    private void cutShort(Arrival arrival) {
-        if (arrival instanceof Delivery) {
-            sendBack(arrival);
+    private void cutShort(Request request) {
+        if (request.call() instanceof Call.Append) {
+            sendBack(request);
         } else {
-            accept(arrival);
+            accept(request);
         }
     }
 
-    private void sendBack(Arrival arrival) {
-        ShardId shard = map.shardAt(arrival.position());
+    private void sendBack(Request request) {
+        ShardId shard = map.shardAt(request.call().position());
         Route route = routes.apply(shard);
         boolean elsewhere = route.address() != null && !address.equals(route.address());
-        arrival.sender()
-                .answer(new Reply.Failure(
+        request.reply()
+                .complete(new Reply.Failure(
                         ErrorCode.MOVED,
                         "shard " + shard + (elsewhere ? " is at " + route.address() : " has no owner yet"),
                         elsewhere ? 0 : timing.tick().toMillis(),
                         elsewhere ? route : null));
     }
 
-    private void hold(ShardId id, Arrival arrival) {
+    private void hold(ShardId id, Request request) {
         if (!held.containsKey(id)) {
             loop.schedule(timing.failureTimeout().multipliedBy(HOLD_TIMEOUTS), () -> giveUp(id));
         }
-        held.computeIfAbsent(id, _ -> new ArrayList<>()).add(arrival);
+        held.computeIfAbsent(id, _ -> new ArrayList<>()).add(request);
     }
 
     private void giveUp(ShardId id) {
@@ -150,10 +127,10 @@ final class Reception {
                 ? ": " + refused.cause().getMessage()
                 : "";
         var replaying = Reply.Failure.of(ErrorCode.REPLAYING, "shard " + id + " is changing owner" + why);
-        takeHeld(id).forEach(late -> late.sender().answer(replaying));
+        takeHeld(id).forEach(late -> late.reply().complete(replaying));
     }
 
-    private List<Arrival> takeHeld(ShardId id) {
+    private List<Request> takeHeld(ShardId id) {
         return Objects.requireNonNullElse(held.remove(id), List.of());
     }
 }

@@ -19,7 +19,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
-import java.util.function.LongSupplier;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +34,6 @@ final class Standby {
     /** A node that has a backlog has short lulls too. */
     private static final int TIMEOUTS_OF_CALM = 2;
 
-    /** Logs that have live owners wait out a burst, but not a busy spell so long that a takeover would feel it. */
-    private static final int TIMEOUTS_OF_FALLING_BEHIND = 1;
-
     /** A dead owner's shards are nobody's to inherit any more, just when they are about to be taken. */
     private static final int TIMEOUTS_OF_GRACE = 3;
 
@@ -52,7 +48,6 @@ final class Standby {
         String owner;
         long wantedNanos;
         long nextReadNanos;
-        long followedNanos;
 
         /** When the log was read, if the owner has been late ever since. */
         @Nullable
@@ -67,20 +62,18 @@ final class Standby {
             this.owner = owner;
             this.sinceNanos = now;
             this.nextReadNanos = now;
-            this.followedNanos = now;
         }
     }
 
     private final String address;
     private final Environment env;
     private final long timeoutNanos;
-    private final LongSupplier mostBytes;
+    private final long mostBytes;
     private final ShardMap map;
     private final Membership membership;
     private final Replay replay;
     private final PackMirror mirror;
     private final CacheSweeper sweeper;
-    private final BooleanSupplier hurried;
     private final BooleanSupplier busy;
     private final boolean enabled;
     private final Map<ShardId, Watch> watches = new LinkedHashMap<>();
@@ -99,12 +92,10 @@ final class Standby {
         this.address = address;
         this.env = node.env();
         this.timeoutNanos = node.settings().failureTimeout().toNanos();
-        long memory = node.settings().memoryBytes();
-        this.mostBytes = () -> Math.min(memory / 2, memory - node.backlog().memoryBytes());
+        this.mostBytes = node.settings().memoryBytes() / 2;
         this.map = map;
         this.membership = membership;
         this.replay = replay;
-        this.hurried = hurried;
         this.busy = () -> hurried.getAsBoolean() || node.backlog().aLogIsSlow() || membership.isLagging();
         this.mirror = new PackMirror(env, node.counters(), busy);
         this.sweeper = new CacheSweeper(env);
@@ -175,11 +166,7 @@ final class Standby {
         watch.packs = watch.start.packs();
         if (!membership.isLate(watch.owner)) {
             watch.lateNanos = null;
-            if (hurried.getAsBoolean() && now - watch.followedNanos < TIMEOUTS_OF_FALLING_BEHIND * timeoutNanos) {
-                return;
-            }
-            watch.followedNanos = now;
-            if (watch.start.heldBytes() > 0 && heldBytes() > mostBytes.getAsLong()) {
+            if (watch.start.heldBytes() > 0 && heldBytes() > mostBytes) {
                 watch.start.forget(status.snapshotPosition());
             }
             watch.start.follow(status.position(), status.snapshotPosition());

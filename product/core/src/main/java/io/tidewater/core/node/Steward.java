@@ -1,91 +1,210 @@
 package io.tidewater.core.node;
 
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.client.routing.Transport;
+import io.tidewater.core.cluster.BucketWatch;
+import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
+import io.tidewater.core.cluster.Standing;
 import io.tidewater.core.cluster.Timing;
+import io.tidewater.core.layout.Envelope;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.ShardMap;
+import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.shard.NodeResources;
+import io.tidewater.core.shard.Shard;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 
-/** Decides when the cluster is surveyed, and gives each part that acts on a survey its turn. Runs on the loop. */
-final class Steward {
+/** Keeps one node's view of the cluster fresh, and gives each part that acts on it its turn. Runs on the loop. */
+final class Steward implements Claims.Listener {
     /** A survey looks at every shard, so a larger cluster is surveyed only at a tick, and without news only now and then. */
     private static final int NODES_SURVEYED_AT_ONCE = 32;
 
+    private final LogRecord.Claim mine;
+    private final NodeResources node;
     private final Scheduler loop;
     private final Timing timing;
+    private final ShardMap map;
     private final Membership membership;
-    private final Vitals vitals;
-    private final Surveyor surveyor;
+    private final BucketWatch buckets;
+    private final Standing standing;
+    private final Directory directory;
+    private final Claims claims;
+    private final Reception reception;
     private final Succession succession;
     private final Balancer balancer;
-    private final CompletableFuture<Void> drained;
+    private final long startedAtMillis;
+    private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private Survey survey;
+    private long beat;
     private long reviewDueNanos;
+    private boolean draining;
+    private boolean surveyIsStale;
     private boolean reviewQueued;
     private boolean announceDue;
 
-    Steward(
-            Scheduler loop,
-            Timing timing,
-            Membership membership,
-            Vitals vitals,
-            Surveyor surveyor,
-            Succession succession,
-            Balancer balancer,
-            CompletableFuture<Void> drained) {
-        this.loop = loop;
-        this.timing = timing;
+    Steward(LogRecord.Claim mine, NodeResources node, ShardMap map, Membership membership, Transport peers) {
+        this.mine = mine;
+        this.node = node;
+        this.loop = node.env().loop();
+        this.timing = new Timing(node.settings().failureTimeout());
+        this.map = map;
         this.membership = membership;
-        this.vitals = vitals;
-        this.surveyor = surveyor;
-        this.succession = succession;
-        this.balancer = balancer;
-        this.drained = drained;
+        this.buckets = new BucketWatch(node.env(), timing, membership);
+        this.standing = new Standing(loop, timing, node.env().cores());
+        this.directory = new Directory(map, loop, timing);
+        this.claims = new Claims(mine, node, map, membership, peers, this);
+        this.reception = new Reception(mine.address(), loop, timing, map, claims, this::routeOf);
+        this.succession = new Succession(loop, timing.failureTimeout(), map, membership, directory, claims);
+        this.balancer = new Balancer(loop, timing, node.settings().shardsPerNode(), membership, directory, claims);
+        this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();
+        this.survey = Survey.of(status(), membership, map, directory);
     }
 
-    /** Ticks from now on, and ends each tick with the standby's turn. */
-    void tick(Consumer<Survey> standby) {
-        loop.schedule(timing.tick(), () -> tick(standby));
-        membership.tick();
-        vitals.tick(surveyor.last());
-        balancer.tick(surveyor.last());
-        if (isSmall() || loop.nanoTime() - reviewDueNanos >= 0) {
-            review();
+    void start(int restarts) {
+        standing.restarted(restarts);
+        succession.start();
+        tick();
+    }
+
+    /** Completes once every shard is handed over, or no node is left to take one. */
+    CompletableFuture<Void> drain() {
+        draining = true;
+        announceSoon();
+        return drained;
+    }
+
+    Directory directory() {
+        return directory;
+    }
+
+    Reception reception() {
+        return reception;
+    }
+
+    CompletableFuture<Void> recovered() {
+        return succession.recovered();
+    }
+
+    NodeStatus status() {
+        boolean storeReachable = node.env().store().unreachableFor().compareTo(timing.storeTimeout()) < 0
+                && !buckets.lacksWhatAPeerReaches();
+        int failing = claims.served().stream().mapToInt(Shard::failingTablets).sum();
+        return new NodeStatus(
+                mine.address(),
+                mine.run(),
+                startedAtMillis,
+                ++beat,
+                standing.isSteady(),
+                standing.hasFailedLately(),
+                membership.isLagging() || !recovered().isDone(),
+                draining || membership.isIsolated(),
+                storeReachable,
+                standing.capacity(),
+                claims.statuses(),
+                node.pool().status(failing),
+                node.stalls().found(),
+                Envelope.FORMAT_VERSION);
+    }
+
+    Reply.Status clusterStatus() {
+        resurvey();
+        boolean settled = membership.isComplete()
+                && directory.allServed()
+                && survey.isSettled(node.settings().shardsPerNode());
+        return new Reply.Status(
+                survey.live(), survey.silent(), directory.routes().routes(), settled);
+    }
+
+    void adopt(String shard) {
+        if (!drained.isDone()) {
+            map.learn(shard);
+            claims.take(ShardId.parse(shard, map.roots()));
         }
-        standby.accept(surveyor.last());
     }
 
     void peersChanged() {
         reviewDueNanos = loop.nanoTime();
-        if (isSmall()) {
+        if (survey.live().size() <= NODES_SURVEYED_AT_ONCE) {
             reviewSoon();
         }
     }
 
-    /** This node's own status has changed, and its peers should hear of it. */
-    void announceSoon() {
+    @Override
+    public void changed(ShardId shard) {
+        announceSoon();
+        reception.release(shard);
+    }
+
+    @Override
+    public void lost() {
+        standing.lostClaim();
+    }
+
+    @Override
+    public long lastLoadOf(ShardId shard) {
+        return directory.lastLoadOf(shard);
+    }
+
+    private Route routeOf(ShardId shard) {
+        if (surveyIsStale) {
+            resurvey();
+        }
+        return directory.routeOf(shard);
+    }
+
+    private void announceSoon() {
         announceDue = true;
         reviewSoon();
     }
 
-    private boolean isSmall() {
-        return surveyor.last().live().size() <= NODES_SURVEYED_AT_ONCE;
-    }
-
     private void reviewSoon() {
-        surveyor.outdate();
+        surveyIsStale = true;
         if (!reviewQueued) {
             reviewQueued = true;
             loop.execute(this::review);
         }
     }
 
+    private void tick() {
+        loop.schedule(timing.tick(), this::tick);
+        membership.tick();
+        buckets.tick();
+        List<Shard> served = claims.served();
+        standing.observe(
+                membership.lateness().plus(delayOfMostLogs(served)),
+                served.stream().mapToLong(shard -> shard.load().loadNow()).sum(),
+                survey.othersCope()
+                        && Collections.max(node.env().store().silences()).compareTo(timing.storeTimeout()) < 0);
+        if (survey.live().size() <= NODES_SURVEYED_AT_ONCE || loop.nanoTime() - reviewDueNanos >= 0) {
+            review();
+        }
+        claims.standby().tick(survey.heirs(), directory, claims.served());
+    }
+
+    /** One slow log says something about its shard, and most of them about the node. */
+    private static Duration delayOfMostLogs(List<Shard> served) {
+        return served.stream()
+                .map(shard -> shard.log().waitingForStore())
+                .sorted()
+                .skip(Math.max(0, served.size() - 1) / 2)
+                .findFirst()
+                .orElse(Duration.ZERO);
+    }
+
     private void review() {
         reviewQueued = false;
-        Survey survey = surveyor.fresh();
+        resurvey();
         succession.closeSuperseded();
         boolean unfinished = true;
-        if (vitals.isDraining()) {
+        if (draining) {
             if (balancer.evacuate(survey)) {
                 drained.complete(null);
             }
@@ -93,7 +212,7 @@ final class Steward {
             succession.abandonAll("this node has long been cut from most of the cluster");
         } else if (membership.isComplete()) {
             succession.takeOrphans(survey);
-            unfinished = balancer.rebalance(survey, vitals.standing().isFull());
+            unfinished = balancer.rebalance(survey, standing.isFull());
         }
         reviewDueNanos =
                 loop.nanoTime() + (unfinished ? 0 : timing.failureTimeout().toNanos());
@@ -101,5 +220,12 @@ final class Steward {
             announceDue = false;
             membership.announce();
         }
+    }
+
+    private void resurvey() {
+        surveyIsStale = false;
+        survey = Survey.of(status(), membership, map, directory);
+        directory.update(survey.live(), survey.heirs());
+        node.pool().share(survey.live().indexOf(survey.self()), survey.live().size());
     }
 }

@@ -23,7 +23,7 @@ record Survey(NodeStatus self, List<NodeStatus> live, List<String> silent, Place
                 .toList();
         List<String> silent = membership.deadPeers();
         return new Survey(
-                self, live, silent, new Placement(live, map.roots(), directory.givers()), new Heirs(live, silent));
+                self, live, silent, new Placement(live, map.roots(), directory.isAtRest()), new Heirs(live, silent));
     }
 
     /**

@@ -25,10 +25,7 @@ import java.util.stream.IntStream;
 public final class Packer {
     private static final int CHECKS_PER_INTERVAL = 32;
 
-    /**
-     * A log that has no rows is not worth a snapshot until it is this long, counting each interval that it has waited
-     * as one more object. It must go in the end, since it may hold merged rows that have been deleted since.
-     */
+    /** A log that has no rows is not worth a snapshot until it is this long. */
     private static final int IDLE_LOG_OBJECTS = 32;
 
     private static final long SHORT_LOG_BYTES = 1 << 20;
@@ -53,7 +50,6 @@ public final class Packer {
     private CompletableFuture<Void> round = Futures.done();
     private long snapshotPosition;
     private long dueNanos;
-    private int idleIntervals;
     private long shortUntilNanos;
     private boolean saving;
 
@@ -112,12 +108,11 @@ public final class Packer {
         long interval = tenure.settings().packInterval().toNanos();
         boolean hasRows = manifest.holdings().loggedBytes() > 0;
         boolean due = env.loop().nanoTime() - dueNanos >= 0;
-        long length = manifest.position() - snapshotPosition;
-        if (hasRows ? due || memoryIsShort.getAsBoolean() : due && length + idleIntervals >= IDLE_LOG_OBJECTS) {
-            idleIntervals = 0;
+        if (hasRows
+                ? due || memoryIsShort.getAsBoolean()
+                : due && manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS) {
             return pack();
         }
-        idleIntervals += due && length > 0 ? 1 : 0;
         dueNanos += due ? interval : 0;
         return Futures.done();
     }

@@ -8,7 +8,6 @@ import io.tidewater.api.table.TableDefinition;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Parquet and Iceberg, as the protocol needs them. The lake reads from the store but never writes to it or deletes from
@@ -37,18 +36,13 @@ public interface Lake {
     CompletableFuture<Version> alter(TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis);
 
     /** Does the slow part of one bounded round of maintenance, while appends go on. */
-    CompletableFuture<Outcome> rewrite(TableDefinition table, BaseTable base, Task task, String keyPrefix);
+    CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix);
 
     /** Every key that this version reaches, its own included. */
     CompletableFuture<List<String>> keysOf(BaseTable base);
 
-    /** What this version's data files hold. */
-    CompletableFuture<Size> sizeOf(BaseTable base);
-
     /** Starts reading what a commit on this version will need. */
     void prefetch(BaseTable base);
-
-    record Size(long rows, long bytes, long files) {}
 
     record Upload(String key, byte[] bytes) {}
 
@@ -61,34 +55,12 @@ public interface Lake {
      */
     record Version(BaseTable base, List<Upload> uploads, List<String> obsolete) {}
 
-    /**
-     * What a round of maintenance is for.
-     *
-     * @param erasure absent for a round that only compacts
-     * @param progress as the erasure's last round left it
-     * @param expiry the table's retention, whose ages compaction keeps apart
-     */
-    record Task(
-            @Nullable Erasure erasure,
-            Erasure.Progress progress,
-            @Nullable Expiry expiry,
-            long nowMillis) {}
-
-    /** What a round came to. */
-    sealed interface Outcome {
-        /** Where the round's erasure stands, once any rewrite is committed. */
-        Erasure.Progress progress();
-    }
-
-    /** The files that were read hold nothing to erase. */
-    record Unchanged(Erasure.Progress progress) implements Outcome {}
-
-    /** New files, ready to replace the ones that they were made from. */
-    non-sealed interface Rewrite extends Outcome {
+    /** Compacted files, ready to replace the ones that they were made from. */
+    interface Rewrite {
         List<Upload> uploads();
 
         /**
-         * The version after {@code parent} with the new files in place of the old. Only appends and schema
+         * The version after {@code parent} with the same rows in fewer files and manifests. Only appends and schema
          * changes lie between {@code parent} and the version that was rewritten.
          */
         CompletableFuture<Version> commit(TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis);

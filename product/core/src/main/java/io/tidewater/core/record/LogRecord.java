@@ -5,7 +5,6 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
-import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Merge;
@@ -29,15 +28,12 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Install.class, name = "install"),
     @JsonSubTypes.Type(value = LogRecord.Remove.class, name = "remove"),
     @JsonSubTypes.Type(value = LogRecord.Installed.class, name = "installed"),
-    @JsonSubTypes.Type(value = LogRecord.AutoColumns.class, name = "auto_columns"),
     @JsonSubTypes.Type(value = LogRecord.Drop.class, name = "drop"),
     @JsonSubTypes.Type(value = LogRecord.Open.class, name = "open"),
     @JsonSubTypes.Type(value = LogRecord.Delete.class, name = "delete"),
     @JsonSubTypes.Type(value = LogRecord.Append.class, name = "append"),
     @JsonSubTypes.Type(value = LogRecord.Uploaded.class, name = "uploaded"),
     @JsonSubTypes.Type(value = LogRecord.Seal.class, name = "seal"),
-    @JsonSubTypes.Type(value = LogRecord.Cut.class, name = "cut"),
-    @JsonSubTypes.Type(value = LogRecord.Retain.class, name = "retain"),
     @JsonSubTypes.Type(value = LogRecord.Merged.class, name = "merged"),
     @JsonSubTypes.Type(value = LogRecord.Published.class, name = "published"),
     @JsonSubTypes.Type(value = LogRecord.Retired.class, name = "retired"),
@@ -54,11 +50,6 @@ public sealed interface LogRecord {
     /** A record for a tablet that must exist. */
     sealed interface OfTablet extends LogRecord {
         TabletRef tablet();
-    }
-
-    /** A record that adds a batch to a stream, whether it holds the rows or names them. */
-    sealed interface Batch extends OfTablet {
-        Append append();
     }
 
     /** This run of the node at {@code address} owns the shard from here. */
@@ -82,9 +73,6 @@ public sealed interface LogRecord {
     /** At the home: every tablet now has this many schemas. */
     record Installed(TabletRef tablet, int schemas) implements OfTablet {}
 
-    /** At the home: whether the table gains the columns that writers bring. */
-    record AutoColumns(TabletRef tablet, int fromVersion, boolean on) implements OfTablet {}
-
     /** At the home: the table is gone, and its tablets are to be removed. */
     record Drop(TabletRef tablet) implements OfTablet {}
 
@@ -100,7 +88,6 @@ public sealed interface LogRecord {
     /** One validated batch in the native encoding. Stored as an array, because nearly every record is one of these. */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({"tablet", "stream", "token", "offset", "sequence", "schema_id", "cursor", "rows", "batch"})
-    @JsonSerialize(using = AppendWriter.class)
     @JsonDeserialize(using = AppendReader.class)
     record Append(
             TabletRef tablet,
@@ -112,12 +99,7 @@ public sealed interface LogRecord {
             @Nullable String cursor,
             int rows,
             byte[] batch)
-            implements Batch {
-        @Override
-        public Append append() {
-            return this;
-        }
-
+            implements OfTablet {
         public Append withoutBatch() {
             return new Append(tablet, stream, token, offset, sequence, schemaId, cursor, rows, new byte[0]);
         }
@@ -129,7 +111,7 @@ public sealed interface LogRecord {
      * @param append as it would have been logged, but with an empty batch
      * @param batchBytes the size of the batch that it stands for
      */
-    record Uploaded(Append append, int batchBytes, String key, long upload, int sizeBytes) implements Batch {
+    record Uploaded(Append append, int batchBytes, String key, long upload, int sizeBytes) implements OfTablet {
         @Override
         public TabletRef tablet() {
             return append.tablet();
@@ -137,12 +119,6 @@ public sealed interface LogRecord {
     }
 
     record Seal(TabletRef tablet) implements OfTablet {}
-
-    /** A seal that no merge goes past. */
-    record Cut(TabletRef tablet) implements OfTablet {}
-
-    /** At the home: the table's next retention. */
-    record Retain(TabletRef tablet, Keeping keeping) implements OfTablet {}
 
     /** Commits a merge whose files are stored. */
     record Merged(TabletRef tablet, Merge merge, long upload) implements OfTablet {}

@@ -25,12 +25,10 @@ final class Arrears {
 
     private final Tenure tenure;
     private final Merger merger;
-    private final WaitingAppends waiting;
     private Map<String, Debt> debts = new LinkedHashMap<>();
     private Map<String, Debt> earlier = new LinkedHashMap<>();
 
-    Arrears(Tenure tenure, Merger merger, WaitingAppends waiting) {
-        this.waiting = waiting;
+    Arrears(Tenure tenure, Merger merger) {
         this.tenure = tenure;
         this.merger = merger;
     }
@@ -47,9 +45,6 @@ final class Arrears {
         if (tenure.log().waitingForStore().isPositive()) {
             owe("the log of shard " + manifest.shard(), manifest.position(), "the store has not taken its next object");
         }
-        waiting.shutOut()
-                .forEach((table, since) ->
-                        owe("appending to " + table, since, "it waits for room in the node (request-memory)"));
         for (Tablet tablet : manifest.tablets()) {
             long retired = tablet.generations().retiredThrough();
             if (tablet.hasIntent()) {

@@ -1,6 +1,5 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.Settings;
 import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.Keys;
@@ -25,17 +24,11 @@ public final class Backlog {
     private final Settings settings;
     private final Duration logStall;
     private final List<Tenure> tenures = new ArrayList<>();
-    private final MemoryQueue queue;
     private long waitingBytes;
 
-    public Backlog(Settings settings, Scheduler loop) {
-        this.queue = new MemoryQueue(loop, () -> memoryBytes() > settings.memoryBytes());
+    public Backlog(Settings settings) {
         this.settings = settings;
         this.logStall = new Timing(settings.failureTimeout()).logStall();
-    }
-
-    MemoryQueue queue() {
-        return queue;
     }
 
     void include(Tenure tenure) {
@@ -96,11 +89,10 @@ public final class Backlog {
         return unmerged > settings.backlogBytes() ? "this node has " + unmerged + " bytes unmerged" : null;
     }
 
-    /** What the rows of this node's own shards take. */
-    public long memoryBytes() {
+    private long memoryBytes() {
         long bytes = waitingBytes;
         for (Tenure tenure : tenures) {
-            bytes += tenure.log().heldBytes() + tenure.manifest().holdings().memoryBytes();
+            bytes += tenure.log().heldBytes() + tenure.manifest().holdings().loggedBytes();
         }
         return bytes;
     }

@@ -44,27 +44,10 @@ final class CheckpointCalls {
         this.waiters = waiters;
     }
 
-    CompletableFuture<Reply> seal(Call.Seal call) {
-        var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        Tablet home = call.all() ? tenure.manifest().find(ref) : null;
-        CompletableFuture<Reply> own = seal(ref, call);
-        if (home == null || !home.isHome() || home.definition().tablets() == 1 || home.hasIntent()) {
-            return own;
-        }
-        CompletableFuture<Reply> whole = WholeSeal.join(tenure, home.definition(), call.trigger(), own);
-        if (call.trigger()) {
-            publisher.gather(
-                    home,
-                    whole.thenApply(reply -> reply instanceof Reply.Sealed sealed && sealed.generations() != null
-                            ? sealed.generations()
-                            : List.of()));
-        }
-        return whole;
-    }
-
     /** A seal is logged even when there seems nothing to seal, since only the log can say so (rule R6). */
-    private CompletableFuture<Reply> seal(TabletRef ref, Call.Seal call) {
+    CompletableFuture<Reply> seal(Call.Seal call) {
         tenure.counters().increment(Counters.Count.SEALS);
+        var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
         CompletableFuture<Reply> logged = tenure.log().sealFirst(ref, () -> {
             Tablet known = tenure.manifest().find(ref);
             if (call.trigger() && known != null) {

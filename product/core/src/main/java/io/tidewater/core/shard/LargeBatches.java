@@ -4,7 +4,6 @@ import io.tidewater.api.table.Generation.LoggedRows;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
-import io.tidewater.core.log.Outcome;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
@@ -28,7 +27,7 @@ import java.util.function.Function;
  */
 final class LargeBatches {
     /** A pack of its own costs a PUT and a trip to the store, which is about what this much adds to a log write. */
-    static final long LEAST_BYTES = 1 << 20;
+    private static final long LEAST_BYTES = 1 << 20;
 
     private record StreamKey(TabletRef tablet, String stream) {}
 
@@ -48,18 +47,12 @@ final class LargeBatches {
     }
 
     /** Gives the append's outcome once it is stored, in the log or beside it. */
-    void submit(LogRecord.Append append, Tablet tablet, Outcome outcome) {
+    CompletableFuture<Reply> submit(LogRecord.Append append, Tablet tablet) {
         boolean large = append.rows() > 0 && append.batch().length >= leastBytes;
         var key = new StreamKey(tablet.ref(), append.stream());
         if (!large && (turns.isEmpty() || !turns.containsKey(key))) {
-            tenure.log().append(append, tablet, outcome);
-        } else {
-            outcome.follow(submitInTurn(key, append, tablet, large));
+            return tenure.log().submit(append, ShardLog.Pace.GATHER);
         }
-    }
-
-    private CompletableFuture<Reply> submitInTurn(
-            StreamKey key, LogRecord.Append append, Tablet tablet, boolean large) {
         var submitted = new CompletableFuture<Void>();
         CompletableFuture<Void> turn = Objects.requireNonNullElseGet(turns.put(key, submitted), Futures::done);
         submitted.thenRun(() -> turns.remove(key, submitted));

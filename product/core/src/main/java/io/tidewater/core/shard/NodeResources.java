@@ -9,11 +9,7 @@ import io.tidewater.core.merge.WorkerPool;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.pack.ReadAhead;
 
-/**
- * What all of a node's shards share.
- *
- * @param fetchAppends hands the shards what has come for them, and is lingering
- */
+/** What all of a node's shards share. */
 public record NodeResources(
         Environment env,
         Settings settings,
@@ -22,7 +18,6 @@ public record NodeResources(
         WorkerPool pool,
         GenerationReader reader,
         ReadAhead readAhead,
-        Runnable fetchAppends,
         RowChecker checker,
         SlowLane slowLane,
         Backlog backlog,

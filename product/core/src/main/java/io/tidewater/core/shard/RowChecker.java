@@ -3,10 +3,10 @@ package io.tidewater.core.shard;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.frame.Frame;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.port.RowDecoder;
@@ -42,37 +42,28 @@ public final class RowChecker {
     }
 
     /** The checked record, or nothing if only the tablet's owner can tell its schema or its rows grow too much. */
-    public LogRecord.@Nullable Append checkIfKnown(Binding stream, Frame.Append batch) {
-        Schema schema = stream.schema;
-        if (schema == null) {
-            List<Schema> known = schemas.get(stream.ref);
-            if (known == null || stream.schemaId < 0 || stream.schemaId >= known.size()) {
-                return null;
-            }
-            schema = known.get(stream.schemaId);
-            stream.schema = schema;
-        }
-        return checkIfCheap(stream, batch, schema);
+    public LogRecord.@Nullable Append checkIfKnown(Call.Append call) {
+        List<Schema> known = schemas.get(refOf(call));
+        return known != null && call.schemaId() >= 0 && call.schemaId() < known.size()
+                ? checkIfCheap(call, known)
+                : null;
     }
 
     /** The checked record, or nothing if decoding its rows would hold up the loop. */
-    LogRecord.@Nullable Append checkOnLoop(Delivery append, Tablet tablet) {
-        Binding stream = append.binding();
-        if (stream.schemaId < 0 || stream.schemaId > tablet.definition().schemaId()) {
+    LogRecord.@Nullable Append checkOnLoop(Call.Append call, Tablet tablet) {
+        if (call.schemaId() < 0 || call.schemaId() > tablet.definition().schemaId()) {
             throw new TidewaterException(
-                    ErrorCode.BAD_REQUEST, "table \"" + stream.ref.table() + "\" has no schema " + stream.schemaId);
+                    ErrorCode.BAD_REQUEST, "table \"" + call.table() + "\" has no schema " + call.schemaId());
         }
         remember(tablet);
-        return stream.format == RowFormat.NATIVE || append.batch().rows().length <= MOST_BYTES_ON_LOOP
-                ? checkIfCheap(
-                        stream, append.batch(), tablet.definition().schemas().get(stream.schemaId))
+        return call.format() == RowFormat.NATIVE || call.rows().length <= MOST_BYTES_ON_LOOP
+                ? checkIfCheap(call, tablet.definition().schemas())
                 : null;
     }
 
     /** Lets the rows grow to the stated limit, which can take a few hundred megabytes and a second. */
-    LogRecord.Append checkInFull(Delivery append, List<Schema> tableSchemas) {
-        Binding stream = append.binding();
-        return check(stream, append.batch(), tableSchemas.get(stream.schemaId), Limits.MAX_DECOMPRESSED_BYTES);
+    LogRecord.Append checkInFull(Call.Append call, List<Schema> tableSchemas) {
+        return check(call, tableSchemas, Limits.MAX_DECOMPRESSED_BYTES);
     }
 
     void remember(Tablet tablet) {
@@ -82,25 +73,41 @@ public final class RowChecker {
         schemas.put(tablet.ref(), tablet.definition().schemas());
     }
 
-    private LogRecord.@Nullable Append checkIfCheap(Binding stream, Frame.Append batch, Schema schema) {
-        long allowance = LEAST_ALLOWANCE_BYTES + (long) USUAL_GROWTH * batch.rows().length;
+    static TabletRef refOf(Call.Append call) {
+        return new TabletRef(call.table(), call.tableId(), call.tablet());
+    }
+
+    private LogRecord.@Nullable Append checkIfCheap(Call.Append call, List<Schema> tableSchemas) {
+        long allowance = LEAST_ALLOWANCE_BYTES + (long) USUAL_GROWTH * call.rows().length;
         try {
-            return check(stream, batch, schema, (int) Math.min(allowance, MOST_ALLOWANCE_BYTES));
+            return check(call, tableSchemas, (int) Math.min(allowance, MOST_ALLOWANCE_BYTES));
         } catch (TidewaterException e) {
-            if (e.code() == ErrorCode.LIMIT_EXCEEDED && stream.format != RowFormat.NATIVE) {
+            if (e.code() == ErrorCode.LIMIT_EXCEEDED && call.format() != RowFormat.NATIVE) {
                 return null;
             }
             throw e;
         }
     }
 
-    private LogRecord.Append check(Binding stream, Frame.Append batch, Schema schema, int limitBytes) {
-        byte[] rows = batch.rows();
-        if (rows.length == 0) {
-            rows = BatchCodec.encode(RowBatch.builder(schema).build());
-        } else if (stream.format != RowFormat.NATIVE) {
-            rows = BatchCodec.encode(decoder.decode(stream.format, rows, schema, limitBytes));
+    private LogRecord.Append check(Call.Append call, List<Schema> tableSchemas, int limitBytes) {
+        Schema schema = tableSchemas.get(call.schemaId());
+        byte[] batch = call.rows();
+        if (batch.length == 0) {
+            batch = BatchCodec.encode(RowBatch.builder(schema).build());
+        } else if (call.format() != RowFormat.NATIVE) {
+            batch = BatchCodec.encode(decoder.decode(call.format(), batch, schema, limitBytes));
         }
-        return stream.recordOf(batch, BatchCodec.validate(schema, rows), rows);
+
+        int rows = BatchCodec.validate(schema, batch);
+        return new LogRecord.Append(
+                refOf(call),
+                call.stream(),
+                call.token(),
+                call.offset(),
+                call.sequence(),
+                call.schemaId(),
+                call.cursor(),
+                rows,
+                batch);
     }
 }

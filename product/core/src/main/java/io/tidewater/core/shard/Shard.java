@@ -6,12 +6,10 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
 import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.log.Outcome;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Views;
-import io.tidewater.core.merge.Maintainer;
 import io.tidewater.core.merge.Merger;
 import io.tidewater.core.merge.Patrol;
 import io.tidewater.core.merge.Publisher;
@@ -37,19 +35,14 @@ public final class Shard {
     private final Patrol patrol;
     private final Packer packer;
     private final TableCalls tables;
-    private final ColumnCalls columns;
-    private final Measuring measuring;
     private final StreamCalls streams;
     private final CheckpointCalls checkpoints;
-    private final DeleteCalls deletes;
-    private final RetentionCalls retention;
 
     /** Starts serving a manifest whose last claim names this node. */
     public Shard(Manifest manifest, long snapshotPosition, NodeResources node, Supplier<Duration> gather) {
         tenure = new Tenure(
                 manifest, node.env(), node.settings(), node.counters(), node.caller(), node.stalls(), gather);
-        tenure.log().beforeEachWrite(node.fetchAppends());
-        load = new OfferedLoad(node.env().loop(), manifest.shard());
+        load = new OfferedLoad(node.env().loop());
         waiting = new WaitingAppends(node.env().loop(), load);
         node.stateBudget().include(tenure);
         node.backlog().include(tenure);
@@ -58,26 +51,21 @@ public final class Shard {
         var waiters = new Waiters(tenure.log());
         var publisher = new Publisher(tenure, waiters);
         merger = new Merger(tenure, node.pool(), node.readAhead(), waiters, publisher);
-        var maintainer = new Maintainer(tenure, node.pool(), publisher, waiters);
-        patrol = new Patrol(tenure, merger, maintainer);
+        patrol = new Patrol(tenure, node.pool(), merger, publisher);
         packer = new Packer(tenure, node.pool(), snapshotPosition, node.backlog()::memoryIsShort);
         packer.start();
         new TrashCollector(tenure).start();
         new OrphanSweeper(tenure).start();
         tenure.repeat(tenure.settings().sweepInterval(), tenure::lookForSuccessor);
         new EstateSettler(tenure).start();
-        new Arrears(tenure, merger, waiting).start();
+        new Arrears(tenure, merger).start();
 
         var intents = new Intents(tenure);
         var lookup = new Lookup(tenure, intents);
         var views = new Views(manifest, node.env().store(), node.settings().retention());
         tables = new TableCalls(tenure, lookup, intents, views, publisher, waiters);
-        columns = new ColumnCalls(tenure, lookup, intents, views, publisher);
-        measuring = new Measuring(tenure, lookup);
         streams = new StreamCalls(tenure, lookup, node, patrol, load);
         checkpoints = new CheckpointCalls(tenure, lookup, views, merger, publisher, waiters);
-        deletes = new DeleteCalls(tenure, lookup, maintainer.erasures());
-        retention = new RetentionCalls(tenure, lookup);
     }
 
     public ShardLog log() {
@@ -88,15 +76,10 @@ public final class Shard {
         return tenure.manifest();
     }
 
-    /** A refusal may also be thrown. */
-    public void append(Delivery append, Outcome outcome) {
-        streams.append(append, outcome);
-    }
-
     /** A refusal may come as a failed future, or be thrown. */
     public CompletableFuture<Reply> serve(Request request) {
         return switch (request.call()) {
-            case Call.Append _ -> throw new IllegalArgumentException("an append comes as a delivery");
+            case Call.Append call -> streams.append(call, request.checked());
             case Call.OpenStream call -> streams.open(call);
             case Call.ListStreams call -> streams.list(call);
             case Call.DeleteStream call -> streams.delete(call);
@@ -105,19 +88,9 @@ public final class Shard {
             case Call.Watch call -> checkpoints.watch(call, request.reply());
             case Call.Offer call -> checkpoints.offer(call);
             case Call.ReadTablet call -> checkpoints.read(call);
-            case Call.Cut call -> deletes.cut(call);
-            case Call.DeleteRows call -> deletes.delete(call, request.reply());
-            case Call.Gather call -> deletes.gather(call, request.reply());
-            case Call.ReadRetention call -> retention.read(call);
-            case Call.SetRetention call -> retention.set(call);
             case Call.CreateTable call -> tables.create(call);
             case Call.DescribeTable call -> tables.describe(new TabletRef(call.table(), null, 0));
-            case Call.AlterTable call -> columns.alter(call);
-            case Call.RenameColumn call -> columns.rename(call);
-            case Call.DropColumn call -> columns.drop(call);
-            case Call.SetAutoColumns call -> columns.setAuto(call);
-            case Call.BringColumns call -> columns.bring(call);
-            case Call.MeasureTable call -> measuring.measure(call);
+            case Call.AlterTable call -> tables.alter(call);
             case Call.DropTable call -> tables.drop(call);
             case Call.ListTables call -> tables.list(call);
             case Call.InstallTablet call -> tables.install(call);
@@ -162,7 +135,7 @@ public final class Shard {
                 manifest.position(),
                 packer.snapshotPosition(),
                 manifest.tablets().size(),
-                load.stated(),
+                load.load(),
                 load.rowsPerSecond(),
                 manifest.holdings().unmergedBytes(),
                 patrol.oldestUnmergedMillis(),

@@ -1,6 +1,7 @@
 package io.tidewater.core.shard;
 
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
 import io.tidewater.core.record.TabletRef;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -16,7 +17,7 @@ public final class SlowLane {
     /** More than a client keeps in flight for one stream. */
     private static final int MOST_FOR_A_TABLET = 32;
 
-    private record Place(Delivery append, CompletableFuture<Void> turn) {}
+    private record Place(Call.Append call, CompletableFuture<Void> turn) {}
 
     private final Scheduler loop;
     private final long mostBytes;
@@ -31,26 +32,25 @@ public final class SlowLane {
         this.mostBytes = mostBytes;
     }
 
-    boolean holdsStreamOf(Delivery append) {
-        Deque<Place> queue = queues.isEmpty() ? null : queues.get(append.binding().ref);
+    boolean holdsStreamOf(Call.Append call) {
+        Deque<Place> queue = queues.isEmpty() ? null : queues.get(RowChecker.refOf(call));
         return queue != null
-                && queue.stream()
-                        .anyMatch(place -> place.append().binding().stream.equals(append.binding().stream));
+                && queue.stream().anyMatch(place -> place.call().stream().equals(call.stream()));
     }
 
-    boolean hasRoomFor(Delivery append) {
-        Deque<Place> queue = queues.get(append.binding().ref);
+    boolean hasRoomFor(Call.Append call) {
+        Deque<Place> queue = queues.get(RowChecker.refOf(call));
         return bytes <= mostBytes && (queue == null || queue.size() < MOST_FOR_A_TABLET);
     }
 
     /** Whoever is given the turn must end it. */
-    CompletableFuture<Void> awaitTurn(Delivery append) {
-        var place = new Place(append, new CompletableFuture<>());
+    CompletableFuture<Void> awaitTurn(Call.Append call) {
+        var place = new Place(call, new CompletableFuture<>());
         if (queues.isEmpty()) {
             place.turn().complete(null);
         }
-        queues.computeIfAbsent(append.binding().ref, _ -> new ArrayDeque<>()).add(place);
-        bytes += append.batch().rows().length;
+        queues.computeIfAbsent(RowChecker.refOf(call), _ -> new ArrayDeque<>()).add(place);
+        bytes += call.rows().length;
         return place.turn();
     }
 
@@ -58,7 +58,7 @@ public final class SlowLane {
     void endTurnSoon() {
         loop.execute(() -> {
             var first = queues.pollFirstEntry();
-            bytes -= first.getValue().remove().append().batch().rows().length;
+            bytes -= first.getValue().remove().call().rows().length;
             if (!first.getValue().isEmpty()) {
                 queues.put(first.getKey(), first.getValue());
             }

@@ -2,11 +2,9 @@ package io.tidewater.core.shard;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
-import io.tidewater.core.log.Outcome;
 import io.tidewater.core.log.ShardLog.Pace;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
@@ -17,7 +15,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** Opening, appending to, listing and deleting streams. */
@@ -34,7 +31,6 @@ final class StreamCalls {
     private final Patrol patrol;
     private final LargeBatches batches;
     private final OfferedLoad load;
-    private final Object thisTenure = new Object();
     private boolean provingClaim;
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
@@ -71,91 +67,54 @@ final class StreamCalls {
                         Pace.NOW);
     }
 
-    void append(Delivery append, Outcome outcome) {
-        Binding stream = append.binding();
-        LogRecord.Append checked = append.checked();
-        load.offered(stream.position(), (checked == null ? append.batch().rows() : checked.batch()).length);
-        Tablet linked = stream.tabletIn(thisTenure);
-        if (linked != null) {
-            admit(append, linked, outcome);
-            return;
-        }
-        Predicate<Tablet> hasSchema =
-                tablet -> stream.schemaId <= tablet.definition().schemaId();
-        outcome.failsWith(lookup.expected(stream.ref, hasSchema).thenAccept(tablet -> {
-            if (hasSchema.test(tablet)) {
-                stream.link(thisTenure, tablet);
-            }
-            admit(append, tablet, outcome);
-        }));
+    /** @param checked the record, if the rows were checked before the call reached the loop */
+    CompletableFuture<Reply> append(Call.Append call, LogRecord.@Nullable Append checked) {
+        load.offered(call.position(), checked == null ? call.rows().length : checked.batch().length);
+        return lookup.expected(
+                        RowChecker.refOf(call),
+                        tablet -> call.schemaId() <= tablet.definition().schemaId())
+                .thenCompose(tablet -> {
+                    String refusal = backlog.refusalFor(tenure, tablet);
+                    if (refusal != null) {
+                        return CompletableFuture.completedFuture(refuse(refusal));
+                    }
+                    // A batch stays behind its stream's earlier ones, wherever they are.
+                    LogRecord.Append record = checked != null ? checked : checker.checkOnLoop(call, tablet);
+                    return record == null || slowLane.holdsStreamOf(call)
+                            ? appendSlowly(call, tablet)
+                            : log(record, tablet);
+                });
     }
 
-    private void admit(Delivery append, Tablet tablet, Outcome outcome) {
-        if (backlog.queue().isInTheWay()) {
-            backlog.queue()
-                    .add(
-                            append.sender(),
-                            () -> outcome.failsWith(Futures.done().thenRun(() -> admitNow(append, tablet, outcome))));
-        } else {
-            admitNow(append, tablet, outcome);
-        }
-    }
-
-    private void admitNow(Delivery append, Tablet tablet, Outcome outcome) {
-        String refusal = backlog.refusalFor(tenure, tablet);
-        if (refusal != null) {
-            outcome.ended(refuse(refusal));
-            return;
-        }
-        // A batch stays behind its stream's earlier ones, wherever they are.
-        LogRecord.Append record = append.checked() != null ? append.checked() : checker.checkOnLoop(append, tablet);
-        if (record == null || slowLane.holdsStreamOf(append)) {
-            appendSlowly(append, tablet, outcome);
-        } else {
-            log(append.binding(), record, tablet, outcome);
-        }
-    }
-
-    private void appendSlowly(Delivery append, Tablet tablet, Outcome outcome) {
-        if (!slowLane.hasRoomFor(append)) {
-            outcome.ended(refuse("batches that are large or grow much when decoded are waiting their turn"));
-            return;
+    private CompletableFuture<Reply> appendSlowly(Call.Append call, Tablet tablet) {
+        if (!slowLane.hasRoomFor(call)) {
+            return CompletableFuture.completedFuture(
+                    refuse("batches that are large or grow much when decoded are waiting their turn"));
         }
         List<Schema> schemas = tablet.definition().schemas();
-        outcome.failsWith(slowLane.awaitTurn(append).thenCompose(_ -> {
+        return slowLane.awaitTurn(call).thenCompose(_ -> {
             // What was decoded since this batch arrived may have filled the memory.
             String refusal = backlog.refusalFor(tenure, tablet);
             if (refusal != null) {
                 slowLane.endTurnSoon();
-                outcome.ended(refuse(refusal));
-                return Futures.done();
+                return CompletableFuture.completedFuture(refuse(refusal));
             }
             return tenure.env()
-                    .offload(() -> checker.checkInFull(append, schemas))
+                    .offload(() -> checker.checkInFull(call, schemas))
                     .whenComplete((_, _) -> slowLane.endTurnSoon())
-                    .thenAccept(record -> log(append.binding(), record, tablet, outcome));
-        }));
+                    .thenCompose(record -> log(record, tablet));
+        });
     }
 
-    private void log(Binding stream, LogRecord.Append record, Tablet tablet, Outcome outcome) {
-        String namespace = stream.namespace();
-        int rows = record.rows();
-        int bytes = record.batch().length;
-        batches.submit(record, tablet, new Outcome() {
-            @Override
-            public void ended(Reply reply) {
-                if (reply instanceof Reply.Appended) {
-                    tenure.counters().appended(namespace, rows, bytes);
-                    load.stored(rows);
-                    patrol.checkSize(tablet);
-                }
-                outcome.ended(reply);
+    private CompletableFuture<Reply> log(LogRecord.Append record, Tablet tablet) {
+        return batches.submit(record, tablet).thenApply(outcome -> {
+            if (outcome instanceof Reply.Appended) {
+                tenure.counters().increment(Counters.Count.APPENDS);
+                tenure.counters().add(Counters.Count.ROWS, record.rows());
+                load.stored(record.rows());
+                patrol.checkSize(tablet);
             }
-
-            @Override
-            public void failed(Throwable why) {
-                outcome.failed(why);
-            }
+            return outcome;
         });
     }
 

@@ -26,7 +26,7 @@ import java.util.Locale;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Creating, describing, dropping and listing tables. */
+/** Creating, describing, altering, dropping and listing tables. */
 final class TableCalls {
     private final Tenure tenure;
     private final Manifest manifest;
@@ -79,7 +79,7 @@ final class TableCalls {
     }
 
     private CompletableFuture<Void> logCreation(TableDefinition definition) {
-        requireRoom(manifest, definition.name(), List.of());
+        requireRoom(definition.name(), List.of());
         Environment env = tenure.env();
         return tenure.uploads()
                 .withLot(
@@ -107,7 +107,7 @@ final class TableCalls {
                         .ifPresent(intents::finish));
     }
 
-    static void requireRoom(Manifest manifest, TableName table, List<Schema> schemas) {
+    private void requireRoom(TableName table, List<Schema> schemas) {
         if (!manifest.hasRoomAfter(schemas)) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED,
@@ -123,6 +123,39 @@ final class TableCalls {
                         .catchUp(tablet)
                         .thenCompose(_ -> lookup.expected(tablet.ref(), waited -> !waited.hasIntent())))
                 .thenApply(views::table);
+    }
+
+    CompletableFuture<Reply> alter(Call.AlterTable call) {
+        var ref = new TabletRef(call.table(), call.tableId(), 0);
+        int from = call.fromSchemaId();
+        return lookup.confirmed(ref)
+                .thenCompose(home -> {
+                    if (from < 0 || from > home.definition().schemaId()) {
+                        throw new TidewaterException(
+                                ErrorCode.BAD_REQUEST, "table \"" + call.table() + "\" has no schema " + from);
+                    }
+                    call.schema()
+                            .validate()
+                            .checkEvolvesFrom(home.definition().schemas().get(from));
+                    if (from == home.definition().schemaId()) {
+                        requireRoom(call.table(), home.definition().schemas());
+                    }
+                    return publisher
+                            .alter(home, from, call.schema())
+                            // The parent version may be gone because the table or the shard is, which is no damage.
+                            .exceptionallyCompose(failure ->
+                                    lookup.confirmed(ref).thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+                            .thenCompose(_ -> intents.finish(home));
+                })
+                .thenCompose(_ -> lookup.confirmed(ref))
+                .thenApply(home -> {
+                    if (!home.definition().schemas().get(from + 1).equals(call.schema())) {
+                        throw new TidewaterException(
+                                ErrorCode.SCHEMA_CONFLICT,
+                                "the schema of \"" + call.table() + "\" has changed since it was read");
+                    }
+                    return views.table(home);
+                });
     }
 
     CompletableFuture<Reply> drop(Call.DropTable call) {

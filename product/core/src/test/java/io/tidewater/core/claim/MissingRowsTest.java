@@ -49,7 +49,7 @@ class MissingRowsTest {
         Futures.await(ClusterFile.openOrCreate(store, 1));
         log(new LogRecord.Claim("http://node", "run"));
         log(
-                new LogRecord.Create(TABLE, BaseTable.empty("metadata"), 0),
+                new LogRecord.Create(TABLE, new BaseTable("metadata", null, null, false), 0),
                 new LogRecord.Open(TABLET, "job", "writer", 0),
                 append(0, 3));
         Snapshot snapshot = manifest.snapshot().withoutRows();

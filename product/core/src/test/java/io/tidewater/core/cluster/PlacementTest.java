@@ -41,7 +41,7 @@ class PlacementTest {
         for (int nodes : List.of(2, 3, 4, 7, 30, 300)) {
             growTo(nodes);
             assertThat(owned.keySet())
-                    .allSatisfy(node -> assertThat(spaceOf(node) * nodes).isBetween(0.75, 1.2));
+                    .allSatisfy(node -> assertThat(spaceOf(node) * nodes).isBetween(0.65, 1.3));
         }
     }
 
@@ -53,44 +53,14 @@ class PlacementTest {
     }
 
     @Test
-    void aShardDoesNotGoBackToTheNodeThatGaveItAway() {
-        owned.put("n1", new ArrayList<>());
-        var givers = new HashMap<String, String>();
-        owned.get("n0").forEach(shard -> givers.put(shard.name(), "n1"));
-        givers.put("005", "n2");
-        assertThat(new Placement(statuses(), ROOTS, givers).moves())
-                .extracting(Placement.Move::shard)
-                .containsExactly("005");
-    }
-
-    @Test
-    void aNodeThatHasJustStartedIsGivenLoadALittleAtATime() {
-        growTo(3);
-        owned.get("n0").forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 10));
-        owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
-        List<NodeStatus> others = statuses().subList(1, 3);
-        var placement = new Placement(others, ROOTS, Map.of());
-        NodeStatus leaver = statuses().getFirst();
-
-        assertThat(placement.evacuate(leaver, others, 3_000))
-                .extracting(move -> move.to().address())
-                .startsWith("n1", "n2");
-        assertThat(placement.evacuate(leaver, others, 60_000))
-                .extracting(move -> move.to().address())
-                .containsOnly("n1");
-        assertThat(Placement.isWarmedTo(leaver, 20_000)).isFalse();
-        assertThat(Placement.isWarmedTo(leaver, 30_000)).isTrue();
-    }
-
-    @Test
     void aHeavyShardMovesNothingWhileItsNodeHasRoom() {
         growTo(3);
         loadByPosition.put(1L, CAPACITY / 2);
-        assertThat(settle()).isZero();
+        assertThat(settle(false)).isZero();
     }
 
     @Test
-    void unevenTablesEndWithNoNodeFarAboveTheMeanAndOneThatIsFullForAMomentMovesNothing() {
+    void unevenTablesEndWithNoNodeFarAboveTheMeanAndNoiseMovesNothingBack() {
         for (int seed = 0; seed < 20; seed++) {
             var model = new PlacementTest();
             var random = new SplittableRandom(seed);
@@ -108,50 +78,28 @@ class PlacementTest {
                                     .sum())
                             .isLessThan((long) (1.3 * 0.7 * CAPACITY)));
 
-            for (String node : model.owned.keySet()) {
-                model.full.add(node);
-                assertThat(model.settle()).isZero();
-                model.full.clear();
-            }
+            model.loadByPosition.replaceAll((_, load) -> (long) (load * random.nextDouble(0.95, 1.05)));
+            assertThat(model.settle(true)).isZero();
         }
     }
 
     @Test
-    void aNodeThatFailedLatelyIsGivenNothingByAMoveOrADrain() {
+    void aNodeThatFailedLatelyIsGivenNothingByAMoveADrainOrADeath() {
         growTo(3);
         failedLately.add("n1");
         owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
         NodeStatus leaver = statuses().getFirst();
         List<NodeStatus> others = statuses().subList(1, 3);
 
-        assertThat(new Placement(statuses(), ROOTS, Map.of()).moves())
+        assertThat(new Placement(statuses(), ROOTS, false).moves())
                 .noneMatch(move -> move.to().address().equals("n1"));
-        assertThat(new Placement(others, ROOTS, Map.of()).evacuate(leaver, others, 0))
+        assertThat(new Placement(others, ROOTS, false).evacuate(leaver, others))
                 .extracting(move -> move.to().address())
                 .hasSize(4)
                 .containsOnly("n2");
-    }
-
-    @Test
-    void oneOfOnlyTwoHeirsInheritsItsHalfThoughItFailedLately() {
-        growTo(3);
-        failedLately.add("n1");
-        assertThat(new Heirs(statuses().subList(1, 3), List.of("n0"))
-                        .of(statuses().getFirst())
-                        .values())
-                .containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
-    }
-
-    @Test
-    void oneOfManyHeirsThatFailedLatelyPassesItsTurnToNodesThatKnowItBeforehand() {
-        growTo(5);
-        failedLately.add("n1");
-        var before = new Heirs(statuses(), List.of());
-        Map<String, String> heirs =
-                new Heirs(statuses().subList(1, 5), List.of("n0")).of(statuses().getFirst());
-        assertThat(heirs).hasSameSizeAs(owned.get("n0")).doesNotContainValue("n1");
-        heirs.forEach((shard, heir) -> assertThat(before.inheritance(heir, new ShardMap(ROOTS)))
-                .containsEntry(ShardId.parse(shard, ROOTS), "n0"));
+        assertThat(new Heirs(others, List.of("n0")).of(leaver).values())
+                .hasSize(4)
+                .containsOnly("n2");
     }
 
     @Test
@@ -161,12 +109,12 @@ class PlacementTest {
         List<NodeStatus> others = statuses().subList(1, 3);
         assertThat(new Heirs(others, List.of("n0")).of(statuses().getFirst()).values())
                 .containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
-        assertThat(new Placement(others, ROOTS, Map.of()).evacuate(statuses().getFirst(), others, 0))
+        assertThat(new Placement(others, ROOTS, false).evacuate(statuses().getFirst(), others))
                 .extracting(move -> move.to().address())
                 .containsOnly("n2");
 
         owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
-        assertThat(new Placement(statuses(), ROOTS, Map.of()).moves())
+        assertThat(new Placement(statuses(), ROOTS, false).moves())
                 .noneMatch(move -> move.to().address().equals("n1"));
     }
 
@@ -197,19 +145,17 @@ class PlacementTest {
 
     private void growTo(int nodes) {
         IntStream.range(0, nodes).forEach(index -> owned.putIfAbsent("n" + index, new ArrayList<>()));
-        settle();
+        settle(false);
     }
 
     /** Gives the number of moves and splits that it took. */
-    private int settle() {
+    private int settle(boolean atRest) {
         for (int changes = 0; changes < 10_000; ) {
-            var placement = new Placement(statuses(), ROOTS, Map.of());
+            var placement = new Placement(statuses(), ROOTS, atRest);
             List<Placement.Move> moves = placement.moves();
-            var splitting = new HashSet<String>();
             List<Placement.Split> splits = moves.isEmpty()
                     ? placement.splits(Settings.defaults().shardsPerNode()).stream()
                             .filter(split -> !split.forLoad() || divides(split.shard()))
-                            .filter(split -> splitting.add(split.owner()))
                             .toList()
                     : List.of();
             if (moves.isEmpty() && splits.isEmpty()) {
@@ -231,7 +177,7 @@ class PlacementTest {
 
     private boolean divides(String name) {
         var loads = loadsIn(ShardId.parse(name, ROOTS)).summaryStatistics();
-        return loads.getMax() < loads.getSum() * 3 / 4;
+        return loads.getMax() < loads.getSum() * 7 / 8;
     }
 
     private LongStream loadsIn(ShardId shard) {

@@ -42,40 +42,6 @@ class BudgetTest {
     }
 
     @Test
-    void underALastingOverloadLargerAsksGetTheirTurnAndCallsThatDidNotAskFindRoom() {
-        for (int i = 0; i < 3_000; i++) {
-            ask("small" + i, 64 << 10);
-        }
-        Budget.Share larger = ask("larger", 4 * MIB);
-
-        for (int i = 3_000; i < 6_000 && !granted.contains(larger); i++) {
-            granted.removeFirst().release();
-            ask("small" + i, 64 << 10);
-        }
-
-        assertThat(granted).contains(larger);
-        budget.shareOf("unasked").addBytes(MIB);
-    }
-
-    @Test
-    void inACrowdEachWriterOfATableHasATurnOfItsOwn() {
-        for (int i = 0; i < 3_000; i++) {
-            ask("small" + i, 64 << 10);
-        }
-        var served = new ArrayList<String>();
-        for (String writer : List.of("a", "a", "b", "c")) {
-            budget.shareOf("hot").ask(writer, MIB, () -> served.add(writer));
-        }
-
-        for (int i = 3_000; i < 4_500; i++) {
-            granted.removeFirst().release();
-            ask("small" + i, 64 << 10);
-        }
-
-        assertThat(served).containsExactly("a", "b", "c");
-    }
-
-    @Test
     void oneCallLargerThanTheBudgetGetsThroughANodeThatIsNearlyEmpty() {
         Budget.Share small = ask("other", 40 * MIB);
         Budget.Share huge = ask("huge", 200 * MIB);

@@ -15,10 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
+/** Who is told of a new owner, and when. */
 class SessionsTest {
     private static final Call.Append APPEND =
             new Call.Append(new TableName("a", "b"), "id", 0, "s", 1, 0, 1, 0, null, RowFormat.NATIVE, new byte[0]);
@@ -57,16 +59,6 @@ class SessionsTest {
         assertThat(writer.owners).containsExactly("n1");
     }
 
-    @Test
-    void aReplyThatCannotBeWrittenBecomesAFailure() {
-        var client = new Client(APPEND);
-        client.writesOnlyFailures = true;
-
-        client.call(APPEND);
-
-        assertThat(client.replies).hasSize(2).last().isInstanceOf(Reply.Failure.class);
-    }
-
     private void giveShardTo(String owner, int nodes) {
         feed.follow(
                 _ -> new CompletableFuture<>(),
@@ -78,8 +70,6 @@ class SessionsTest {
     /** Both ends of a connection whose calls are answered at once. */
     private final class Client implements Pipe, Service {
         final List<String> owners = new ArrayList<>();
-        final List<Reply> replies = new ArrayList<>();
-        boolean writesOnlyFailures;
         private final Session session = sessions.open(this, this, true);
 
         Client(Call<?> first) {
@@ -96,11 +86,6 @@ class SessionsTest {
         public void write(Frame frame) {
             if (frame instanceof Frame.News news) {
                 news.routes().routes().forEach(route -> owners.add(String.valueOf(route.address())));
-            } else if (frame instanceof Frame.Answer answer) {
-                if (writesOnlyFailures && !(answer.reply() instanceof Reply.Failure)) {
-                    throw new IllegalStateException("no such reply can be encoded");
-                }
-                replies.add(answer.reply());
             }
         }
 
@@ -111,9 +96,15 @@ class SessionsTest {
         public void close() {}
 
         @Override
-        public CompletableFuture<Reply> answer(Call<?> call) {
-            return CompletableFuture.completedFuture(new Reply.Done());
+        public void check(Call<?> call) {}
+
+        @Override
+        public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
+            return () -> CompletableFuture.completedFuture(new Reply.Done());
         }
+
+        @Override
+        public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {}
     }
 
     /** Time stands still, and tasks run on the calling thread. */

@@ -21,7 +21,6 @@ import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
-import java.util.function.Consumer;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
@@ -47,23 +46,6 @@ class ManifestTest {
         assertThat(log(append(1, 0, 10))).isEqualTo(new Reply.Appended(10));
         assertThat(log(append(1, 0, 10))).isEqualTo(new Reply.Appended(10));
         assertThat(rows().unmerged()).extracting(Generation::rows).containsExactly(10L);
-    }
-
-    @Test
-    void rowsThatArePackedTakeMemoryUntilThoseBesideThemAre() {
-        Consumer<LogRecord> withoutSaving = record -> manifest.apply(
-                new LogObject(SHARD.name(), manifest.position() + 1, manifest.epoch(), 0, List.of(record)));
-        for (int i = 0; i < 6; i++) {
-            withoutSaving.accept(append(1, i * 600_000L, 600_000));
-        }
-        LogRecord.Packed allButTheLast = new LogRecord.Packed(
-                PACK, 1, 100, manifest.position() - 1, List.of(), List.of(new LogRecord.PackEntry(CLICKS, 1, 0, 100)));
-        withoutSaving.accept(allButTheLast);
-
-        assertThat(manifest.holdings().loggedBytes()).isEqualTo(600_000);
-        assertThat(manifest.holdings().memoryBytes())
-                .as("the first two came before any slab")
-                .isEqualTo(4 * 600_000);
     }
 
     @Test
@@ -303,6 +285,6 @@ class ManifestTest {
     }
 
     private static BaseTable base(String key) {
-        return BaseTable.empty(key);
+        return new BaseTable(key, null, null, false);
     }
 }

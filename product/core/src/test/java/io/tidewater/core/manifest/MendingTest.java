@@ -100,6 +100,6 @@ class MendingTest {
     }
 
     private static BaseTable base(String key) {
-        return BaseTable.empty(key);
+        return new BaseTable(key, null, null, false);
     }
 }

@@ -3,7 +3,7 @@ package io.tidewater.core.merge;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.NodeStatus;
-import io.tidewater.core.ManualLoop;
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.Settings;
 import io.tidewater.store.Due;
 import java.time.Duration;
@@ -13,13 +13,14 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class WorkerPoolTest {
     private static final long MEMORY = 64_000;
 
-    private final ManualLoop loop = new ManualLoop();
+    private final Loop loop = new Loop();
     private final Deque<Runnable> core = new ArrayDeque<>();
     private final List<Job> started = new ArrayList<>();
 
@@ -134,7 +135,7 @@ class WorkerPoolTest {
         assertThat(pool.isInBurst()).isFalse();
         pool.enqueue(new Job(100), now("a"));
         started.getFirst().worker.encoded();
-        assertThat(pool.status(0).triggered()).isZero();
+        assertThat(pool.hasTriggered()).isFalse();
         assertThat(pool.isInBurst()).isTrue();
         started.getFirst().done.complete(null);
         assertThat(pool.isInBurst()).isFalse();
@@ -171,6 +172,36 @@ class WorkerPoolTest {
     private void settle() {
         while (!loop.tasks.isEmpty()) {
             loop.tasks.remove().run();
+        }
+    }
+
+    private static final class Loop implements Scheduler {
+        final Deque<Runnable> tasks = new ArrayDeque<>();
+        long nanos;
+
+        @Override
+        public void execute(Runnable task) {
+            tasks.add(task);
+        }
+
+        @Override
+        public long nanoTime() {
+            return nanos;
+        }
+
+        @Override
+        public long wallMillis() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public RandomGenerator random() {
+            throw new UnsupportedOperationException();
+        }
+
+        @Override
+        public Timer schedule(Duration delay, Runnable task) {
+            throw new UnsupportedOperationException();
         }
     }
 

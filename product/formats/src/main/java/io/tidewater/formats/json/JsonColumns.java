@@ -42,13 +42,11 @@ public final class JsonColumns {
         ColumnNames known = names.computeIfAbsent(fields, ColumnNames::new);
         int slot = columns.apply(0).size();
         for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            if (parser.nextToken() == JsonToken.VALUE_NULL && known.find(name) < 0) {
-                continue;
-            }
             ColumnBuilder column = columns.apply(known.indexOf(name));
             if (column.size() > slot) {
                 throw ColumnNames.repeated(name);
             }
+            parser.nextToken();
             appendNamed(parser, column);
         }
         for (int i = 0; i < fields.size(); i++) {

@@ -3,7 +3,6 @@ package io.tidewater.formats.json;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
 import io.tidewater.api.rows.BadRowException;
-import io.tidewater.api.rows.NewColumns;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.rows.Times;
@@ -22,7 +21,6 @@ import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Optional;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -54,22 +52,6 @@ public final class TaggedRows {
         } catch (IOException e) {
             throw JsonInput.invalid(e);
         }
-    }
-
-    /** The columns that the rows bring and the schema lacks. */
-    public static Optional<Schema> newColumns(byte[] bytes, Schema schema, int limitBytes) throws IOException {
-        var columns = new NewColumns(schema);
-        try (JsonParser parser = JsonInput.FACTORY.createParser(bytes)) {
-            var rows = new TaggedRows(parser, schema, limitBytes);
-            boolean array = parser.nextToken() == JsonToken.START_ARRAY;
-            while (array && parser.nextToken() != JsonToken.END_ARRAY) {
-                rows.ofRow.reset();
-                rows.unreadable = null;
-                Object row = rows.read(0);
-                columns.see(rows.unreadable == null ? row : null);
-            }
-        }
-        return columns.result();
     }
 
     /** One value on its own. */

@@ -6,14 +6,8 @@ import java.util.SortedMap;
 /**
  * What an audit of one base table found. The totals are those of the current snapshot's readable files.
  *
- * @param erasedRows how many rows deletes and expiry have taken, in the table's whole life
  * @param generationsByTablet the last generation that the table holds of each tablet that it holds any of
  * @param problems one sentence for each; empty if the table is sound
  */
 public record Audit(
-        long rows,
-        long erasedRows,
-        int files,
-        long bytes,
-        SortedMap<Integer, Long> generationsByTablet,
-        List<String> problems) {}
+        long rows, int files, long bytes, SortedMap<Integer, Long> generationsByTablet, List<String> problems) {}

@@ -38,7 +38,6 @@ public final class Auditor {
     private final Set<String> seenFiles = new HashSet<>();
     private SortedMap<Integer, Long> generations = new TreeMap<>();
     private long rows;
-    private long erasedRows;
     private int files;
     private long bytes;
 
@@ -56,12 +55,7 @@ public final class Auditor {
                 _ -> UNKNOWN_BYTES,
                 (key, json) -> auditor.check(Metadata.parse(key, json)));
         return new Audit(
-                auditor.rows,
-                auditor.erasedRows,
-                auditor.files,
-                auditor.bytes,
-                auditor.generations,
-                List.copyOf(auditor.problems));
+                auditor.rows, auditor.files, auditor.bytes, auditor.generations, List.copyOf(auditor.problems));
     }
 
     private void check(Metadata metadata) {
@@ -70,7 +64,6 @@ public final class Auditor {
             return;
         }
         generations = Summary.of(current).totalGenerations();
-        erasedRows = Summary.of(current).totalErasedRows();
         Snapshot parent = null;
         var olderKeys = new ArrayList<>(Futures.await(history.keysOf(metadata)));
         for (Snapshot snapshot : metadata.snapshots()) {
@@ -119,9 +112,8 @@ public final class Auditor {
             problems.add("snapshot %d counts generations %s, but its history makes %s"
                     .formatted(snapshot.snapshotId(), summary.totalGenerations(), expected));
         }
-        long erased = summary.totalErasedRows() - parent.totalErasedRows();
         if (summary.total().rows() != parent.total().rows() + summary.netAddedRows()
-                || erased != (summary.addedGenerations().isEmpty() ? -summary.netAddedRows() : 0)) {
+                || (summary.addedGenerations().isEmpty() && summary.netAddedRows() != 0)) {
             problems.add("the rows of snapshot " + snapshot.snapshotId() + " do not follow from its parent's");
         }
     }

@@ -6,7 +6,6 @@ import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.history.History;
-import io.tidewater.lake.history.Purges;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestLists;
 import io.tidewater.lake.iceberg.Metadata;
@@ -17,15 +16,12 @@ import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
 
 /** Builds one version on top of its parent, in memory. Used once, by one thread. */
 public final class Commit {
@@ -40,8 +36,6 @@ public final class Commit {
     private final List<String> obsolete = new ArrayList<>();
     private List<Manifest> manifests;
     private Map<String, String> properties;
-    private @Nullable Long sequencesToSkip;
-    private @Nullable String upgradedAt;
 
     private Commit(
             LakeStore store,
@@ -79,21 +73,16 @@ public final class Commit {
             return contentsOf(parent)
                     .thenApplyAsync(
                             contents -> {
-                                Metadata stored = contents.map(Contents::parseMetadata)
-                                        .orElseGet(() -> Metadata.blank(table.id(), specs.of(table)));
                                 var commit = new Commit(
                                         store,
                                         cache,
                                         table,
-                                        stored.skipping(Objects.requireNonNullElse(parent.sequencesToSkip(), 0L)),
+                                        contents.map(Contents::parseMetadata)
+                                                .orElseGet(() -> Metadata.blank(table.id(), specs.of(table))),
                                         contents.map(Contents::manifests).orElse(List.of()),
                                         keyPrefix,
                                         nowMillis);
                                 commit.obsolete.add(parent.metadataKey());
-                                commit.sequencesToSkip = parent.sequencesToSkip();
-                                commit.upgradedAt = parent.lacksSequence()
-                                        ? Long.toString(stored.lastSequenceNumber())
-                                        : stored.properties().get(Metadata.UPGRADED_AT);
                                 Version child = build.apply(commit);
                                 cache.keepBriefly(parent.metadataKey());
                                 return child;
@@ -111,9 +100,8 @@ public final class Commit {
 
     public int mergesSinceRewrite() {
         return snapshots.reversed().stream()
-                .map(Summary::of)
-                .takeWhile(Summary::isAppend)
-                .mapToInt(Summary::addedMerges)
+                .mapToInt(snapshot -> Summary.of(snapshot).addedMerges())
+                .takeWhile(merges -> merges > 0)
                 .sum();
     }
 
@@ -137,7 +125,6 @@ public final class Commit {
     /** Adds a snapshot of some of the parent's manifests and some new ones. */
     public void addSnapshot(long id, List<Manifest> kept, List<Manifest> added, Summary summary) {
         long sequence = parent.lastSequenceNumber() + 1;
-        sequencesToSkip = null;
         Long parentId = snapshots.isEmpty() ? null : snapshots.getLast().snapshotId();
         manifests = new ArrayList<>(kept);
         for (Manifest manifest : added) {
@@ -163,12 +150,6 @@ public final class Commit {
     public Version finish(boolean wantsMaintenance) {
         String folder = store.locationOf(keyPrefix);
         String location = folder.substring(0, folder.lastIndexOf('/'));
-        // A round of maintenance brings the properties of the version that it read, which may be from before the
-        // upgrade.
-        if (upgradedAt != null) {
-            properties = new LinkedHashMap<>(properties);
-            properties.put(Metadata.UPGRADED_AT, upgradedAt);
-        }
         Upload metadata = CheckedKeys.name(
                 keyPrefix + "v",
                 ".metadata.json",
@@ -178,15 +159,12 @@ public final class Commit {
         uploads.add(metadata);
         cache.add(new Contents(metadata.key(), metadata.bytes(), List.copyOf(manifests)));
         BaseTable base = snapshots.isEmpty()
-                ? new BaseTable(metadata.key(), null, null, wantsMaintenance, 0, sequencesToSkip)
+                ? new BaseTable(metadata.key(), null, null, wantsMaintenance)
                 : new BaseTable(
                         metadata.key(),
                         store.keyOf(snapshots.getLast().manifestList()),
                         snapshots.getLast().snapshotId(),
-                        wantsMaintenance,
-                        snapshots.getLast().sequenceNumber(),
-                        sequencesToSkip,
-                        Purges.in(properties).nextAtMillis());
+                        wantsMaintenance);
         return new Version(base, List.copyOf(uploads), List.copyOf(obsolete));
     }
 }

@@ -6,7 +6,6 @@ import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.object.LakeStore;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -40,13 +39,7 @@ public final class History {
      * @param firstSequence that of the oldest snapshot that stays in the metadata file
      */
     public record Change(
-            long firstSequence, Map<String, String> properties, List<Upload> uploads, List<String> obsolete) {
-        public Change with(Map<String, String> moreProperties) {
-            var all = new LinkedHashMap<>(properties);
-            all.putAll(moreProperties);
-            return new Change(firstSequence, all, uploads, obsolete);
-        }
-    }
+            long firstSequence, Map<String, String> properties, List<Upload> uploads, List<String> obsolete) {}
 
     private final LakeStore store;
     private final long keepMillis;
@@ -63,46 +56,24 @@ public final class History {
         return secondReplacedAt(SegmentRef.allIn(table), table.snapshots()) <= nowMillis - 2 * keepMillis;
     }
 
-    /** The same change, and the snapshots before this one go as soon as they have been kept for long enough. */
-    public Change purgingBefore(long sequence, Change change, long nowMillis) {
-        long earliest = nowMillis + keepMillis;
-        return change.with(Purges.in(change.properties)
-                .with(sequence, earliest, earliest + keepMillis / SPAN_DIVISOR)
-                .listedIn(Map.of()));
-    }
-
     /** It can be applied to any later version that only appends and schema changes have led to. */
-    public CompletableFuture<Change> tidy(Metadata table, String keyPrefix, long nowMillis) {
-        long purged = Purges.in(table.properties()).dueBefore(nowMillis);
-        Purges pending = Purges.in(table.properties()).after(purged);
+    public CompletableFuture<Change> tidy(Metadata table, String keyPrefix) {
         long horizon = table.lastUpdatedMs() - keepMillis;
         var segments = new ArrayList<>(SegmentRef.allIn(table));
         var line = new ArrayList<>(table.snapshots());
         var expired = new ArrayList<SegmentRef>();
         while (!segments.isEmpty()
                 && (secondReplacedAt(segments, line) <= horizon
-                        || segments.getFirst().firstSequence() < purged
                         || count(segments) - segments.getFirst().snapshots() >= MOST_SNAPSHOTS)) {
             expired.add(segments.removeFirst());
         }
         var obsolete = new ArrayList<String>();
-        while (segments.isEmpty()
-                && !line.isEmpty()
-                && (secondReplacedAt(segments, line) <= horizon
-                        || line.getFirst().sequenceNumber() < purged)) {
+        while (segments.isEmpty() && secondReplacedAt(segments, line) <= horizon) {
             Segment.before(line.subList(0, 2)).keys(store).forEach(obsolete::add);
             line.removeFirst();
         }
-        int moved = line.size() - LEFT_IN_FILE < SMALLEST_SEGMENT
-                ? 0
-                : (int) line.stream()
-                        .limit(line.size() - LEFT_IN_FILE)
-                        .filter(each -> each.sequenceNumber()
-                                < pending.nextAfter(line.getFirst().sequenceNumber()))
-                        .count();
-        List<SegmentRef> joined = moved == 0
-                ? List.of()
-                : takeJoinable(segments, line.get(moved).sequenceNumber(), moved, pending, table.lastUpdatedMs());
+        int moved = line.size() - LEFT_IN_FILE < SMALLEST_SEGMENT ? 0 : line.size() - LEFT_IN_FILE;
+        List<SegmentRef> joined = moved == 0 ? List.of() : takeJoinable(segments, moved, table.lastUpdatedMs());
         joined.forEach(segment -> obsolete.add(segment.key()));
         return keysOf(expired)
                 .thenCombineAsync(
@@ -119,14 +90,10 @@ public final class History {
                                         count(joined) + moved,
                                         joined.isEmpty()
                                                 ? line.get(1).timestampMs()
-                                                : joined.getFirst().replacedAtMillis(),
-                                        joined.isEmpty()
-                                                ? line.getFirst().sequenceNumber()
-                                                : joined.getFirst().firstSequence()));
+                                                : joined.getFirst().replacedAtMillis()));
                             }
                             long first = line.isEmpty() ? 0 : line.get(moved).sequenceNumber();
-                            return new Change(
-                                    first, pending.listedIn(SegmentRef.listedIn(table, segments)), uploads, obsolete);
+                            return new Change(first, SegmentRef.listedIn(table, segments), uploads, obsolete);
                         },
                         executor);
     }
@@ -145,18 +112,13 @@ public final class History {
         });
     }
 
-    /**
-     * A snapshot is written again only into a segment of twice the size, so a logarithmic number of times. A segment
-     * expires whole, so none goes past a purge. The new one ends before the sequence number {@code end}.
-     */
-    private List<SegmentRef> takeJoinable(
-            List<SegmentRef> segments, long end, int added, Purges purges, long nowMillis) {
+    /** A snapshot is written again only into a segment of twice the size, so a logarithmic number of times. */
+    private List<SegmentRef> takeJoinable(List<SegmentRef> segments, int added, long nowMillis) {
         var joined = new ArrayList<SegmentRef>();
         int size = added;
         while (!segments.isEmpty()
                 && segments.getLast().snapshots() < 2 * size
                 && segments.getLast().snapshots() + size <= LARGEST_SEGMENT
-                && end <= purges.nextAfter(segments.getLast().firstSequence())
                 && nowMillis - segments.getLast().replacedAtMillis() <= keepMillis / SPAN_DIVISOR) {
             size += segments.getLast().snapshots();
             joined.addFirst(segments.removeLast());

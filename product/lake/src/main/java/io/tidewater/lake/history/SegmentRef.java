@@ -12,10 +12,8 @@ import java.util.Map;
  * What a metadata file says of one {@link Segment}, which is enough to plan expiry without reading it.
  *
  * @param replacedAtMillis when its first snapshot stopped being current
- * @param firstSequence that snapshot's number, which cannot be counted back to since an accepted loss leaves a gap; 0 if
- *     format 1 wrote it, and so before any purge
  */
-record SegmentRef(String key, int snapshots, long replacedAtMillis, long firstSequence) {
+record SegmentRef(String key, int snapshots, long replacedAtMillis) {
     private static final String PROPERTY = "tidewater.history";
 
     /** Oldest first. */
@@ -25,11 +23,7 @@ record SegmentRef(String key, int snapshots, long replacedAtMillis, long firstSe
                 ? List.of()
                 : Arrays.stream(listed.split(",", -1))
                         .map(entry -> entry.split(":", -1))
-                        .map(parts -> new SegmentRef(
-                                parts[0],
-                                Integer.parseInt(parts[1]),
-                                Long.parseLong(parts[2]),
-                                parts.length > 3 ? Long.parseLong(parts[3]) : 0))
+                        .map(parts -> new SegmentRef(parts[0], Integer.parseInt(parts[1]), Long.parseLong(parts[2])))
                         .toList();
     }
 
@@ -41,8 +35,7 @@ record SegmentRef(String key, int snapshots, long replacedAtMillis, long firstSe
             properties.put(
                     PROPERTY,
                     segments.stream()
-                            .map(segment -> segment.key + ":" + segment.snapshots + ":" + segment.replacedAtMillis + ":"
-                                    + segment.firstSequence)
+                            .map(segment -> segment.key + ":" + segment.snapshots + ":" + segment.replacedAtMillis)
                             .collect(joining(",")));
         }
         return properties;

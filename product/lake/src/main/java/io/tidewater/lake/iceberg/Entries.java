@@ -18,8 +18,8 @@ public interface Entries extends Iterable<DataFile> {
         return files;
     }
 
-    static Entries concat(List<Entries> parts) {
-        return () -> Iterators.flatMap(parts.iterator(), Entries::iterator);
+    default Entries followedBy(Entries others) {
+        return () -> Iterators.flatMap(List.of(this, others).iterator(), Entries::iterator);
     }
 
     default Entries filter(Predicate<DataFile> wanted) {

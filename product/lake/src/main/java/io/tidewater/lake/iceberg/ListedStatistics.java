@@ -12,8 +12,8 @@ import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file's statistics as a manifest lists them. The specification lets any be loosened or left out, as we do with those
- * by which a stock reader would skip a file that holds matching rows.
+ * A file's statistics as a manifest lists them. The specification lets any be loosened or left out, as we do with those by which
+ * a stock reader would skip a file that holds matching rows.
  */
 record ListedStatistics(
         @Nullable Map<Integer, Long> nullCounts,

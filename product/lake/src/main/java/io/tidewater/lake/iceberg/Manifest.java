@@ -29,10 +29,8 @@ public record Manifest(
         FRESH(".fresh.avro"),
         /** Holds the files that may still be compacted. Every round rewrites it. */
         WORKING(".working.avro"),
-        /** Rewritten, like its files, only to erase rows. */
-        SETTLED(".settled.avro"),
-        /** Lists only files that have lost rows. Their statistics may quote those rows, so the next round drops it. */
-        REMOVED(".removed.avro");
+        /** Never rewritten, and neither are its files. */
+        SETTLED(".settled.avro");
 
         final String extension;
 

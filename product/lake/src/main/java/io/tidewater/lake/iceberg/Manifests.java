@@ -106,16 +106,12 @@ public final class Manifests {
 
     /** The live files of all these manifests, in order. */
     public CompletableFuture<Entries> fetchFiles(List<Manifest> manifests, PartitionSpec spec) {
-        return fetchEach(manifests, spec).thenApply(Entries::concat);
-    }
-
-    public CompletableFuture<List<Entries>> fetchEach(List<Manifest> manifests, PartitionSpec spec) {
         var keys =
                 manifests.stream().map(manifest -> store.keyOf(manifest.path())).toList();
         return store.fetchAll(keys)
-                .thenApply(contents -> IntStream.range(0, manifests.size())
-                        .mapToObj(i -> parse(manifests.get(i), contents.get(i), spec))
-                        .toList());
+                .thenApply(contents -> () -> Iterators.flatMap(
+                        IntStream.range(0, manifests.size()).iterator(),
+                        i -> parse(manifests.get(i), contents.get(i), spec).iterator()));
     }
 
     /** The reader is over memory, so it needs no closing. */

@@ -47,9 +47,6 @@ public record Metadata(
         List<Snapshot> snapshots,
         List<LogEntry> snapshotLog,
         List<JsonNode> metadataLog) {
-    /** The property that holds {@link #upgradedAt}. */
-    public static final String UPGRADED_AT = "tidewater.upgraded-at";
-
     private static final int FORMAT_VERSION = 2;
     private static final long NO_SNAPSHOT = -1;
     private static final int FIRST_PARTITION_FIELD_ID = 1000;
@@ -109,21 +106,12 @@ public record Metadata(
         return with(allSchemas, specs, highestColumnId, retained, log, timestampMs);
     }
 
-    /** The same table, whose next snapshot leaves out this many sequence numbers. */
-    public Metadata skipping(long sequences) {
-        return with(location, properties, lastSequenceNumber + sequences);
-    }
-
     public Metadata with(String otherLocation, Map<String, String> otherProperties) {
-        return with(otherLocation, otherProperties, lastSequenceNumber);
-    }
-
-    private Metadata with(String otherLocation, Map<String, String> otherProperties, long lastSequence) {
         return new Metadata(
                 formatVersion,
                 tableUuid,
                 otherLocation,
-                lastSequence,
+                lastSequenceNumber,
                 lastUpdatedMs,
                 lastColumnId,
                 currentSchemaId,
@@ -169,12 +157,6 @@ public record Metadata(
                 retained,
                 log,
                 List.of());
-    }
-
-    /** The sequence number of the table's last version in format 1, if it had rows then. This may be that version. */
-    public long upgradedAt() {
-        String noted = properties.get(UPGRADED_AT);
-        return noted == null ? lastSequenceNumber : Long.parseLong(noted);
     }
 
     public @Nullable Snapshot currentSnapshot() {

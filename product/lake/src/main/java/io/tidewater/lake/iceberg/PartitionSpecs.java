@@ -51,12 +51,12 @@ public final class PartitionSpecs {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED, "a table may be partitioned by at most " + MAX_FIELDS + " transforms");
         }
-        // A term names a column as it was called at first, and follows it through later names.
-        var builder = PartitionSpec.builderFor(IcebergSchemas.convert(0, shape.schemas.getFirst()));
+        var builder =
+                PartitionSpec.builderFor(IcebergSchemas.convert(shape.schemas.size() - 1, shape.schemas.getLast()));
         PartitionSpec spec = builder.build();
         for (String term : shape.partitionBy) {
             try {
-
+                // Columns are never renamed, and one that was added later must not change what a term means.
                 add(builder, shape.schemas.getFirst(), term.strip());
                 spec = builder.build();
                 requireDistinctInAvro(spec);
@@ -65,24 +65,7 @@ public final class PartitionSpecs {
                         ErrorCode.BAD_REQUEST, "cannot partition by " + term + ": " + e.getMessage(), e);
             }
         }
-        return shape.schemas.size() == 1 ? spec : rebound(spec, shape);
-    }
-
-    private static PartitionSpec rebound(PartitionSpec first, Shape shape) {
-        var schema = IcebergSchemas.convert(shape.schemas.size() - 1, shape.schemas.getLast());
-        for (PartitionField field : first.fields()) {
-            if (schema.findField(field.sourceId()) == null) {
-                throw new TidewaterException(
-                        ErrorCode.BAD_REQUEST, "the table is partitioned by that column, so it cannot be dropped");
-            }
-            var namesake = schema.findField(field.name());
-            if (namesake != null && !(field.transform().isIdentity() && namesake.fieldId() == field.sourceId())) {
-                throw new TidewaterException(
-                        ErrorCode.BAD_REQUEST,
-                        "a column cannot be called " + field.name() + ", which is the name of a partition field");
-            }
-        }
-        return first.toUnbound().bind(schema);
+        return spec;
     }
 
     private static void requireDistinctInAvro(PartitionSpec spec) {

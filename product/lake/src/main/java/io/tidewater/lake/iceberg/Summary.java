@@ -23,8 +23,6 @@ public record Summary(Map<String, String> entries) {
     private static final String TOTAL_GENERATIONS = "tidewater.total-generations";
     /** The keys that the parent reaches and this snapshot does not, so that expiring the parent reads nothing. */
     private static final String REPLACED = "tidewater.replaced";
-    /** How many rows all snapshots so far have deleted or expired. Absent for none. */
-    private static final String TOTAL_ERASED = "tidewater.total-erased-records";
 
     /** An amount of data files. */
     public record Amount(long files, long rows, long bytes) {
@@ -73,10 +71,9 @@ public record Summary(Map<String, String> entries) {
         return new Summary(child);
     }
 
-    /** The summary of a child that holds the same rows in other files, or only some of them. */
+    /** The summary of a child that holds the same rows in other files. */
     public Summary afterRewrite(Amount added, Amount removed, List<String> replacedKeys) {
-        String operation = added.rows == removed.rows ? "replace" : added.files == 0 ? "delete" : "overwrite";
-        var child = child(operation, added, removed, totalGenerations());
+        var child = child("replace", added, removed, totalGenerations());
         child.put("deleted-data-files", Long.toString(removed.files));
         child.put("deleted-records", Long.toString(removed.rows));
         child.put("removed-files-size", Long.toString(removed.bytes));
@@ -99,10 +96,6 @@ public record Summary(Map<String, String> entries) {
         child.put("total-delete-files", "0");
         child.put("total-position-deletes", "0");
         child.put("total-equality-deletes", "0");
-        long erased = totalErasedRows() + Math.max(0, removed.rows - added.rows);
-        if (erased > 0) {
-            child.put(TOTAL_ERASED, Long.toString(erased));
-        }
         child.put(
                 TOTAL_GENERATIONS,
                 generations.entrySet().stream()
@@ -129,17 +122,8 @@ public record Summary(Map<String, String> entries) {
         return new Amount(number("total-data-files"), number("total-records"), number("total-files-size"));
     }
 
-    public long totalErasedRows() {
-        return number(TOTAL_ERASED);
-    }
-
     public long netAddedRows() {
         return number("added-records") - number("deleted-records");
-    }
-
-    /** A change of schema is an append of nothing. */
-    public boolean isAppend() {
-        return entries.containsKey(GENERATIONS);
     }
 
     public int addedMerges() {

@@ -1,23 +1,14 @@
 package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.core.port.Expiry;
-import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.types.Conversions;
-import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /** When a round of maintenance is due, and what it takes on. Pure. */
@@ -40,12 +31,8 @@ public final class Policy {
     /** About 10,000 files of ten columns. */
     private static final long WORKING_MANIFEST_BYTES = 4 << 20;
 
-    /**
-     * @param groups files that each become one file
-     * @param dropped files that go unread
-     * @param more whether others had to wait for the next round of compaction
-     */
-    record Plan(List<List<DataFile>> groups, List<DataFile> dropped, boolean more) {
+    /** Groups of files that each become one file; {@code more} if others had to wait for the next round. */
+    record Plan(List<List<DataFile>> groups, boolean more) {
         List<DataFile> inputs() {
             return groups.stream().flatMap(List::stream).toList();
         }
@@ -53,10 +40,7 @@ public final class Policy {
 
     private Policy() {}
 
-    /**
-     * The period differs by table, so that tables created together do not fall due together. Merges count as well as
-     * commits, since each leaves its own files however many share a version.
-     */
+    /** The period differs by table, so that tables created together do not fall due together. Merges count as well as commits, since each leaves its own files however many share a version. */
     public static boolean isDue(TableDefinition table, List<Manifest> manifests, int merges) {
         int period = MIN_COMMITS_PER_ROUND
                 + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
@@ -89,63 +73,17 @@ public final class Policy {
         return chosen;
     }
 
-    /** Of the manifests in which an erasure has work, the first, and those like it that fit in a round. */
-    static List<Manifest> manifestsToSearch(List<Manifest> unfinished) {
-        var chosen = new ArrayList<Manifest>();
-        for (Manifest manifest : unfinished) {
-            if (chosen.isEmpty()
-                    || (manifest.partitionSpecId() == chosen.getFirst().partitionSpecId()
-                            && manifest.is(Kind.SETTLED) == chosen.getFirst().is(Kind.SETTLED)
-                            && chosen.size() < ROUND_MANIFESTS
-                            && bytesOf(chosen) + manifest.length() <= WORKING_MANIFEST_BYTES)) {
-                chosen.add(manifest);
-            }
-        }
-        return chosen;
-    }
-
-    /** Each file is rewritten alone, which keeps ages apart. One is read however large it is. */
-    static Plan planErasing(List<DataFile> suspects, Predicate<DataFile> doomed) {
-        List<DataFile> toRead = suspects.stream().filter(doomed.negate()).toList();
-        return new Plan(
-                toRead.stream()
-                        .limit(Math.max(1, new Budget().covers(toRead)))
-                        .map(List::of)
-                        .toList(),
-                suspects.stream().filter(doomed).limit(ROUND_FILES).toList(),
-                false);
-    }
-
-    /** By location, the ages of each file's oldest and newest rows, where its statistics tell. */
-    static Map<String, List<Long>> agesOf(Entries files, @Nullable Expiry expiry) {
-        var ages = new HashMap<String, List<Long>>();
-        if (expiry != null) {
-            files.forEach(file -> ages.put(
-                    file.location(),
-                    Stream.of(file.lowerBounds(), file.upperBounds())
-                            .filter(Objects::nonNull)
-                            .map(bounds -> bounds.get(expiry.column().id()))
-                            .filter(Objects::nonNull)
-                            // It reads a date's four bytes too.
-                            .map(bound -> expiry.ageOf(Conversions.<Long>fromByteBuffer(Types.LongType.get(), bound)))
-                            .toList()));
-        }
-        return ages;
-    }
-
     /**
-     * In each partition and age, joins the smallest files for as long as the largest of them has no more rows than the rest
+     * In each partition, joins the smallest files for as long as the largest of them has no more rows than the rest
      * together. So a row's file at least doubles whenever the row is rewritten, and each file that is left is larger
      * than all smaller ones together: both rewrites per row and small files per partition are logarithmic.
      */
-    static Plan plan(List<DataFile> files, Map<String, List<Long>> ages) {
-        var partitions = new LinkedHashMap<List<?>, List<DataFile>>();
+    static Plan plan(List<DataFile> files) {
+        var partitions = new LinkedHashMap<List<@Nullable Object>, List<DataFile>>();
         for (DataFile file : files) {
             if (isSmall(file)) {
                 partitions
-                        .computeIfAbsent(
-                                List.of(partitionOf(file), ages.getOrDefault(file.location(), List.of())),
-                                _ -> new ArrayList<>())
+                        .computeIfAbsent(partitionOf(file), _ -> new ArrayList<>())
                         .add(file);
             }
         }
@@ -165,7 +103,7 @@ public final class Policy {
                 groups.add(group);
             }
         }
-        return new Plan(groups, List.of(), cutShort && !groups.isEmpty());
+        return new Plan(groups, cutShort && !groups.isEmpty());
     }
 
     /** Iceberg's own tuples will not do as keys: they compare binary values by identity. */

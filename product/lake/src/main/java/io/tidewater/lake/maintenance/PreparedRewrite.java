@@ -6,7 +6,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.core.port.Erasure;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
@@ -22,11 +21,10 @@ import java.util.concurrent.CompletableFuture;
  * A round whose files and manifests are written. Committing only swaps manifests in the list, so it holds up the
  * table's appends no longer than another append would.
  *
- * @param more whether the round left work for another
+ * @param more whether the round left work that it had no room for
  */
 record PreparedRewrite(
         Commit.Factory commits,
-        History history,
         long snapshotId,
         List<Upload> uploads,
         List<Manifest> oldManifests,
@@ -34,8 +32,7 @@ record PreparedRewrite(
         Amount removed,
         Amount added,
         List<String> replacedKeys,
-        History.Change tidied,
-        Erasure.Progress progress,
+        History.Change history,
         boolean more)
         implements Rewrite {
     @Override
@@ -57,11 +54,7 @@ record PreparedRewrite(
                         newManifests,
                         commit.parentSummary().afterRewrite(added, removed, replacedKeys));
             }
-            boolean letsGoOfErased = oldManifests.stream().anyMatch(manifest -> manifest.is(Manifest.Kind.REMOVED));
-            commit.apply(
-                    letsGoOfErased
-                            ? history.purgingBefore(commit.parent().lastSequenceNumber() + 1, tidied, nowMillis)
-                            : tidied);
+            commit.apply(history);
             return commit.finish(more || Policy.isDue(table, kept, 0));
         });
     }

@@ -2,14 +2,13 @@ package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.Iterators;
-import io.tidewater.core.port.Erasure;
+import io.tidewater.core.Projections;
 import io.tidewater.core.port.Lake.Encoded;
-import io.tidewater.core.port.Lake.Outcome;
-import io.tidewater.core.port.Lake.Task;
-import io.tidewater.core.port.Lake.Unchanged;
+import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.history.History;
@@ -24,26 +23,20 @@ import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary.Amount;
 import io.tidewater.lake.maintenance.Policy.Plan;
 import io.tidewater.lake.merge.DataFileEncoder;
-import io.tidewater.lake.merge.FilePart;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.parquet.ParquetReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
-import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
-import org.jspecify.annotations.Nullable;
 
-/**
- * The slow part of a round of maintenance: rewrites the files that the {@link Policy} picks, without any rows that are
- * being erased, and folds their manifests. A round either compacts, or takes the next files of an erasure.
- */
+/** The slow part of a round of maintenance: compacts what the {@link Policy} picks, and folds the manifests. */
 public final class Rewriter {
     private final LakeStore store;
     private final Manifests manifests;
@@ -59,171 +52,102 @@ public final class Rewriter {
         this.executor = executor;
     }
 
-    public CompletableFuture<Outcome> rewrite(
-            TableDefinition table, PartitionSpec spec, Contents base, Task task, String keyPrefix) {
-        return new Round(table, spec, base, task, keyPrefix).run();
+    public CompletableFuture<Rewrite> rewrite(
+            TableDefinition table, PartitionSpec spec, Contents base, String keyPrefix) {
+        Metadata metadata = base.parseMetadata();
+        if (table.schemaId() < metadata.currentSchemaId()) {
+            throw new TidewaterException(
+                    ErrorCode.SCHEMA_CONFLICT, "rewriting " + table.name() + " in an old schema would lose columns");
+        }
+        List<Manifest> folded = Policy.manifestsToFold(base.manifests());
+        int specId = folded.isEmpty() ? spec.specId() : folded.getFirst().partitionSpecId();
+        var round = new Round(table.schema(), DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix);
+        return manifests.fetchFiles(round.folded, spec).thenComposeAsync(round::run, executor);
     }
 
     private final class Round {
         private final Schema schema;
-        private final PartitionSpec tableSpec;
-        private final Metadata metadata;
-        private final Task task;
-        private final String keyPrefix;
-        private final @Nullable Eraser eraser;
-        private final boolean compacts;
-        private final List<Manifest> folded;
-        private final List<Manifest> spent;
         private final PartitionSpec spec;
+        private final Metadata metadata;
+        private final List<Manifest> folded;
+        private final String keyPrefix;
 
-        Round(TableDefinition table, PartitionSpec tableSpec, Contents base, Task task, String keyPrefix) {
-            this.schema = table.schema();
-            this.tableSpec = tableSpec;
-            this.metadata = base.parseMetadata();
-            this.task = task;
+        Round(Schema schema, PartitionSpec spec, Metadata metadata, List<Manifest> folded, String keyPrefix) {
+            this.schema = schema;
+            this.spec = spec;
+            this.metadata = metadata;
+            this.folded = folded;
             this.keyPrefix = keyPrefix;
-            if (table.schemaId() < metadata.currentSchemaId()) {
-                throw new TidewaterException(
-                        ErrorCode.SCHEMA_CONFLICT,
-                        "rewriting " + table.name() + " in an old schema would lose columns");
-            }
-            List<Manifest> all = base.manifests();
-            Erasure erasure = task.erasure();
-            eraser = erasure == null
-                    ? null
-                    : new Eraser(
-                            erasure,
-                            task.progress(),
-                            tableSpec,
-                            all,
-                            metadata.properties(),
-                            store.locationOf(keyPrefix.substring(0, keyPrefix.lastIndexOf('/') + 1)));
-            compacts = eraser == null || (task.progress().compactsNext() && Policy.isDue(table, all, 0));
-            folded = eraser == null || compacts
-                    ? Policy.manifestsToFold(all)
-                    : Policy.manifestsToSearch(
-                            all.stream().filter(eraser::hasWorkIn).toList());
-            spent = all.stream().filter(manifest -> manifest.is(Kind.REMOVED)).toList();
-            spec = folded.isEmpty()
-                    ? tableSpec
-                    : DisputedPartitions.specOf(tableSpec, folded.getFirst().partitionSpecId());
         }
 
-        CompletableFuture<Outcome> run() {
-            return manifests.fetchEach(folded, tableSpec).thenComposeAsync(this::read, executor);
-        }
-
-        private CompletableFuture<Outcome> read(List<Entries> listed) {
-            Entries entries = Entries.concat(listed);
+        CompletableFuture<Rewrite> run(Entries entries) {
             List<DataFile> files = entries.withoutStatistics();
-            if (eraser != null) {
-                IntStream.range(0, folded.size()).forEach(i -> eraser.open(folded.get(i), listed.get(i)));
-            }
-            Plan plan = eraser == null || compacts
-                    ? Policy.plan(files, Policy.agesOf(entries, task.expiry()))
-                    : Policy.planErasing(files.stream().filter(eraser::suspects).toList(), eraser::dooms);
+            Plan plan = Policy.plan(files);
             return store.fetchAll(keysOf(plan.inputs()))
-                    .thenComposeAsync(
-                            contents -> {
-                                var removed = new ArrayList<DataFile>();
-                                Encoded written = encode(plan, contents.iterator(), removed);
-                                if (eraser != null && !compacts && removed.isEmpty()) {
-                                    IntStream.range(0, folded.size())
-                                            .forEach(i -> eraser.close(
-                                                    folded.get(i), listed.get(i).withoutStatistics()));
-                                    return CompletableFuture.completedFuture(new Unchanged(eraser.progress(true)));
-                                }
-                                return history.tidy(metadata, keyPrefix, task.nowMillis())
-                                        .thenApplyAsync(
-                                                tidied -> fold(entries, files, removed, written, plan.more(), tidied),
-                                                executor);
-                            },
+                    .thenCombineAsync(
+                            history.tidy(metadata, keyPrefix),
+                            (contents, tidied) ->
+                                    fold(entries, files, plan, compact(plan, contents.iterator()), tidied),
                             executor);
         }
 
-        /** Adds to {@code removed} the files that the result stands in for. */
-        private Encoded encode(Plan plan, Iterator<byte[]> contents, List<DataFile> removed) {
+        private Encoded compact(Plan plan, Iterator<byte[]> contents) {
             var encoder = new DataFileEncoder(schema, spec, keyPrefix + "c");
             for (List<DataFile> group : plan.groups()) {
-                DataFile first = group.getFirst();
-                List<byte[]> bytes = group.stream().map(_ -> contents.next()).toList();
-                if (eraser == null || compacts || eraser.findsRowsIn(keyOf(first), first, bytes.getFirst())) {
-                    removed.addAll(group);
-                    encoder.addPartition(
-                            Policy.partitionOf(first),
-                            Iterators.flatMap(
-                                    IntStream.range(0, group.size()).iterator(),
-                                    i -> rowsOf(group.get(i), bytes.get(i))));
-                }
-            }
-            if (eraser != null) {
-                plan.dropped().forEach(eraser::drop);
-                removed.addAll(plan.dropped());
+                encoder.addPartition(
+                        Policy.partitionOf(group.getFirst()),
+                        Iterators.flatMap(group.iterator(), file -> rowsOf(file, contents.next())));
             }
             return encoder.finish();
         }
 
-        private Iterator<? extends FilePart> rowsOf(DataFile file, byte[] bytes) {
-            return eraser == null
-                    ? FilePart.read(keyOf(file), file, bytes, schema)
-                    : eraser.sift(keyOf(file), file, bytes, schema);
+        private Iterator<RowBatch> rowsOf(DataFile file, byte[] bytes) {
+            var reader = ParquetReader.ofDataFile(store.keyOf(file.location()), file.recordCount(), bytes);
+            return Iterators.flatMap(reader.batches(schema, bytes), batch -> Projections.inSlices(batch, schema));
         }
 
-        private Outcome fold(
-                Entries entries,
-                List<DataFile> files,
-                List<DataFile> removed,
-                Encoded encoded,
-                boolean more,
-                History.Change tidied) {
-            Entries encodedEntries = manifests.describe(spec, encoded.files());
-            List<DataFile> added = encodedEntries.withoutStatistics();
-            long erased = eraser == null ? 0 : eraser.erasedNow();
-            if (Amount.of(added).rows() + erased != Amount.of(removed).rows()) {
-                throw new IllegalStateException(
-                        "rewriting " + Amount.of(removed) + " without " + erased + " rows gave " + Amount.of(added));
+        private Rewrite fold(
+                Entries entries, List<DataFile> files, Plan plan, Encoded compacted, History.Change tidied) {
+            List<DataFile> removed = plan.inputs();
+            Entries compactedEntries = manifests.describe(spec, compacted.files());
+            List<DataFile> added = compactedEntries.withoutStatistics();
+            if (Amount.of(added).rows() != Amount.of(removed).rows()) {
+                throw new IllegalStateException("compacting " + Amount.of(removed) + " gave " + Amount.of(added));
             }
             var working = new ArrayList<>(files);
             working.removeAll(new HashSet<>(removed));
             working.addAll(added);
             // Files that are waiting for the next round must not be settled before it.
-            List<DataFile> settled = !folded.isEmpty() && folded.getFirst().is(Kind.SETTLED)
-                    ? List.copyOf(working)
-                    : more || !compacts ? List.of() : Policy.filesToSettle(working, folded);
+            List<DataFile> settled = plan.more() ? List.of() : Policy.filesToSettle(working, folded);
             working.removeAll(new HashSet<>(settled));
 
-            Entries all = Entries.concat(List.of(entries, encodedEntries));
+            Entries all = entries.followedBy(compactedEntries);
             var written = new ArrayList<Manifests.Written>();
-            write(all, settled, List.of(), Kind.SETTLED, written);
-            write(all, working, erased == 0 ? removed : List.of(), Kind.WORKING, written);
-            write(all, List.of(), erased == 0 ? List.of() : removed, Kind.REMOVED, written);
-            var uploads = new ArrayList<>(encoded.uploads());
+            if (!settled.isEmpty()) {
+                written.add(write(all, settled, List.of(), Kind.SETTLED));
+            }
+            if (!working.isEmpty() || !removed.isEmpty()) {
+                written.add(write(all, working, removed, Kind.WORKING));
+            }
+            var uploads = new ArrayList<>(compacted.uploads());
             written.forEach(manifest -> uploads.add(manifest.upload()));
             uploads.addAll(tidied.uploads());
-            var oldManifests = new ArrayList<>(folded);
-            oldManifests.addAll(spent);
             var replaced = new ArrayList<>(keysOf(removed));
-            oldManifests.forEach(manifest -> replaced.add(store.keyOf(manifest.path())));
+            folded.forEach(manifest -> replaced.add(store.keyOf(manifest.path())));
             return new PreparedRewrite(
                     commits,
-                    history,
                     SnapshotIds.ofRewriteOf(metadata),
                     uploads,
-                    oldManifests,
+                    folded,
                     written.stream().map(Manifests.Written::manifest).toList(),
                     Amount.of(removed),
                     Amount.of(added),
                     replaced,
-                    tidied.with(eraser == null ? Map.of() : eraser.properties()),
-                    eraser == null ? Erasure.Progress.NOT_BEGUN : eraser.progress(!compacts),
-                    more || erased > 0);
+                    tidied,
+                    plan.more());
         }
 
-        private void write(
-                Entries all, List<DataFile> live, List<DataFile> removed, Kind kind, List<Manifests.Written> written) {
-            if (live.isEmpty() && removed.isEmpty()) {
-                return;
-            }
+        private Manifests.Written write(Entries all, List<DataFile> live, List<DataFile> removed, Kind kind) {
             Set<String> kept = locationsOf(live);
             Set<String> gone = locationsOf(removed);
             Entries chosen = all.filter(file -> kept.contains(file.location()) || gone.contains(file.location()));
@@ -232,10 +156,7 @@ public final class Rewriter {
                     file -> gone.contains(file.location())
                             ? ManifestEntry.replaced(file, metadata)
                             : ManifestEntry.folded(file, metadata));
-            written.add(manifests.write(spec, entries, kind, keyPrefix));
-            if (eraser != null) {
-                eraser.close(written.getLast().manifest(), live);
-            }
+            return manifests.write(spec, entries, kind, keyPrefix);
         }
     }
 
@@ -243,11 +164,7 @@ public final class Rewriter {
         return files.stream().map(DataFile::location).collect(Collectors.toSet());
     }
 
-    private String keyOf(DataFile file) {
-        return store.keyOf(file.location());
-    }
-
     private List<String> keysOf(List<DataFile> files) {
-        return files.stream().map(this::keyOf).toList();
+        return files.stream().map(file -> store.keyOf(file.location())).toList();
     }
 }

@@ -1,10 +1,10 @@
 package io.tidewater.lake.merge;
 
+import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Upload;
-import io.tidewater.core.scan.Lineage;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.parquet.FileSummary;
@@ -30,7 +30,7 @@ public final class DataFileEncoder {
     private final List<DataFile> files = new ArrayList<>();
     private final List<Upload> uploads = new ArrayList<>();
 
-    /** The files' keys start with {@code stem} and a number. */
+    /** The files' keys are {@code stem} and a number. */
     public DataFileEncoder(Schema schema, PartitionSpec spec, String stem) {
         this.fileSchema = PartitionedBlocks.writtenSchema(schema);
         this.spec = spec;
@@ -38,10 +38,10 @@ public final class DataFileEncoder {
     }
 
     /** Adds rows that are all known to have these partition values. */
-    public void addPartition(List<@Nullable Object> partition, Iterator<? extends FilePart> rows) {
+    public void addPartition(List<@Nullable Object> partition, Iterator<RowBatch> batches) {
         try {
-            while (rows.hasNext()) {
-                addFile(partition, rows);
+            while (batches.hasNext()) {
+                addFile(partition, batches);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -52,23 +52,15 @@ public final class DataFileEncoder {
         return new Encoded(List.copyOf(files), List.copyOf(uploads));
     }
 
-    private void addFile(List<@Nullable Object> partition, Iterator<? extends FilePart> rows) throws IOException {
+    private void addFile(List<@Nullable Object> partition, Iterator<RowBatch> batches) throws IOException {
         var bytes = new ByteArrayOutputStream(8 << 10);
         var writer = new ParquetWriter(fileSchema, bytes);
-        var parts = new ArrayList<Lineage>();
-        while (bytes.size() < FILE_BYTES && rows.hasNext()) {
-            FilePart part = rows.next();
-            switch (part) {
-                case TracedRows traced -> writer.write(PartitionedBlocks.asWritten(traced.batch()));
-                case FilePart.Copied copied -> writer.copy(copied.group());
-            }
-            parts.add(part.lineage());
+        while (bytes.size() < FILE_BYTES && batches.hasNext()) {
+            writer.write(PartitionedBlocks.asWritten(batches.next()));
         }
-        Lineage lineage = Lineage.concat(parts);
-        FileSummary summary = writer.finish(FileLineage.footerProperties(lineage));
+        FileSummary summary = writer.finish();
         if (summary.rows() > 0) {
-            Upload upload = CheckedKeys.name(
-                    stem + files.size() + FileLineage.stemSuffix(lineage), ".parquet", bytes.toByteArray());
+            Upload upload = CheckedKeys.name(stem + files.size(), ".parquet", bytes.toByteArray());
             uploads.add(upload);
             files.add(new DataFile(
                     upload.key(),

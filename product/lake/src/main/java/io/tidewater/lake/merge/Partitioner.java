@@ -11,7 +11,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BiPredicate;
 import java.util.function.Function;
 import org.apache.iceberg.PartitionField;
@@ -23,36 +22,10 @@ import org.jspecify.annotations.Nullable;
 /** Sorts a batch's rows into partitions by their positions. */
 final class Partitioner {
     private static final long MICROS_PER_HOUR = 3600 * Times.MICROS_PER_SECOND;
-    private static final int MOST_REMEMBERED = 1024;
 
     /** @param byPeriod whether it gives a timestamp's hour, day, month or year */
     private record Source(
-            int column, Function<Object, Object> transform, BiPredicate<Object, Object> isDisputed, boolean byPeriod) {
-        /** All that the transform can tell of a number, or a hash of bytes. No float can be a partition's source. */
-        long digest(Column values, int row) {
-            if (values instanceof Column.Longs longs) {
-                return byPeriod ? Math.floorDiv(longs.values()[row], MICROS_PER_HOUR) : longs.values()[row];
-            }
-            if (values instanceof Column.Bytes bytes) {
-                long hash = 0;
-                for (int at = bytes.offsets()[row]; at < bytes.offsets()[row + 1]; at++) {
-                    hash = 31 * hash + bytes.data()[at];
-                }
-                return hash;
-            }
-            return values instanceof Column.Ints ints
-                    ? ints.values()[row]
-                    : Boolean.hashCode(((Column.Booleans) values).values()[row]);
-        }
-
-        boolean isSame(Column values, int row, int other) {
-            return values.isNull(row) == values.isNull(other)
-                    && (values instanceof Column.Bytes(int[] offsets, byte[] data, var _)
-                            ? Arrays.equals(
-                                    data, offsets[row], offsets[row + 1], data, offsets[other], offsets[other + 1])
-                            : digest(values, row) == digest(values, other));
-        }
-    }
+            int column, Function<Object, Object> transform, BiPredicate<Object, Object> isDisputed, boolean byPeriod) {}
 
     /** One partition's rows, which are copied out of their batch only when they are wanted. */
     static final class Part {
@@ -125,46 +98,14 @@ final class Partitioner {
             return List.of(whole);
         }
         var parts = new LinkedHashMap<List<@Nullable Object>, Part>();
-        // A transform takes far longer than finding an earlier row that must have the same partition.
-        int mask = Integer.highestOneBit(Math.min(MOST_REMEMBERED, batch.rowCount())) - 1;
-        var earlierRows = new int[mask + 1];
-        var earlierParts = new Part[mask + 1];
         for (int row = 0; row < batch.rowCount(); row++) {
-            int slot = hashOfSources(batch, row) & mask;
-            if (earlierParts[slot] == null || !haveSameSources(batch, row, earlierRows[slot])) {
-                earlierRows[slot] = row;
-                earlierParts[slot] = partOf(batch, row, parts, most);
-            }
-            earlierParts[slot].add(row);
+            List<@Nullable Object> partition = partitionOf(batch, row);
+            parts.computeIfAbsent(
+                            parts.size() < most || parts.containsKey(partition) ? partition : List.of(),
+                            values -> new Part(batch, FileDetails.label(spec, values)))
+                    .add(row);
         }
         return List.copyOf(parts.values());
-    }
-
-    private Part partOf(RowBatch batch, int row, Map<List<@Nullable Object>, Part> parts, int most) {
-        List<@Nullable Object> partition = partitionOf(batch, row);
-        Part known = parts.get(partition);
-        return known != null
-                ? known
-                : parts.computeIfAbsent(
-                        parts.size() < most ? partition : List.of(),
-                        values -> new Part(batch, FileDetails.label(spec, values)));
-    }
-
-    private int hashOfSources(RowBatch batch, int row) {
-        long hash = 0;
-        for (Source source : sources) {
-            hash = 31 * hash + source.digest(batch.column(source.column), row);
-        }
-        return Long.hashCode(hash);
-    }
-
-    private boolean haveSameSources(RowBatch batch, int row, int other) {
-        for (Source source : sources) {
-            if (!source.isSame(batch.column(source.column), row, other)) {
-                return false;
-            }
-        }
-        return true;
     }
 
     /** For a file whose rows may lie in any partitions. */

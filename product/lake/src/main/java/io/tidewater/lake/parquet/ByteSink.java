@@ -71,6 +71,11 @@ final class ByteSink extends OutputStream {
         LittleEndian.putInt(bytes, at, value);
     }
 
+    void writeLong(long value) {
+        int at = extend(Long.BYTES);
+        LittleEndian.putLong(bytes, at, value);
+    }
+
     void writeVarint(int value) {
         int at = extend(Varint.sizeOf(value));
         Varint.write(value, bytes, at);

@@ -38,7 +38,7 @@ final class ChunkWriter {
     private long nulls;
     private long uncompressedBytes;
 
-    ChunkWriter(Leaf leaf, long rows, Workspace work) {
+    ChunkWriter(Leaf leaf, Workspace work) {
         this.leaf = leaf;
         this.work = work;
         this.page = work.page;
@@ -46,7 +46,7 @@ final class ChunkWriter {
         this.bounds = Bounds.of(leaf);
         this.indexing = !leaf.isBoolean();
         page.clear();
-        dictionary.clear(rows);
+        dictionary.clear();
         work.pages.truncate(0);
     }
 

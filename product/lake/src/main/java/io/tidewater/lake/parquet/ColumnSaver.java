@@ -83,7 +83,7 @@ final class ColumnSaver {
     }
 
     private boolean index() {
-        work.dictionary.clear(page.present);
+        work.dictionary.clear();
         return work.dictionary.lookUpIfRepeating(page.values, page.present, leaf.width(), page.indexes(page.present))
                 && work.dictionary.size() < page.present * DISTINCT_SHARE;
     }

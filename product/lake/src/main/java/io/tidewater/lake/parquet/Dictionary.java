@@ -1,47 +1,34 @@
 package io.tidewater.lake.parquet;
 
-import static io.tidewater.api.rows.LittleEndian.getInt;
-import static io.tidewater.api.rows.LittleEndian.getLong;
-
+import io.tidewater.api.rows.LittleEndian;
 import java.util.Arrays;
 
-/**
- * The distinct values of one column chunk, for as long as the data shows that a dictionary pays. Each is found by a key
- * of two words. For a short value those are its first and last bytes, which are all of it. For a long one they are its
- * first bytes and a hash.
- */
+/** The distinct values of one column chunk, for as long as the data shows that a dictionary pays. */
 final class Dictionary {
     private static final int MAX_BYTES = 1 << 20;
     private static final int MIN_SAMPLE = 256;
-    private static final int SHORT_BYTES = 2 * Long.BYTES;
-    private static final int LEAST_SLOTS = 64;
-
-    /** A table that starts larger is slow to clear, for what may be a few distinct values. */
-    private static final int MOST_FIRST_SLOTS = 16 << 10;
+    private static final int INITIAL_SLOTS = 1024;
+    private static final long MIX = 0x9E3779B97F4A7C15L;
 
     /** Values made to collide must not turn a merge quadratic: past this many probes, the chunk goes plain. */
     private static final int MAX_PROBES = 128;
 
-    private static final long MIX = 0x9E3779B97F4A7C15L;
-    private static final long OTHER_MIX = 0xC2B2AE3D27D4EB4FL;
-
     /** The dictionary page: the entries in the plain encoding. */
     private final ByteSink entries = new ByteSink(16 << 10);
 
-    private int[] starts = new int[1024];
-    private long[] keys = new long[2 * 1024];
+    private int[] starts = new int[INITIAL_SLOTS];
 
-    /** Open addressing. A slot holds an entry's number plus one. */
-    private int[] slots = new int[MOST_FIRST_SLOTS];
+    /** Open addressing. A slot holds a hash in its high half and an entry's number plus one in its low half. */
+    private long[] slots = new long[INITIAL_SLOTS];
 
     private int mask;
     private int size;
 
-    /** Makes ready for about so many values. */
-    void clear(long values) {
+    void clear() {
         entries.truncate(0);
         size = 0;
-        resize(Integer.highestOneBit(Math.clamp(16 * values, LEAST_SLOTS, MOST_FIRST_SLOTS)));
+        mask = INITIAL_SLOTS - 1;
+        Arrays.fill(slots, 0, INITIAL_SLOTS, 0);
     }
 
     ByteSink entries() {
@@ -50,11 +37,6 @@ final class Dictionary {
 
     int size() {
         return size;
-    }
-
-    /** What its tables have grown to. */
-    long tableBytes() {
-        return 4L * slots.length + 8L * keys.length;
     }
 
     int lengthOf(int entry) {
@@ -86,118 +68,110 @@ final class Dictionary {
 
     /** Like {@link #lookUp} on an empty dictionary, but gives up if a sample of the values is {@link #isHopeless}. */
     boolean lookUpIfRepeating(ByteSink values, int count, int width, int[] indexes) {
-        int sample = Math.min(count, Math.max(MIN_SAMPLE, count / 16));
-        int rest = lookUp(values.array(), 0, width, indexes, 0, sample);
-        return rest >= 0
-                && (sample == count
-                        || (!isHopeless(size, sample)
-                                && lookUp(values.array(), rest, width, indexes, sample, count) >= 0));
+        return lookUp(values.array(), 0, count, width, indexes, Math.max(MIN_SAMPLE, count / 16));
     }
 
     /** Gives each of the plain values that start at {@code from} its entry, adding new ones. False if there is no room. */
     boolean lookUp(byte[] values, int from, int count, int width, int[] indexes) {
-        return lookUp(values, from, width, indexes, 0, count) >= 0;
+        return lookUp(values, from, count, width, indexes, count);
     }
 
-    /** Gives where the values end, or -1. No plain value is shorter than four bytes. */
-    private int lookUp(byte[] values, int from, int width, int[] indexes, int firstIndex, int endIndex) {
-        int at = from;
-        for (int i = firstIndex; i < endIndex; i++) {
+    private boolean lookUp(byte[] values, int from, int count, int width, int[] indexes, int sample) {
+        for (int i = 0, at = from; i < count; i++) {
+            if (i == sample && isHopeless(size, sample)) {
+                return false;
+            }
             int length = Leaf.lengthAt(values, at, width);
-            long head;
-            long tail;
-            if (length < Long.BYTES) {
-                head = getInt(values, at);
-                tail = getInt(values, at + length - Integer.BYTES);
-            } else {
-                head = getLong(values, at);
-                tail = length <= SHORT_BYTES ? getLong(values, at + length - Long.BYTES) : hash(values, at, length);
+            indexes[i] = indexOf(values, at, length);
+            if (indexes[i] < 0) {
+                return false;
             }
-            int slot = slotOf(head, tail);
-            int entry = slots[slot] - 1;
-            for (int probes = 0; entry >= 0 && !isEntry(entry, head, tail, values, at, length); probes++) {
-                if (probes == MAX_PROBES) {
-                    return -1;
-                }
-                slot = (slot + 1) & mask;
-                entry = slots[slot] - 1;
-            }
-            if (entry < 0) {
-                if (length > MAX_BYTES - entries.size()) {
-                    return -1;
-                }
-                entry = size;
-                entries.write(values, at, length);
-                add(slot, head, tail);
-            }
-            indexes[i] = entry;
             at += length;
         }
-        return at;
+        return true;
     }
 
-    /** A value whose length varies starts with it, so equal heads mean equal lengths. */
-    private boolean isEntry(int entry, long head, long tail, byte[] values, int at, int length) {
-        return ((keys[2 * entry] ^ head) | (keys[2 * entry + 1] ^ tail)) == 0
-                && (length <= SHORT_BYTES
-                        || Arrays.equals(entries.array(), starts[entry], starts[entry + 1], values, at, at + length));
+    /** The value's entry, which is added if need be, or -1 if there is no room for it. */
+    private int indexOf(byte[] values, int at, int length) {
+        int hash = hash(values, at, length);
+        for (int probe = 0; probe < MAX_PROBES; probe++) {
+            int slot = (hash + probe) & mask;
+            long held = slots[slot];
+            if (held == 0) {
+                return add(slot, hash, values, at, length);
+            }
+            int index = (int) held - 1;
+            if ((int) (held >>> 32) == hash && isEntry(index, values, at, length)) {
+                return index;
+            }
+        }
+        return -1;
     }
 
-    private void add(int slot, long head, long tail) {
-        keys[2 * size] = head;
-        keys[2 * size + 1] = tail;
-        slots[slot] = ++size;
+    /** {@code Arrays.equals} takes longer to set up than most of these values take to compare. */
+    private boolean isEntry(int index, byte[] values, int at, int length) {
+        byte[] entry = entries.array();
+        int start = starts[index];
+        if (starts[index + 1] - start != length) {
+            return false;
+        }
+        long difference = lastWord(entry, start, length) ^ lastWord(values, at, length);
+        for (int word = 0; word < length - Long.BYTES; word += Long.BYTES) {
+            difference |= LittleEndian.getLong(entry, start + word) ^ LittleEndian.getLong(values, at + word);
+        }
+        return difference == 0;
+    }
+
+    private int add(int slot, int hash, byte[] values, int at, int length) {
+        if (length > MAX_BYTES - entries.size()) {
+            return -1;
+        }
+        entries.write(values, at, length);
+        size++;
         starts[size] = entries.size();
-        if (size + 1 == starts.length || 4 * size > mask) {
+        slots[slot] = (long) hash << 32 | size;
+        if (size * 2 > mask) {
             grow();
         }
+        return size - 1;
     }
 
-    /** The table stays sparse, since each collision is a branch that the processor cannot foresee. */
     private void grow() {
-        if (size + 1 == starts.length) {
-            starts = Arrays.copyOf(starts, 2 * starts.length);
-            keys = Arrays.copyOf(keys, 2 * starts.length);
-        }
-        if (4 * size > mask) {
-            resize(4 * (mask + 1));
-        }
-    }
-
-    private void resize(int capacity) {
+        long[] old = Arrays.copyOf(slots, mask + 1);
+        int capacity = old.length * 4;
         if (slots.length < capacity) {
-            slots = new int[capacity];
+            slots = new long[capacity];
+            starts = Arrays.copyOf(starts, capacity / 2 + 1);
         } else {
             Arrays.fill(slots, 0, capacity, 0);
         }
         mask = capacity - 1;
-        for (int entry = 0; entry < size; entry++) {
-            int slot = slotOf(keys[2 * entry], keys[2 * entry + 1]);
-            while (slots[slot] != 0) {
-                slot = (slot + 1) & mask;
+        for (long held : old) {
+            if (held != 0) {
+                int slot = (int) (held >>> 32) & mask;
+                while (slots[slot] != 0) {
+                    slot = (slot + 1) & mask;
+                }
+                slots[slot] = held;
             }
-            slots[slot] = entry + 1;
         }
     }
 
-    private int slotOf(long head, long tail) {
-        return (int) (mix(head, tail) >>> 32) & mask;
-    }
-
-    /** Of a long value's bytes after its head, 32 at a time. Words that would pass its end overlap the last instead. */
-    private static long hash(byte[] bytes, int from, int length) {
-        int last = from + length - Long.BYTES;
+    private static int hash(byte[] bytes, int at, int length) {
         long hash = 0;
-        int at = from + Long.BYTES;
-        do {
-            hash = mix(getLong(bytes, Math.min(at, last)) ^ hash, getLong(bytes, Math.min(at + 8, last)))
-                    + 3 * mix(getLong(bytes, Math.min(at + 16, last)), getLong(bytes, Math.min(at + 24, last)));
-            at += 32;
-        } while (at < from + length);
-        return hash;
+        for (int word = 0; word < length - Long.BYTES; word += Long.BYTES) {
+            hash = Long.rotateLeft((hash ^ LittleEndian.getLong(bytes, at + word)) * MIX, 29);
+        }
+        hash = (hash ^ lastWord(bytes, at, length)) * MIX;
+        return (int) (((hash ^ (hash >>> 29)) * MIX) >>> 32);
     }
 
-    private static long mix(long one, long other) {
-        return ((one ^ MIX) * (other ^ OTHER_MIX)) ^ Math.multiplyHigh(one ^ MIX, other ^ OTHER_MIX);
+    /** A value's last eight bytes, or all of a shorter one. No plain value is shorter than four. */
+    private static long lastWord(byte[] bytes, int at, int length) {
+        if (length >= Long.BYTES) {
+            return LittleEndian.getLong(bytes, at + length - Long.BYTES);
+        }
+        return ((long) LittleEndian.getInt(bytes, at) << 32)
+                | Integer.toUnsignedLong(LittleEndian.getInt(bytes, at + length - Integer.BYTES));
     }
 }

@@ -12,8 +12,8 @@ import java.util.Iterator;
 import java.util.List;
 
 /**
- * Rows on their way into a Parquet file. A block is their count and size in memory, and then each column as
- * {@link ColumnSaver} writes it. Blocks do not depend on each other, so any number of them make one row group.
+ * Rows on their way into a Parquet file. A block is their count and size in memory, and then each column as {@link ColumnSaver} writes it.
+ * Blocks do not depend on each other, so any number of them make one row group.
  */
 public final class PageBlocks {
     /** A quarter of a row group, measured in memory. It is enough that even a wide table's pages are not small. */

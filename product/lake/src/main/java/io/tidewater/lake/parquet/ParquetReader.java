@@ -68,10 +68,6 @@ public final class ParquetReader {
         });
     }
 
-    FileMetaData metadata() {
-        return metadata;
-    }
-
     public long rowCount() {
         return metadata.num_rows;
     }
@@ -93,7 +89,7 @@ public final class ParquetReader {
     }
 
     /** What the footer says beside the columns. */
-    public Map<String, String> properties() {
+    Map<String, String> properties() {
         var properties = new HashMap<String, String>();
         if (metadata.isSetKey_value_metadata()) {
             metadata.key_value_metadata.forEach(pair -> properties.put(pair.key, pair.isSetValue() ? pair.value : ""));

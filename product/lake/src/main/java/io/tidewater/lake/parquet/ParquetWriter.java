@@ -10,12 +10,10 @@ import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.Map;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
-import org.apache.parquet.format.KeyValue;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.TypeDefinedOrder;
 
@@ -74,16 +72,6 @@ public final class ParquetWriter {
         }
     }
 
-    /** Takes a row group of this schema. The rows before it end their own. */
-    public void copy(CopiedGroup group) throws IOException {
-        flush();
-        rowGroups.add(group.writeTo(out, position));
-        position += rowGroups.getLast().total_compressed_size;
-        for (int leaf = 0; leaf < fileBounds.size(); leaf++) {
-            fileBounds.get(leaf).add(group.bounds().get(leaf));
-        }
-    }
-
     /** Takes a block of this schema. */
     void writeBlock(ByteBuffer shared) throws IOException {
         ByteBuffer block = shared.slice().order(ByteOrder.LITTLE_ENDIAN);
@@ -97,13 +85,7 @@ public final class ParquetWriter {
 
     /** Writes the remaining rows and the footer. */
     public FileSummary finish() throws IOException {
-        return finish(Map.of());
-    }
-
-    /** The same, with these properties in the footer. */
-    public FileSummary finish(Map<String, String> properties) throws IOException {
         FileMetaData metadata = finishRowGroups();
-        properties.forEach((key, value) -> metadata.addToKey_value_metadata(new KeyValue(key).setValue(value)));
         Footer.write(metadata, out);
         out.flush();
         return new FileSummary(
@@ -114,15 +96,6 @@ public final class ParquetWriter {
 
     /** Writes the remaining rows, and gives what the footer would say. */
     FileMetaData finishRowGroups() throws IOException {
-        flush();
-        long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
-        var order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
-        return new FileMetaData(1, written.elements(), rows, rowGroups)
-                .setCreated_by(CREATED_BY)
-                .setColumn_orders(Collections.nCopies(written.leaves().size(), order));
-    }
-
-    private void flush() throws IOException {
         if (pendingRows > 0) {
             writePending();
         }
@@ -130,6 +103,11 @@ public final class ParquetWriter {
             writeRowGroup();
         }
         start();
+        long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
+        var order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
+        return new FileMetaData(1, written.elements(), rows, rowGroups)
+                .setCreated_by(CREATED_BY)
+                .setColumn_orders(Collections.nCopies(written.leaves().size(), order));
     }
 
     private void start() throws IOException {
@@ -153,7 +131,7 @@ public final class ParquetWriter {
         var chunks = new ArrayList<ColumnChunk>(written.leaves().size());
         try (var work = Workspace.borrow()) {
             for (Leaf leaf : written.leaves()) {
-                var writer = new ChunkWriter(leaf, rowsInBlocks, work);
+                var writer = new ChunkWriter(leaf, work);
                 for (ByteBuffer block : blocks) {
                     for (int segments = block.getInt(); segments > 0; segments--) {
                         writer.addSegment(block);

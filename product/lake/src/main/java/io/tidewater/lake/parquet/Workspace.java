@@ -64,12 +64,9 @@ final class Workspace implements AutoCloseable {
 
     @Override
     public void close() {
-        boolean swollen = (long) pages.array().length
-                        + block.array().length
-                        + compressed.array().length
-                        + 4L * integers.length
-                        + dictionary.tableBytes()
-                > MAX_IDLE_BYTES;
+        boolean swollen =
+                (long) pages.array().length + block.array().length + compressed.array().length + 4L * integers.length
+                        > MAX_IDLE_BYTES;
         idleSinceNanos = System.nanoTime();
         if (swollen || !IDLE.offerFirst(this)) {
             zstd.close();

@@ -15,17 +15,16 @@ import org.apache.iceberg.expressions.Expressions;
 import org.apache.iceberg.expressions.InclusiveMetricsEvaluator;
 import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
-import org.apache.iceberg.expressions.StrictMetricsEvaluator;
 import org.jspecify.annotations.Nullable;
 
 /** Says which manifests, files and row groups may hold a row that passes a filter. Not thread-safe. */
-public final class Pruner {
+final class Pruner {
     private final boolean filtered;
     private final ManifestEvaluator manifests;
     private final Evaluator partitions;
     private final InclusiveMetricsEvaluator statistics;
 
-    public Pruner(PartitionSpec spec, @Nullable Filter filter) {
+    Pruner(PartitionSpec spec, @Nullable Filter filter) {
         filtered = filter != null;
         Expression rows = filter == null ? Expressions.alwaysTrue() : FilterExpressions.impliedBy(filter);
         // Truncating the lowest integers wraps round to the highest. Column bounds prune such tables just as well.
@@ -38,16 +37,11 @@ public final class Pruner {
         statistics = new InclusiveMetricsEvaluator(spec.schema(), rows);
     }
 
-    /** Finds files in which every row passes. Only for a test of a time, on which Iceberg and a filter always agree. */
-    public static StrictMetricsEvaluator wholeFilesOf(PartitionSpec spec, Filter beforeATime) {
-        return new StrictMetricsEvaluator(spec.schema(), FilterExpressions.impliedBy(beforeATime));
-    }
-
-    public boolean mayMatch(Manifest manifest) {
+    boolean mayMatch(Manifest manifest) {
         return manifest.partitionSpecId() == DisputedPartitions.SPEC_ID || manifests.eval(manifest);
     }
 
-    public boolean mayMatch(DataFile file) {
+    boolean mayMatch(DataFile file) {
         return (file.specId() == DisputedPartitions.SPEC_ID || partitions.eval(file.partition()))
                 && statistics.eval(file);
     }

@@ -4,13 +4,10 @@ import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.core.Iterators;
-import io.tidewater.core.scan.Lineage;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
-import io.tidewater.lake.merge.FileLineage;
 import io.tidewater.lake.object.LakeStore;
-import io.tidewater.lake.parquet.ParquetReader;
 import io.tidewater.lake.parquet.RowGroupReader;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -46,7 +43,6 @@ public final class TableScan {
     private final @Nullable Filter filter;
     private final Schema needed;
     private final Pruner pruner;
-    private final long since;
 
     /** The rows that passed, which may be none, of those before the position {@code end}. */
     public record Rows(RowBatch batch, long end) {}
@@ -54,16 +50,7 @@ public final class TableScan {
     /** A manifest, a file or a row group, and the position of its first row. */
     private record Placed<T>(T part, long start) {}
 
-    /** A file, and whether it may hold rows on both sides of {@link #since}. */
-    private record Listed(DataFile file, boolean mixed) {}
-
-    /** The lineage is absent if no row is too old. */
-    private record Group(
-            OpenFile file, RowGroupReader reader, @Nullable Lineage lineage) {
-        boolean hasRowsAfter(long sequence) {
-            return lineage == null || lineage.newest() > sequence;
-        }
-
+    private record Group(OpenFile file, RowGroupReader reader) {
         long sizeBytes() {
             return reader.ranges().stream()
                     .mapToLong(RowGroupReader.Range::length)
@@ -80,19 +67,6 @@ public final class TableScan {
             Entries extra,
             Schema projection,
             @Nullable Filter filter) {
-        this(store, decoding, spec, manifests, extra, projection, filter, 0);
-    }
-
-    private TableScan(
-            LakeStore store,
-            Executor decoding,
-            PartitionSpec spec,
-            List<Manifest> manifests,
-            Entries extra,
-            Schema projection,
-            @Nullable Filter filter,
-            long since) {
-        this.since = since;
         this.store = store;
         this.decoding = decoding;
         this.spec = spec;
@@ -106,11 +80,6 @@ public final class TableScan {
         }
         this.needed = new Schema(List.copyOf(fields));
         this.pruner = new Pruner(spec, filter);
-    }
-
-    /** The same scan, but of the rows that versions after this sequence number added. To positions it is a filter. */
-    public TableScan since(long sequence) {
-        return new TableScan(store, decoding, spec, manifests, extra, projection, filter, sequence);
     }
 
     /** The position after the last row. It reads nothing. */
@@ -145,18 +114,19 @@ public final class TableScan {
 
         Iterator<Iterator<Rows>> groups() {
             var listed = new ReadAhead<>(
-                    wanted(manifests, 0, Manifest::rows, this::mayMatch, manifest -> manifest),
+                    wanted(manifests, 0, Manifest::rows, pruner::mayMatch, manifest -> manifest),
                     manifest -> manifest.part.length(),
                     this::fetchFiles,
                     memory);
             var files = Iterators.flatMap(
-                    List.of(Iterators.flatMap(listed, some -> some), wantedFiles(extra, listedRows(), false))
+                    List.of(Iterators.flatMap(listed, some -> some), wantedFiles(extra, listedRows()))
                             .iterator(),
                     some -> some);
             var opened = new ReadAhead<>(
                     files,
-                    file -> OpenFile.bytesToOpen(file.part.file),
-                    file -> OpenFile.open(store, file.part.file).thenApplyAsync(open -> groupsOf(open, file), decoding),
+                    file -> OpenFile.bytesToOpen(file.part),
+                    file -> OpenFile.open(store, file.part)
+                            .thenApplyAsync(open -> groupsOf(open, file.start), decoding),
                     memory);
             var fetched = new ReadAhead<Placed<Group>, Supplier<Iterator<Rows>>>(
                     Iterators.flatMap(opened, some -> some),
@@ -169,49 +139,28 @@ public final class TableScan {
             return Iterators.map(fetched, Supplier::get);
         }
 
-        private boolean mayMatch(Manifest manifest) {
-            return manifest.sequenceNumber() > since && pruner.mayMatch(manifest);
-        }
-
-        private CompletableFuture<Iterator<Placed<Listed>>> fetchFiles(Placed<Manifest> manifest) {
-            // Files that were rewritten or listed before have lower sequence numbers than their manifest.
-            boolean mixed = since > 0 && manifest.part.minSequenceNumber() < manifest.part.sequenceNumber();
+        private CompletableFuture<Iterator<Placed<DataFile>>> fetchFiles(Placed<Manifest> manifest) {
             return store.fetch(store.keyOf(manifest.part.path()))
                     .thenApplyAsync(
                             bytes -> wantedFiles(
-                                    filter == null && !mixed
+                                    filter == null
                                             ? Manifests.parseLocations(bytes)
                                             : Manifests.parse(manifest.part, bytes, spec),
-                                    manifest.start,
-                                    mixed),
+                                    manifest.start),
                             decoding);
         }
 
-        private Iterator<Placed<Listed>> wantedFiles(Entries files, long start, boolean mixed) {
-            return wanted(
-                    files,
-                    start,
-                    DataFile::recordCount,
-                    file -> (!mixed || FileLineage.newestIn(file) > since) && pruner.mayMatch(file),
-                    file -> new Listed(file.copyWithoutStats(), mixed));
+        private Iterator<Placed<DataFile>> wantedFiles(Entries files, long start) {
+            return wanted(files, start, DataFile::recordCount, pruner::mayMatch, DataFile::copyWithoutStats);
         }
 
-        private Iterator<Placed<Group>> groupsOf(OpenFile file, Placed<Listed> listed) {
-            ParquetReader footer = file.parseFooter();
-            Lineage lineage = listed.part.mixed ? FileLineage.of(file.file(), footer) : null;
-            var groups = new ArrayList<Group>();
-            long end = 0;
-            for (RowGroupReader reader : footer.rowGroups(needed)) {
-                long start = end;
-                end += reader.rowCount();
-                groups.add(new Group(file, reader, lineage == null ? null : lineage.slice(start, end)));
-            }
+        private Iterator<Placed<Group>> groupsOf(OpenFile file, long start) {
             return wanted(
-                    groups,
-                    listed.start,
-                    group -> group.reader.rowCount(),
-                    group -> group.hasRowsAfter(since) && pruner.mayMatch(group.reader),
-                    group -> group);
+                    file.parseFooter().rowGroups(needed),
+                    start,
+                    RowGroupReader::rowCount,
+                    pruner::mayMatch,
+                    reader -> new Group(file, reader));
         }
 
         /** What to keep of the parts that may hold a passing row at or after {@link #from}. */
@@ -236,19 +185,13 @@ public final class TableScan {
             var end = new AtomicLong(group.start);
             return Iterators.map(
                     Iterators.flatMap(List.of(batches).iterator(), Supplier::get),
-                    stored -> select(group, stored, end.addAndGet(stored.rowCount())));
+                    stored -> select(stored, end.addAndGet(stored.rowCount())));
         }
 
-        private Rows select(Placed<Group> group, RowBatch stored, long end) {
+        private Rows select(RowBatch stored, long end) {
             int count = stored.rowCount();
-            RowBatch batch = stored.slice(Math.clamp(from - (end - count), 0, count), count);
-            Lineage lineage = group.part.lineage;
-            if (lineage != null) {
-                long last = end - group.start;
-                int[] newer = lineage.slice(last - batch.rowCount(), last).rowsAfter(since);
-                batch = newer.length == batch.rowCount() ? batch : batch.select(newer);
-            }
-            batch = batch.project(needed);
+            RowBatch batch = stored.slice(Math.clamp(from - (end - count), 0, count), count)
+                    .project(needed);
             return new Rows((filter == null ? batch : filter.apply(batch)).project(projection), end);
         }
     }

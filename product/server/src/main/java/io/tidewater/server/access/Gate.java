@@ -26,8 +26,7 @@ public interface Gate {
             }
             return tokens.grantOf(header.substring(scheme.length()).strip())
                     .orElseThrow(() ->
-                            new TidewaterException(ErrorCode.UNAUTHENTICATED, "this node does not know the token"))
-                    .sentFrom(request.remoteAddress());
+                            new TidewaterException(ErrorCode.UNAUTHENTICATED, "this node does not know the token"));
         };
     }
 
@@ -52,7 +51,7 @@ public interface Gate {
                 throw new TidewaterException(
                         ErrorCode.FORBIDDEN, "a node without tokens takes no requests from other sites' pages");
             }
-            return Grant.EVERYTHING.sentFrom(request.remoteAddress());
+            return Grant.EVERYTHING;
         };
     }
 

@@ -3,37 +3,19 @@ package io.tidewater.server.access;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
-import io.vertx.core.net.SocketAddress;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
-import org.jspecify.annotations.Nullable;
 
 /**
  * What the bearer of one token may do. Each {@code require} fails as {@link ErrorCode#FORBIDDEN}.
  *
  * @param roles by namespace, where {@link #EVERYWHERE} stands for all of them
- * @param bearer how the log names the token
- * @param from where the request came from, if known
  */
-public record Grant(
-        Map<String, Role> roles, String bearer, @Nullable SocketAddress from) {
+public record Grant(Map<String, Role> roles) {
     public static final String EVERYWHERE = "*";
-    public static final Grant NOTHING = new Grant(Map.of(), "nobody", null);
-    public static final Grant EVERYTHING = new Grant(Map.of(EVERYWHERE, Role.NODE), "a caller without a token", null);
-
-    /** The sender, for the log. */
-    public String who() {
-        return from == null ? bearer : bearer + " at " + from.hostAddress();
-    }
-
-    Grant sentFrom(SocketAddress address) {
-        return new Grant(roles, bearer, address);
-    }
-
-    Grant named(String name) {
-        return new Grant(roles, name, from);
-    }
+    public static final Grant NOTHING = new Grant(Map.of());
+    public static final Grant EVERYTHING = new Grant(Map.of(EVERYWHERE, Role.NODE));
 
     public boolean allows(Role wanted, String namespace) {
         return holds(wanted, EVERYWHERE) || holds(wanted, namespace);
@@ -63,8 +45,6 @@ public record Grant(
             case Call.BetweenNodes _ -> require(Role.NODE, EVERYWHERE);
             case Call.ToTablet<?> toTablet ->
                 require(roleFor(toTablet), toTablet.table().namespace());
-            case Call.OfRetention of ->
-                require(of instanceof Call.ReadRetention ? Role.READ : Role.ADMIN, of.namespace());
             case Call.ListTables list -> {
                 if (list.namespace() != null) {
                     require(Role.READ, list.namespace());
@@ -79,7 +59,7 @@ public record Grant(
     Grant with(Role role, String namespace) {
         var all = new HashMap<>(roles);
         all.merge(namespace, role, (held, added) -> held.includes(added) ? held : added);
-        return new Grant(Map.copyOf(all), bearer, from);
+        return new Grant(Map.copyOf(all));
     }
 
     private boolean holds(Role wanted, String namespace) {
@@ -90,8 +70,8 @@ public record Grant(
     /** A call that is not listed needs the highest role, so that a new one is never open by oversight. */
     private static Role roleFor(Call.ToTablet<?> call) {
         return switch (call) {
-            case Call.Append _, Call.OpenStream _, Call.DeleteStream _, Call.BringColumns _ -> Role.WRITE;
-            case Call.DescribeTable _, Call.MeasureTable _, Call.ListStreams _, Call.ReadTablet _ -> Role.READ;
+            case Call.Append _, Call.OpenStream _, Call.DeleteStream _ -> Role.WRITE;
+            case Call.DescribeTable _, Call.ListStreams _, Call.ReadTablet _ -> Role.READ;
             case Call.Seal _, Call.Compact _, Call.Watch _ -> Role.READ;
             default -> Role.ADMIN;
         };

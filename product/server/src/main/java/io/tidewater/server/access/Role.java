@@ -8,7 +8,7 @@ public enum Role {
     READ,
     /** Open, append to and delete streams. */
     WRITE,
-    /** Create, alter and drop tables, delete rows and set retention. */
+    /** Create, alter and drop tables. */
     ADMIN,
     /** Send the calls between nodes. */
     NODE;

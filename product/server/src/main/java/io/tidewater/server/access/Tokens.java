@@ -12,22 +12,15 @@ import java.security.MessageDigest;
 import java.security.NoSuchAlgorithmException;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
-/**
- * A file of {@code ROLE NAMESPACES TOKEN [name=NAME]} lines. No message quotes the file, since any word of it may be a
- * secret.
- */
+/** A file of {@code ROLE NAMESPACES TOKEN} lines. No message quotes the file, since any word of it may be a secret. */
 public final class Tokens {
     private static final Pattern TOKEN = Pattern.compile("[!-~]{16,512}");
-
-    /** The prefix keeps a stray word, which may be a secret, out of the log. */
-    private static final Pattern NAME = Pattern.compile("name=[!-~]{1,64}");
 
     /** By digest, so that the time a look-up takes says nothing of how much of a guess was right. */
     private final Map<ByteBuffer, Grant> grants = new HashMap<>();
@@ -61,12 +54,8 @@ public final class Tokens {
     }
 
     private void add(String[] fields, String place) {
-        int end = Math.min(3, fields.length);
-        while (end < fields.length && !fields[end].startsWith("#")) {
-            end++;
-        }
-        if (end < 3 || end > 4 || (end == 4 && !NAME.matcher(fields[3]).matches())) {
-            throw invalid(place + "write ROLE NAMESPACES TOKEN, separated by spaces, and if you like name=NAME");
+        if (fields.length < 3 || (fields.length > 3 && !fields[3].startsWith("#"))) {
+            throw invalid(place + "write ROLE NAMESPACES TOKEN, separated by spaces");
         }
         Role role = Arrays.stream(Role.values())
                 .filter(each -> each.name().equalsIgnoreCase(fields[0]))
@@ -82,18 +71,12 @@ public final class Tokens {
         if (role == Role.NODE && nodeToken == null) {
             nodeToken = token;
         }
-        String fingerprint = HexFormat.of().formatHex(digest(token).array(), 0, 4);
-        Grant grant = grantOf(token).orElse(Grant.NOTHING.named(role + " token " + fingerprint));
-        if (end == 4) {
-            grant = grant.named(fields[3].substring("name=".length()) + " (token " + fingerprint + ")");
-        }
         for (String namespace : fields[1].split(",", -1)) {
             if (!isNamespace(namespace)) {
                 throw invalid(place + "the namespaces are * or names separated by commas");
             }
-            grant = grant.with(role, namespace);
+            grants.put(digest(token), grantOf(token).orElse(Grant.NOTHING).with(role, namespace));
         }
-        grants.put(digest(token), grant);
     }
 
     private static boolean isNamespace(String text) {

@@ -33,9 +33,11 @@ public final class CallRules {
         switch (call) {
             case Call.Append append -> {
                 stream(append.tableId(), append.stream());
+                within("offset", append.offset(), 0, MAX_COUNTER);
+                within("sequence", append.sequence(), 0, Long.MAX_VALUE);
                 within("token", append.token(), 0, Long.MAX_VALUE);
                 within("schema_id", append.schemaId(), 0, Integer.MAX_VALUE);
-                checkBatch(append.offset(), append.sequence(), append.cursor());
+                cursor(append.cursor());
             }
             case Call.OpenStream open -> {
                 stream(open.tableId(), open.stream());
@@ -58,16 +60,6 @@ public final class CallRules {
                 within("from_schema_id", alter.fromSchemaId(), 0, Integer.MAX_VALUE - 1);
                 schema(alter.schema());
             }
-            case Call.RenameColumn rename -> {
-                column(rename.tableId(), rename.column());
-                name("to", rename.to(), Limits.MAX_COLUMN_NAME_LENGTH);
-            }
-            case Call.DropColumn drop -> column(drop.tableId(), drop.column());
-            case Call.SetAutoColumns auto -> tableId(auto.tableId());
-            case Call.BringColumns bring -> {
-                tableId(bring.tableId());
-                schema(bring.columns());
-            }
             case Call.ListTables list -> {
                 within("position", list.position(), 0, HashSpace.SIZE - 1);
                 within("limit", list.limit(), 1, MAX_PAGE);
@@ -79,29 +71,6 @@ public final class CallRules {
                 generations(watch.generations());
                 within("wait_millis", watch.waitMillis(), 0, Limits.MAX_WAIT_MILLIS);
             }
-            case Call.DeleteRows delete -> {
-                tableId(delete.tableId());
-                require(UUID.matcher(delete.id()).matches(), "id must be a UUID in lower case");
-                generations(delete.generations());
-                within("schema_id", delete.schemaId(), 0, Integer.MAX_VALUE);
-                name("where", delete.where(), Limits.MAX_FILTER_LENGTH);
-                within("wait_millis", delete.waitMillis(), 0, Limits.MAX_WAIT_MILLIS);
-            }
-            case Call.Gather gather -> {
-                tableId(gather.tableId());
-                require(UUID.matcher(gather.id()).matches(), "id must be a UUID in lower case");
-                within("wait_millis", gather.waitMillis(), 0, Limits.MAX_WAIT_MILLIS);
-            }
-            case Call.SetRetention set -> {
-                tableId(set.tableId());
-                require((set.table() == null) == (set.tableId() == null), "give table_id for a table, and only then");
-                within("version", set.version(), 0, MAX_COUNTER);
-                text(
-                        "column",
-                        set.retention() == null ? null : set.retention().column(),
-                        Limits.MAX_COLUMN_NAME_LENGTH);
-            }
-            case Call.Cut cut -> tableId(cut.tableId());
             case Call.GetRoutes routes -> {
                 within("the length of doubted", routes.doubted().size(), 0, MAX_PAGE);
                 within("wait_millis", routes.waitMillis(), 0, Limits.MAX_WAIT_MILLIS);
@@ -124,21 +93,9 @@ public final class CallRules {
         }
     }
 
-    /** The fields of an append that its stream's binding leaves open. */
-    static void checkBatch(long offset, long sequence, @Nullable String cursor) {
-        within("offset", offset, 0, MAX_COUNTER);
-        within("sequence", sequence, 0, Long.MAX_VALUE);
-        cursor(cursor);
-    }
-
     private static void stream(String tableId, String stream) {
         tableId(tableId);
         name("stream", stream, Limits.MAX_STREAM_NAME_LENGTH);
-    }
-
-    private static void column(String tableId, String path) {
-        tableId(tableId);
-        name("column", path, Limits.MAX_NESTING * MAX_SHORT_TEXT);
     }
 
     private static void tableId(@Nullable String id) {

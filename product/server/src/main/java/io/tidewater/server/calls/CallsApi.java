@@ -3,8 +3,6 @@ package io.tidewater.server.calls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
-import io.tidewater.api.Limits;
-import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
@@ -188,36 +186,16 @@ public final class CallsApi {
         private void respond() {
             try {
                 exchange.checkConnected();
-                if (isLarge()) {
-                    Object owner = LargeReplies.ownerOf(replies[0], exchange);
-                    exchange.answerInTurn(owner, refuseWhatIsTooMuch(), this::answer, bulk);
+                String type = cbor ? CBOR : Answer.JSON;
+                if (replies.length == 1 && replies[0] instanceof Reply.Table table && LargeReplies.isLarge(table)) {
+                    byte[] shared = LargeReplies.encode(table, type, _ -> encode());
+                    exchange.answerInTurn(LargeReplies.ownerOf(table), new Answer(200, type, shared));
                 } else {
-                    exchange.answer(answer());
+                    exchange.answer(new Answer(200, type, encode()));
                 }
             } catch (RuntimeException e) {
                 exchange.fail(e);
             }
-        }
-
-        /** Gives the weight of the rest. Replies that weigh anything are to calls that can be made again. */
-        private long refuseWhatIsTooMuch() {
-            long total = 0;
-            for (int i = 0; i < replies.length; i++) {
-                long bytes = LargeReplies.weigh(replies[i]);
-                if (total > Limits.MAX_REQUEST_BYTES && bytes > 0) {
-                    replies[i] = Reply.Failure.of(
-                            ErrorCode.BUSY, "the earlier replies fill the answer; send this call again");
-                } else {
-                    total += bytes;
-                }
-            }
-            return total;
-        }
-
-        private Answer answer() {
-            String type = cbor ? CBOR : Answer.JSON;
-            return new Answer(
-                    200, type, replies.length == 1 ? LargeReplies.encode(replies[0], type, _ -> encode()) : encode());
         }
 
         private byte[] encode() {

@@ -1,6 +1,8 @@
 package io.tidewater.server.calls;
 
+import io.netty.buffer.ByteBuf;
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.tidewater.api.frame.Frame;
 import io.tidewater.api.frame.FrameCodec;
@@ -11,12 +13,9 @@ import io.tidewater.client.http.FramePipe;
 import io.tidewater.core.connection.Budget;
 import io.tidewater.core.connection.Session;
 import io.tidewater.core.connection.Sessions;
-import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Upgraded;
-import java.nio.ByteBuffer;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -25,17 +24,15 @@ import org.slf4j.LoggerFactory;
 /** Joins a WebSocket to its {@link Session}, and keeps the coding of large calls and replies off the event loop. */
 final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded {
     private final FrameCodec codec;
-    private final boolean peer;
     private final Sessions.Port port;
     private final Function<Pipe, Session> opener;
     private final FrameReader reader;
     private @Nullable Session session;
     private boolean used;
 
-    ClientSocket(FrameCodec codec, boolean peer, Sessions.Port port, Function<Pipe, Session> opener) {
-        super(codec, true);
+    ClientSocket(FrameCodec codec, Sessions.Port port, Function<Pipe, Session> opener) {
+        super(codec);
         this.codec = codec;
-        this.peer = peer;
         this.port = port;
         this.opener = opener;
         this.reader = new FrameReader(codec, true, this);
@@ -49,20 +46,17 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     }
 
     @Override
-    protected void read(ByteBuffer bytes) {
+    protected void read(ByteBuf bytes) {
         used = true;
         session().beginRead();
         try {
-            reader.feed(bytes);
+            reader.feed(bytes.nioBuffer());
         } catch (RuntimeException noFrames) {
             LoggerFactory.getLogger(ClientSocket.class).debug("A connection broke the protocol", noFrames);
             session().closed();
-            close(WebSocketCloseStatus.PROTOCOL_ERROR);
+            context().writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.PROTOCOL_ERROR));
+            close();
         }
-    }
-
-    @Override
-    public void channelReadComplete(ChannelHandlerContext context) {
         session().endRead(reader.isMidFrame());
     }
 
@@ -88,7 +82,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
                 .whenCompleteAsync(
                         (frame, thrown) -> {
                             if (thrown != null) {
-                                close(WebSocketCloseStatus.PROTOCOL_ERROR);
+                                close();
                                 return;
                             }
                             session().beginRead();
@@ -101,36 +95,24 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     @Override
     public void write(Frame frame) {
         if (frame instanceof Frame.Answer(int id, Reply reply) && LargeReplies.isLarge(reply)) {
-            // A peer's scans have their own bound, and must not wait behind this node's writers.
-            long bytes = peer && reply instanceof Reply.TabletView ? 0 : LargeReplies.weigh(reply);
-            Budget.Share share = port.clients().shareOf(LargeReplies.ownerOf(reply, this));
-            share.askUnlessSmall(bytes, () -> sendLarge(id, reply).whenComplete((_, _) -> share.release()));
+            CompletableFuture.supplyAsync(() -> LargeReplies.encode(reply, codec, codec::encode), port.bulk())
+                    .exceptionally(thrown -> codec.encode(Reply.Failure.of(thrown)))
+                    .thenAcceptAsync(
+                            bytes -> sendInTurn(id, reply, bytes), context().executor());
         } else {
             super.write(frame);
         }
     }
 
-    /** Ends when the reply has left, or never will. */
-    private CompletableFuture<Void> sendLarge(int id, Reply reply) {
-        return CompletableFuture.supplyAsync(
-                        () -> context().channel().isActive()
-                                ? LargeReplies.encode(reply, codec, codec::encode)
-                                : new byte[0],
-                        port.bulk())
-                .exceptionally(thrown -> codec.encode(Reply.Failure.of(thrown)))
-                .thenComposeAsync(
-                        bytes -> {
-                            var left = new CompletableFuture<Void>();
-                            var tooSlow = context()
-                                    .executor()
-                                    .schedule(() -> close(), Exchange.BODY_DEADLINE.toSeconds(), TimeUnit.SECONDS);
-                            sendAnswer(id, bytes).addListener(_ -> {
-                                tooSlow.cancel(false);
-                                left.complete(null);
-                            });
-                            return left;
-                        },
-                        context().executor());
+    private void sendInTurn(int id, Reply reply, byte[] bytes) {
+        if (!(reply instanceof Reply.Table table)) {
+            sendAnswer(id, bytes);
+            return;
+        }
+        Budget.Share share = port.clients().shareOf(LargeReplies.ownerOf(table));
+        share.ask(
+                bytes.length,
+                () -> context().executor().execute(() -> sendAnswer(id, bytes).addListener(_ -> share.release())));
     }
 
     @Override
@@ -138,11 +120,6 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
         boolean idle = !used && session().isIdle();
         used = false;
         return idle;
-    }
-
-    @Override
-    public void close() {
-        close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
     }
 
     private Session session() {

@@ -9,7 +9,6 @@ import io.tidewater.client.http.LoopScheduler;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.connection.Sessions;
 import io.tidewater.server.access.Grant;
-import io.tidewater.server.access.Role;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import java.util.Map;
@@ -48,11 +47,8 @@ public final class ConnectApi {
         }
         boolean direct = CallsApi.isDirect(exchange);
         var service = services.serviceFor(exchange.grant(), direct);
-        boolean peer =
-                exchange.header("tidewater-node") != null && exchange.grant().allows(Role.NODE, Grant.EVERYWHERE);
         exchange.upgrade(loop -> new ClientSocket(
                 codec,
-                peer,
                 port,
                 pipe -> byLoop.computeIfAbsent(loop, _ -> new Sessions(port, new LoopScheduler(loop)))
                         .open(pipe, service, !direct)));

@@ -3,7 +3,6 @@ package io.tidewater.server.calls;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
-import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.client.routing.Operation;
@@ -31,7 +30,7 @@ final class Forwarding {
     private Forwarding() {}
 
     static <R extends Reply> CompletableFuture<R> send(Caller owners, Call.Routed<R> call) {
-        long limit = LIMIT_MILLIS + Deadlines.waitMillis(call);
+        long limit = LIMIT_MILLIS + (call instanceof Call.Watch watch ? watch.waitMillis() : 0);
         var lastRetry = new AtomicReference<@Nullable TidewaterException>();
         return Operation.run(
                 owners,

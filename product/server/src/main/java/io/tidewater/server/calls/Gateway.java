@@ -1,19 +1,15 @@
 package io.tidewater.server.calls;
 
-import io.tidewater.api.frame.Frame;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.node.Node;
-import io.tidewater.core.shard.Binding;
-import io.tidewater.core.shard.Sender;
 import io.tidewater.formats.RowConverter;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.metrics.Latencies;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 
 /**
@@ -25,10 +21,8 @@ public final class Gateway {
     private final Latencies latencies;
     private final SharedDescribes describes = new SharedDescribes();
     private final Executor conversions;
-    private final BooleanSupplier crowded;
 
-    public Gateway(Node node, Latencies latencies, Executor conversions, BooleanSupplier crowded) {
-        this.crowded = crowded;
+    public Gateway(Node node, Latencies latencies, Executor conversions) {
         this.conversions = conversions;
         this.node = node;
         this.latencies = latencies;
@@ -58,45 +52,32 @@ public final class Gateway {
     public Service serviceFor(Grant grant, boolean direct) {
         return new Service() {
             @Override
-            public boolean isCrowded() {
-                return !direct && crowded.getAsBoolean();
+            public void check(Call<?> call) {
+                grant.require(call);
+                CallRules.check(call);
             }
 
             @Override
-            public void check(Call.Append stream) {
-                admit(stream, grant);
-            }
-
-            @Override
-            public Runnable prepare(Binding stream, Frame.Append batch, Sender sender) {
-                CallRules.checkBatch(batch.offset(), batch.sequence(), batch.cursor());
-                return isCrowded() && node.relaying().isAnothers(stream.position())
-                        ? () -> node.relaying().passOn(stream.complete(batch)).thenAccept(sender::answer)
-                        : node.prepare(stream, batch, sender);
-            }
-
-            @Override
-            public void acknowledged(Binding stream, long nanos) {
-                latencies.appended(stream.namespace(), nanos);
-            }
-
-            @Override
-            public void waits(Binding stream, int bytes, CompletableFuture<Boolean> letIn) {
+            public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
                 node.waits(stream, bytes, letIn);
             }
 
             @Override
-            public CompletableFuture<? extends Reply> answer(Call<?> call) {
-                if (direct || isPartialListing(call, grant) || !node.relaying().isForAnother(call, isCrowded())) {
-                    return submit(call, grant, true);
+            public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
+                if (call instanceof Call.Append) {
+                    check(call);
+                    long began = System.nanoTime();
+                    Supplier<CompletableFuture<Reply>> start = node.prepare(call);
+                    return () -> latencies.observe(call, began, start.get());
                 }
-                return AuditLog.around(call, grant, () -> {
-                    admit(call, grant);
-                    return describes.send(
-                            call,
-                            node.relaying().ownerOf(call),
-                            () -> node.relaying().passOn(call));
-                });
+                if (direct || isPartialListing(call, grant) || !node.relaying().isForAnother(call)) {
+                    return () -> submit(call, grant, true);
+                }
+                check(call);
+                return () -> describes.send(
+                        call,
+                        node.relaying().ownerOf(call),
+                        () -> node.relaying().passOn(call));
             }
         };
     }
@@ -128,19 +109,13 @@ public final class Gateway {
     private <R extends Reply> CompletableFuture<R> checked(
             Call<?> call, Grant grant, Supplier<CompletableFuture<R>> send) {
         try {
-            return AuditLog.around(call, grant, () -> {
-                admit(call, grant);
-                long began = System.nanoTime();
-                return latencies.observe(call, began, send.get());
-            });
+            grant.require(call);
+            CallRules.check(call);
+            long began = System.nanoTime();
+            return latencies.observe(call, began, send.get());
         } catch (RuntimeException e) {
             return CompletableFuture.failedFuture(e);
         }
-    }
-
-    private static void admit(Call<?> call, Grant grant) {
-        grant.require(call);
-        CallRules.check(call);
     }
 
     @SuppressWarnings("unchecked") // It is the reply to a call whose reply is an R.

@@ -9,9 +9,7 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import java.lang.management.ManagementFactory;
-import java.time.Duration;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.SequencedMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.LongAdder;
@@ -30,19 +28,12 @@ public final class Connections {
     private static final int MOST_OVER_LIMIT = 64;
 
     private final int limit;
-    private final long staleNanos;
     private final AtomicInteger open = new AtomicInteger();
 
     private final LongAdder shed = new LongAdder();
 
     public Connections(int limit) {
-        this(limit, Duration.ofSeconds(30));
-    }
-
-    /** A crowded node closes the connections that have not been used for {@code stale}. */
-    public Connections(int limit, Duration stale) {
         this.limit = limit;
-        this.staleNanos = stale.toNanos();
     }
 
     /** What the process's descriptor limit leaves for connections. */
@@ -61,12 +52,7 @@ public final class Connections {
         return open.get();
     }
 
-    /** Past this, new writers keep to one connection each, which leaves room for them and for a burst's clients. */
-    public boolean isCrowded() {
-        return open.get() > limit - limit / 4;
-    }
-
-    /** How many have been closed at the limit. Those that a crowded node closes for being unused are not among them. */
+    /** How many have been closed for lack of room. */
     public long shed() {
         return shed.sum();
     }
@@ -103,14 +89,9 @@ public final class Connections {
         /** Those that may be closed, the one that was used longest ago first. */
         private final SequencedMap<HttpConnection, Candidate> candidates = new LinkedHashMap<>();
 
-        private long sweptNanos = System.nanoTime();
-
         private record Candidate(BooleanSupplier idle, Runnable close) {}
 
         void opened(HttpConnection connection) {
-            if (System.nanoTime() - sweptNanos >= staleNanos) {
-                sweep();
-            }
             candidates.put(connection, new Candidate(() -> true, connection::close));
             connection.closeHandler(_ -> candidates.remove(connection));
             if (open.get() > limit) {
@@ -130,17 +111,6 @@ public final class Connections {
         void upgraded(HttpConnection connection, Channel channel, Upgraded socket) {
             candidates.replace(connection, new Candidate(socket::hasBeenIdle, socket::close));
             channel.closeFuture().addListener(_ -> candidates.remove(connection));
-        }
-
-        /** Writers keep their connections to a shard's earlier owners, so without this every move would add some. */
-        private void sweep() {
-            sweptNanos = System.nanoTime();
-            boolean crowded = isCrowded();
-            for (Candidate candidate : List.copyOf(candidates.values())) {
-                if (candidate.idle().getAsBoolean() && crowded) {
-                    candidate.close().run();
-                }
-            }
         }
 
         /** It ends at the newcomer, if not before. */

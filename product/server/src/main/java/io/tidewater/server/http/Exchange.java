@@ -1,10 +1,7 @@
 package io.tidewater.server.http;
 
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
-import io.netty.handler.ssl.SslHandler;
-import io.netty.handler.timeout.IdleStateHandler;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
@@ -27,11 +24,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CompletionStage;
 import java.util.concurrent.Executor;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.function.Function;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -41,8 +36,8 @@ public final class Exchange {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
     private static final byte[] EMPTY = {};
 
-    /** A body of some size that takes longer than this has lost its sender or reader, and must give its memory back. */
-    public static final Duration BODY_DEADLINE = Duration.ofMinutes(2);
+    /** A body of some size that takes longer than this has lost its sender, and must give its memory back. */
+    private static final Duration BODY_DEADLINE = Duration.ofMinutes(2);
 
     private static final int TIMED_BODY_BYTES = 64 << 10;
 
@@ -130,50 +125,24 @@ public final class Exchange {
         }
         HttpConnection connection = request.connection();
         request.toWebSocket().onSuccess(socket -> {
-            ChannelPipeline pipeline =
-                    ((WebSocketInternal) socket).channelHandlerContext().pipeline();
-            Upgraded handler = newHandler.apply(pipeline.channel().eventLoop());
+            // Vert.x would copy each message to the heap, and write each with a future of its own.
+            ChannelHandlerContext last = ((WebSocketInternal) socket).channelHandlerContext();
+            Upgraded handler = newHandler.apply(last.channel().eventLoop());
             socket.exceptionHandler(failure -> {
                 LOG.debug("A connection failed", failure);
                 handler.close();
             });
-            // Vert.x's handlers stay behind this one, only to close the connection when the node stops.
-            pipeline.remove(IdleStateHandler.class);
-            ChannelHandlerContext tls = pipeline.context(SslHandler.class);
-            if (tls == null) {
-                pipeline.addFirst(handler);
-            } else {
-                pipeline.addAfter(tls.name(), null, handler);
-            }
-            connections.upgraded(connection, pipeline.channel(), handler);
+            last.pipeline().addBefore(last.name(), "frames", handler);
+            connections.upgraded(connection, last.channel(), handler);
         });
     }
 
-    /** Has {@code maker} make an answer of about this many bytes once the budget has room for it, and sends it. */
-    public void answerInTurn(Object owner, long bytes, Supplier<Answer> answer, Executor maker) {
+    /** Sends a large answer once the budget has room for the copies that sending makes of it. */
+    public void answerInTurn(Object owner, Answer answer) {
         Budget.Share sending = budget.shareOf(owner);
-        Supplier<Answer> unlessAbandoned = () -> {
-            checkConnected();
-            return answer.get();
-        };
-        sending.askUnlessSmall(
-                bytes,
-                () -> CompletableFuture.supplyAsync(unlessAbandoned, maker)
-                        .thenComposeAsync(this::sendInTime, eventLoop())
-                        .whenComplete((_, thrown) -> {
-                            sending.release();
-                            if (thrown != null) {
-                                fail(thrown);
-                            }
-                        }));
-    }
-
-    private CompletionStage<Void> sendInTime(Answer answer) {
-        long tooSlow = context.owner()
-                .setTimer(BODY_DEADLINE.toMillis(), _ -> request.response().reset());
-        return send(answer, null)
-                .onComplete(_ -> context.owner().cancelTimer(tooSlow))
-                .toCompletionStage();
+        sending.ask(
+                answer.body().length,
+                () -> eventLoop().execute(() -> send(answer, null).onComplete(_ -> sending.release())));
     }
 
     /** Runs the task on the event loop if the request is still open by then. One such task can wait at a time. */

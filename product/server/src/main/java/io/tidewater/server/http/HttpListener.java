@@ -4,6 +4,7 @@ import io.netty.channel.Channel;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.client.http.FramePipe;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -51,10 +52,7 @@ public final class HttpListener implements AutoCloseable {
     private @Nullable PortTls encryption;
     private volatile @Nullable Dispatch dispatch;
 
-    /**
-     * Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses plain
-     * requests, and keeps TLS clients waiting.
-     */
+    /** Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses plain requests, and keeps TLS clients waiting. */
     public HttpListener(
             InetSocketAddress address, @Nullable KeyCertOptions tls, int eventLoops, Connections connections) {
         vertx = Vertx.builder()
@@ -169,6 +167,7 @@ public final class HttpListener implements AutoCloseable {
                 .setHttp2ClearTextEnabled(false)
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false)
+                .setMaxWebSocketFrameSize(FramePipe.MAX_MESSAGE_BYTES)
                 .setMaxInitialLineLength(32 << 10)
                 .setMaxChunkSize(256 << 10);
     }

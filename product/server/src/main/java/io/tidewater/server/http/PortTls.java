@@ -10,30 +10,20 @@ import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.OpenSsl;
-import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
-import io.netty.handler.ssl.OpenSslContextOption;
-import io.netty.handler.ssl.OpenSslServerSessionContext;
+import io.netty.handler.ssl.OpenSslSessionContext;
 import io.netty.handler.ssl.OpenSslSessionTicketKey;
-import io.netty.handler.ssl.OpenSslX509KeyManagerFactory;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ReferenceCountUtil;
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
 import java.io.ByteArrayOutputStream;
-import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
-import java.security.Signature;
-import java.security.SignatureException;
-import java.security.cert.X509Certificate;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ExecutorService;
@@ -57,7 +47,7 @@ final class PortTls implements AutoCloseable {
     private static final int RECORD_HEADER_BYTES = 5;
     private static final int HANDSHAKE_RECORD = 22;
 
-    private final CompletableFuture<SslContext> current;
+    private final SslContext current;
     private final SslContext older;
     private final ExecutorService signers;
     private final HandshakeQueue queue;
@@ -65,20 +55,23 @@ final class PortTls implements AutoCloseable {
     /** A handshake that is under way, and what to send for it. */
     private record Begun(SslHandler handler, byte[] answer) {}
 
-    PortTls(X509KeyManager keys, int threads) throws SSLException {
+    PortTls(X509KeyManager keys, int threads) throws SSLException, GeneralSecurityException {
         String alias = Stream.of("RSA", "EC")
                 .map(kind -> keys.chooseServerAlias(kind, null, null))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseThrow(() -> new SSLException("tls-key must be an RSA or an EC key"));
         PrivateKey key = keys.getPrivateKey(alias);
-        X509Certificate[] chain = keys.getCertificateChain(alias);
-        requirePair(key, chain[0]);
-        older = build(SslContextBuilder.forServer(key, chain), "TLSv1.2");
+        var builder = SslContextBuilder.forServer(key, keys.getCertificateChain(alias))
+                .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK);
+        current = builder.protocols("TLSv1.3").build();
+        older = builder.protocols("TLSv1.2").build();
+        // Only in TLS 1.3 does a resumed session get fresh keys, so only there may a ticket's key be a lasting one.
+        if (current.sessionContext() instanceof OpenSslSessionContext sessions) {
+            sessions.setTicketKeys(ticketKeyFrom(key));
+        }
         signers = Executors.newFixedThreadPool(
                 threads, Thread.ofPlatform().name("handshake-", 0).daemon().factory());
-        // The signer's library takes a while to load, in which the node can join its cluster.
-        current = CompletableFuture.supplyAsync(() -> currentContext(key, chain), signers);
         queue = new HandshakeQueue(signers, System::nanoTime);
     }
 
@@ -87,7 +80,6 @@ final class PortTls implements AutoCloseable {
      * again and again, and its first try uses up the ticket that spares this node a signature.
      */
     void open() {
-        current.join();
         queue.open();
     }
 
@@ -104,56 +96,8 @@ final class PortTls implements AutoCloseable {
     @Override
     public void close() {
         signers.shutdownNow();
-        current.thenAccept(ReferenceCountUtil::release);
+        ReferenceCountUtil.release(current);
         ReferenceCountUtil.release(older);
-    }
-
-    /** Otherwise the node would start, take shards, and fail every handshake. */
-    private static void requirePair(PrivateKey key, X509Certificate certificate) throws SSLException {
-        try {
-            var signature =
-                    Signature.getInstance(key.getAlgorithm().equals("RSA") ? "SHA256withRSA" : "SHA256withECDSA");
-            signature.initSign(key);
-            byte[] signed = signature.sign();
-            signature.initVerify(certificate.getPublicKey());
-            if (!signature.verify(signed)) {
-                throw new SignatureException();
-            }
-        } catch (GeneralSecurityException another) {
-            throw new SSLException("tls-key is not the key of the first certificate in tls-cert");
-        }
-    }
-
-    private static SslContext currentContext(PrivateKey key, X509Certificate[] chain) {
-        try {
-            Optional<RsaSigner> signer = RsaSigner.of(key);
-            SslContext context = build(
-                    signer.isPresent()
-                            ? SslContextBuilder.forServer(OpenSslX509KeyManagerFactory.newKeyless(chain))
-                                    .option(OpenSslContextOption.PRIVATE_KEY_METHOD, signer.get())
-                            : SslContextBuilder.forServer(key, chain),
-                    "TLSv1.3");
-            // Only in TLS 1.3 does a resumed session get fresh keys, so only there may a ticket's key be a lasting one.
-            if (context.sessionContext() instanceof OpenSslServerSessionContext sessions) {
-                sessions.setTicketKeys(ticketKeyFrom(key));
-                // A ticket counts only under the name that it was issued in, and Netty's is not the same everywhere.
-                var _ = sessions.setSessionIdContext("Tidewater".getBytes(UTF_8));
-            }
-            return context;
-        } catch (IOException | GeneralSecurityException e) {
-            throw new TidewaterException(ErrorCode.BAD_REQUEST, "cannot use tls-key: " + e.getMessage(), e);
-        }
-    }
-
-    private static SslContext build(SslContextBuilder builder, String protocol) throws SSLException {
-        if (OpenSsl.isAvailable()) {
-            // Left alone, it would compress the certificate anew for each client, to save under 1 kB.
-            builder.sslProvider(SslProvider.OPENSSL_REFCNT)
-                    .option(
-                            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
-                            OpenSslCertificateCompressionConfig.newBuilder().build());
-        }
-        return builder.protocols(protocol).build();
     }
 
     /** Nodes that share a private key resume each other's sessions, and a node resumes its own after a restart. */
@@ -168,7 +112,7 @@ final class PortTls implements AutoCloseable {
     }
 
     private @Nullable Begun begin(byte[] hello, ByteBufAllocator allocator) {
-        for (SslContext context : List.of(current.join(), older)) {
+        for (SslContext context : List.of(current, older)) {
             SslHandler handler = context.newHandler(allocator);
             try {
                 return new Begun(handler, answer(handler.engine(), ByteBuffer.wrap(hello)));

@@ -20,8 +20,6 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
 import java.util.Locale;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 import java.util.function.ToDoubleFunction;
@@ -53,19 +51,6 @@ public final class Metrics {
         for (Counters.Count count : Counters.Count.values()) {
             counter(count.name().toLowerCase(Locale.ROOT), count.help(), () -> counters.get(count));
         }
-        ingest("rows", "Rows acknowledged", counters, Counters.Ingest::rows);
-        ingest("bytes", "Bytes acknowledged, before compression", counters, Counters.Ingest::bytes);
-    }
-
-    private void ingest(String name, String help, Counters counters, Function<Counters.Ingest, AtomicLong> count) {
-        CounterWithCallback.builder()
-                .name(PREFIX + "namespace_" + name + "_total")
-                .help(help + ", by namespace")
-                .labelNames("namespace")
-                .callback(report -> counters.ingest()
-                        .forEach((namespace, ingest) ->
-                                report.call(count.apply(ingest).doubleValue(), namespace)))
-                .register(registry);
     }
 
     public void watch(Supplier<StoreCounts> store) {

@@ -80,16 +80,10 @@ public final class ScanApi {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, "skip needs resume, which is for rows in the native or the Arrow format");
         }
-        if (request.since() != null && nameIn(exchange).pin() == null) {
-            throw new TidewaterException(
-                    ErrorCode.BAD_REQUEST,
-                    "since is for scanning a receipt, whose position says where the rows end. Checkpoint the table, and"
-                            + " scan the receipt or its pinned name");
-        }
         try (var lease = node.memory().lease(exchange::await)) {
             Sources sources = resume == null || resume.equals(START)
-                    ? locate(exchange, request, lease)
-                    : locateAgain(exchange, request, resume);
+                    ? locate(exchange, request.baseOnly(), lease)
+                    : locateAgain(exchange, resume);
             var scan = new TableScan(exchange, request, sources, node, lease);
             try {
                 if (request.count() && format != ScanRequest.Format.NATIVE) {
@@ -108,17 +102,6 @@ public final class ScanApi {
         }
     }
 
-    /** How many rows of the request's table pass the filter. */
-    public long count(Exchange exchange, String where) {
-        exchange.grant().require(Role.READ, nameIn(exchange).table().namespace());
-        ScanRequest request = ScanRequest.all().withWhere(where).withCount(true);
-        try (var lease = node.memory().lease(exchange::await)) {
-            return new TableScan(exchange, request, locate(exchange, request, lease), node, lease).count();
-        } catch (TidewaterException e) {
-            throw explain(exchange, e);
-        }
-    }
-
     private static String contentTypeOf(ScanRequest.Format format) {
         return switch (format) {
             case NATIVE -> ScanStream.CONTENT_TYPE;
@@ -129,20 +112,14 @@ public final class ScanApi {
     }
 
     /** A plan is not kept while its scan waits for memory: it takes memory too, and could outlive its packs. */
-    private Sources locate(Exchange exchange, ScanRequest request, ScanMemory.Lease lease) {
+    private Sources locate(Exchange exchange, boolean baseOnly, ScanMemory.Lease lease) {
         Name name = nameIn(exchange);
         if (name.pin() != null) {
             var version = pinned.fetch(exchange, name.table(), name.pin());
-            return new Sources(
-                    version.definition(),
-                    version.base(),
-                    name.pin(),
-                    List.of(),
-                    List.of(),
-                    version.sequenceOf(request.since()));
+            return new Sources(version.definition(), version.base(), name.pin(), List.of(), List.of());
         }
         while (true) {
-            Sources sources = sourcesOf(exchange.await(plan(exchange, request.baseOnly())));
+            Sources sources = sourcesOf(exchange.await(plan(exchange, baseOnly)));
             long bytes = sources.heldBytes();
             if (lease.tryTake(Math.max(0, bytes - lease.held()))) {
                 lease.give(lease.held() - bytes);
@@ -156,11 +133,11 @@ public final class ScanApi {
         Reply.Table table = plan.table();
         String pin = Objects.requireNonNull(
                 Name.parse(PinnedName.of(table.receipt())).pin());
-        return new Sources(table.definition(), table.base(), pin, plan.merged(), plan.generations(), 0);
+        return new Sources(table.definition(), table.base(), pin, plan.merged(), plan.generations());
     }
 
     /** The base table that an earlier response began with, in that response's schema. */
-    private Sources locateAgain(Exchange exchange, ScanRequest request, String token) {
+    private Sources locateAgain(Exchange exchange, String token) {
         Matcher parts = TOKEN.matcher(token);
         TableName table = nameIn(exchange).table();
         if (parts.matches()) {
@@ -170,13 +147,7 @@ public final class ScanApi {
             int schemaId = Integer.parseInt(parts.group(1));
             if (now.id().equals(version.definition().id()) && schemaId <= now.schemaId()) {
                 TableDefinition then = now.withSchemas(now.schemas().subList(0, schemaId + 1));
-                return new Sources(
-                        then,
-                        version.base(),
-                        parts.group(2),
-                        List.of(),
-                        List.of(),
-                        version.sequenceOf(request.since()));
+                return new Sources(then, version.base(), parts.group(2), List.of(), List.of());
             }
         }
         throw new TidewaterException(

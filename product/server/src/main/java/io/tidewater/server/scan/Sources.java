@@ -11,15 +11,8 @@ import java.util.List;
  * Where a scan's rows lie: in the base table, in merged files that it does not hold yet, and in generations.
  *
  * @param pin the id of the base table's version, as in a pinned name
- * @param since the sequence number through which the base table's rows are left out
  */
-record Sources(
-        TableDefinition table,
-        BaseTable base,
-        String pin,
-        List<DataFile> merged,
-        List<Generation> generations,
-        long since) {
+record Sources(TableDefinition table, BaseTable base, String pin, List<DataFile> merged, List<Generation> generations) {
     /** Packed rows that a scan fetches ahead. */
     static final long HELD_BYTES = 32 << 20;
 

@@ -84,7 +84,7 @@ final class TableScan {
 
     long count() {
         var none = new Schema(List.of());
-        if (givesEveryRow()) {
+        if (filter == null) {
             long unmerged =
                     plan.generations().stream().mapToLong(Generation::rows).sum();
             return Math.min(
@@ -123,7 +123,7 @@ final class TableScan {
     void writeResumably() throws IOException {
         Queue<Fetch> held = fetchGenerations();
         if (!plan.merged().isEmpty()) {
-            deliverFiles(BaseTable.empty(plan.base().metadataKey()), plan.merged(), schema, 0);
+            deliverFiles(new BaseTable(plan.base().metadataKey(), null, null, false), plan.merged(), schema, 0);
         }
         deliverAll(held);
         sink.accept(RowBatch.empty(schema));
@@ -134,19 +134,15 @@ final class TableScan {
     void writeBase(long skip) {
         lease.give(lease.held());
         delivered = Math.min(skip, limit);
-        toSkip = givesEveryRow() ? 0 : skip;
+        toSkip = filter == null ? 0 : skip;
         deliverFiles(plan.base(), List.of(), schema, skip - toSkip);
-    }
-
-    private boolean givesEveryRow() {
-        return filter == null && plan.since() == 0;
     }
 
     private void deliverFiles(BaseTable base, List<DataFile> merged, Schema columns, long start) {
         if (delivered == limit) {
             return;
         }
-        var files = node.lake.scan(plan.table(), base, merged, columns, filter).since(plan.since());
+        var files = node.lake.scan(plan.table(), base, merged, columns, filter);
         long kept = lease.held();
         var cursor = new Object() {
             long position = start;

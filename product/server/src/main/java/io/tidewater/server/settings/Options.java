@@ -74,7 +74,7 @@ public final class Options {
             "request-memory",
             Kind.SIZE,
             "",
-            "Bytes of unanswered calls, and as much again for appends from other nodes. A table gets half at most, and then waits. Unset, a 32nd of the heap.");
+            "Bytes of unanswered calls. A table gets half at most, and then waits. Unset, a 32nd of the heap.");
     public static final Setting<Integer> WAITING_REQUESTS = add(
             "waiting-requests",
             Kind.COUNT,
@@ -84,12 +84,12 @@ public final class Options {
             "connections",
             Kind.COUNT,
             "",
-            "The most open connections. Near it, idle ones close and writers share. Unset, the descriptor limit less 4,000.");
+            "Open connections, past which the longest idle is closed. Unset, the descriptor limit less 4,000.");
     public static final Setting<Integer> SCANS = add(
             "scans",
             Kind.COUNT,
-            "",
-            "Threads that decode and encode for scans, each a batch at a time. Unset, one for each core.");
+            "16",
+            "Threads that decode and encode for scans. A scan takes one for a batch at a time.");
     public static final Setting<Duration> DRAIN_TIMEOUT = add(
             "drain-timeout",
             Kind.DURATION,

@@ -67,7 +67,7 @@ final class ProtocolOptions {
                     Kind.SIZE,
                     Settings::passBytes,
                     Settings.Builder::passBytes,
-                    "A pass takes no further generation beyond this size, so that a large backlog commits in steps. Past 64 MiB, it also keeps to an eighth of row-memory."),
+                    "A pass takes no further generation beyond this size, so that a large backlog commits in steps."),
             tunable(
                     "overlap-commits",
                     Kind.BOOLEAN,

@@ -2,15 +2,11 @@ package io.tidewater.server.tables;
 
 import static io.tidewater.server.http.Handler.waiting;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidewater.api.checkpoint.PinnedName;
-import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.api.wire.Wire;
 import io.tidewater.server.calls.StrictReader;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
@@ -38,20 +34,14 @@ public final class CheckpointsApi {
         TableName table = exchange.parameters().only().table();
         byte[] body = exchange.takeBody();
         if (body.length == 0) {
-            return named(exchange.await(client.checkpoints(exchange).checkpoint(table)));
+            return Answer.json(exchange.await(client.checkpoints(exchange).checkpoint(table)));
         }
         Ticket ticket = StrictReader.JSON.read(body, Ticket.class);
         if (!ticket.table().equals(table)) {
             throw new TidewaterException(
                     ErrorCode.BAD_TICKET, "the ticket is for " + ticket.table() + ", not " + table);
         }
-        return named(exchange.await(client.checkpoints(exchange).finish(ticket)));
-    }
-
-    /** The clients work the pinned name out, which a script should not have to. */
-    private static Answer named(Receipt receipt) {
-        ObjectNode fields = Wire.JSON.valueToTree(receipt);
-        return Answer.json(fields.put("pinned_name", PinnedName.of(receipt)));
+        return Answer.json(exchange.await(client.checkpoints(exchange).finish(ticket)));
     }
 
     private Answer seal(Exchange exchange) {

@@ -1,7 +1,6 @@
 package io.tidewater.server.tables;
 
 import io.tidewater.api.checkpoint.PinnedName;
-import io.tidewater.api.checkpoint.Position;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.BaseTable;
@@ -29,14 +28,7 @@ public final class PinnedVersions {
     }
 
     /** The table as it was then, without any columns added since. */
-    public record Version(TableDefinition definition, BaseTable base, byte[] metadataJson, long upgradedAt) {
-        /** The sequence number after which this version's rows are new to a reader at that position. */
-        public long sequenceOf(@Nullable String position) {
-            return position == null
-                    ? 0
-                    : Position.sequenceOf(position, definition.name(), definition.id(), base.sequence(), upgradedAt);
-        }
-    }
+    public record Version(TableDefinition definition, BaseTable base, byte[] metadataJson) {}
 
     private final ClientLogic client;
     private final ObjectStore store;
@@ -66,16 +58,10 @@ public final class PinnedVersions {
         return new Version(
                 new TableDefinition(table, now.id(), now.tablets(), schemas, now.partitionBy()),
                 snapshot == null
-                        ? BaseTable.empty(key)
+                        ? new BaseTable(key, null, null, false)
                         : new BaseTable(
-                                key,
-                                new LakeStore(store).keyOf(snapshot.manifestList()),
-                                snapshot.snapshotId(),
-                                false,
-                                snapshot.sequenceNumber(),
-                                null),
-                json,
-                metadata.upgradedAt());
+                                key, new LakeStore(store).keyOf(snapshot.manifestList()), snapshot.snapshotId(), false),
+                json);
     }
 
     private static TidewaterException unknown(TableName table) {

@@ -5,22 +5,18 @@ import static io.tidewater.server.http.Handler.waiting;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
-import io.tidewater.formats.RowFormats;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.IntFunction;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -28,10 +24,9 @@ import org.jspecify.annotations.Nullable;
 /** The routes that open, append to, list and delete streams. */
 public final class StreamsApi {
     private static final String STREAM = "/v1/tables/{table}/streams/{stream}";
-    private static final Pattern HANDLE = Pattern.compile("([0-9a-f-]{36})\\.(\\d{1,18})(?:\\.(\\d{1,9}))?");
+    private static final Pattern HANDLE = Pattern.compile("([0-9a-f-]{36})\\.(\\d{1,18})");
 
-    /** The handle joins the table's id to the token, because a table that is dropped and made again repeats tokens.
-     * It ends with the id of the schema whose names the writer knows. */
+    /** The handle joins the table's id to the token, because a table that is dropped and made again repeats tokens. */
     record Opened(String handle, long nextOffset, @Nullable String cursor) {}
 
     private final ClientLogic client;
@@ -64,8 +59,7 @@ public final class StreamsApi {
         var open = new Call.OpenStream(
                 table.name(), table.id(), HashSpace.tabletOf(stream, table.tablets()), stream, client.drawId(), epoch);
         StreamState state = exchange.await(client.caller(exchange).call(open)).stream();
-        return Answer.json(new Opened(
-                table.id() + "." + state.token() + "." + table.schemaId(), state.nextOffset(), state.cursor()));
+        return Answer.json(new Opened(table.id() + "." + state.token(), state.nextOffset(), state.cursor()));
     }
 
     private Answer append(Exchange exchange) {
@@ -87,11 +81,7 @@ public final class StreamsApi {
             throw new TidewaterException(
                     ErrorCode.NO_SUCH_TABLE, "the handle is not of the table that is now called " + table.name());
         }
-        int opened = handle.group(3) == null
-                ? table.schemaId()
-                : Math.min(table.schemaId(), Integer.parseInt(handle.group(3)));
-        RowFormat format = exchange.hasContentType(Answer.ARROW) ? RowFormat.ARROW : RowFormat.JSONL;
-        IntFunction<Call.Append> append = schemaId -> new Call.Append(
+        var append = new Call.Append(
                 table.name(),
                 table.id(),
                 HashSpace.tabletOf(stream, table.tablets()),
@@ -99,37 +89,13 @@ public final class StreamsApi {
                 Long.parseLong(handle.group(2)),
                 offset,
                 sequence.orElse(0L),
-                schemaId,
+                table.schemaId(),
                 given.text("cursor").orElse(null),
-                format,
+                exchange.hasContentType(Answer.ARROW) ? RowFormat.ARROW : RowFormat.JSONL,
                 rows);
-        Call.Append first = append.apply(table.history().lastThatExtends(opened));
-        try {
-            return send(exchange, first);
-        } catch (TidewaterException refused) {
-            if (refused.code() != ErrorCode.BAD_ROWS) {
-                throw refused;
-            }
-            return send(exchange, append.apply(schemaFor(exchange, first, table).orElseThrow(() -> refused)));
-        }
-    }
-
-    private Answer send(Exchange exchange, Call.Append append) {
         var sent = CompletableFuture.supplyAsync(
                 () -> exchange.tie(client.caller(exchange).call(append)), bulk);
         return Answer.json(exchange.await(exchange.await(sent)));
-    }
-
-    /** A later schema that has columns that the refused rows bring, if the table has one or may gain it. */
-    private Optional<Integer> schemaFor(Exchange exchange, Call.Append refused, TableDefinition table) {
-        Schema tried = table.schemas().get(refused.schemaId());
-        return exchange.await(CompletableFuture.supplyAsync(
-                        () -> RowFormats.newColumns(refused.format(), refused.rows(), tried), bulk))
-                .map(columns -> new Call.BringColumns(table.name(), table.id(), refused.schemaId(), columns))
-                .map(bring -> exchange.await(client.caller(exchange).call(bring))
-                        .definition()
-                        .schemaId())
-                .filter(schemaId -> schemaId > refused.schemaId());
     }
 
     private Answer delete(Exchange exchange) {

@@ -11,7 +11,6 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Caller;
-import io.tidewater.client.table.Tables;
 import io.tidewater.server.calls.CallRules;
 import io.tidewater.server.calls.LargeReplies;
 import io.tidewater.server.calls.StrictReader;
@@ -20,10 +19,7 @@ import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import java.util.List;
-import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The routes that create, find, change and drop tables. */
@@ -38,35 +34,8 @@ public final class TablesApi {
             @Nullable Integer tablets,
             @Nullable List<String> partitionBy) {}
 
-    /** One change. Adding and widening take a {@code type}, and renaming takes {@code to}. */
-    record Change(
-            @Nullable String addColumn,
-            @Nullable String widenColumn,
-            @Nullable String renameColumn,
-            @Nullable String dropColumn,
-            @Nullable Boolean autoColumns,
-            @Nullable String type,
-            @Nullable String to) {
-        CompletableFuture<Reply.Table> make(Tables tables, TableName table) {
-            long given = Stream.of(addColumn, widenColumn, renameColumn, dropColumn, autoColumns, type, to)
-                    .filter(Objects::nonNull)
-                    .count();
-            if (given == 2 && addColumn != null && type != null) {
-                return tables.addColumn(table, addColumn, Type.parse(type));
-            } else if (given == 2 && widenColumn != null && type != null) {
-                return tables.widenColumn(table, widenColumn, Type.parse(type));
-            } else if (given == 2 && renameColumn != null && to != null) {
-                return tables.renameColumn(table, renameColumn, to);
-            } else if (given == 1 && dropColumn != null) {
-                return tables.dropColumn(table, dropColumn);
-            } else if (given == 1 && autoColumns != null) {
-                return tables.setAutoColumns(table, autoColumns);
-            }
-            throw new TidewaterException(
-                    ErrorCode.BAD_REQUEST,
-                    "give one of \"add_column\" or \"widen_column\" with \"type\", \"rename_column\" with \"to\", \"drop_column\" and \"auto_columns\"");
-        }
-    }
+    /** Has one of the first two fields. */
+    record Change(@Nullable String addColumn, @Nullable String widenColumn, String type) {}
 
     /** {@code next} is the {@code after} of the following page, and is absent from the last. */
     record Page(List<TableName> tables, @Nullable TableName next) {}
@@ -84,7 +53,6 @@ public final class TablesApi {
                 Endpoint.of("GET", "/v1/tables/{table}", this::describe),
                 Endpoint.of("PATCH", "/v1/tables/{table}", waiting(this::alter)),
                 Endpoint.of("DELETE", "/v1/tables/{table}", waiting(this::drop)),
-                Endpoint.of("GET", "/v1/tables/{table}/stats", waiting(this::stats)),
                 Endpoint.of("GET", "/v1/tables/{table}/manifest", waiting(this::manifest)));
     }
 
@@ -120,17 +88,13 @@ public final class TablesApi {
     private void describe(Exchange exchange) {
         TableName table = exchange.parameters().only().table();
         exchange.tie(client.tables(exchange).describe(table))
-                .thenAccept(reply -> exchange.answerInTurn(
-                        LargeReplies.ownerOf(reply, exchange),
-                        LargeReplies.weigh(reply),
-                        () -> new Answer(
-                                200,
-                                Answer.JSON,
-                                LargeReplies.encode(
-                                        reply,
-                                        Answer.class,
-                                        _ -> Answer.json(reply).body())),
-                        Thread::startVirtualThread))
+                .thenAcceptAsync(
+                        reply -> {
+                            byte[] body = LargeReplies.encode(
+                                    reply, Answer.class, _ -> Answer.json(reply).body());
+                            exchange.answerInTurn(LargeReplies.ownerOf(reply), new Answer(200, Answer.JSON, body));
+                        },
+                        Thread::startVirtualThread)
                 .exceptionally(thrown -> {
                     exchange.fail(thrown);
                     return null;
@@ -140,12 +104,13 @@ public final class TablesApi {
     private Answer alter(Exchange exchange) {
         TableName table = exchange.parameters().only().table();
         Change change = StrictReader.JSON.read(exchange.takeBody(), Change.class);
-        return Answer.json(exchange.await(change.make(client.tables(exchange), table)));
-    }
-
-    private Answer stats(Exchange exchange) {
-        return Answer.json(exchange.await(
-                client.tables(exchange).stats(exchange.parameters().only().table())));
+        Type type = Type.parse(change.type());
+        if (change.addColumn() != null && change.widenColumn() == null) {
+            return Answer.json(exchange.await(client.tables(exchange).addColumn(table, change.addColumn(), type)));
+        } else if (change.widenColumn() != null && change.addColumn() == null) {
+            return Answer.json(exchange.await(client.tables(exchange).widenColumn(table, change.widenColumn(), type)));
+        }
+        throw new TidewaterException(ErrorCode.BAD_REQUEST, "give either \"add_column\" or \"widen_column\"");
     }
 
     private Answer drop(Exchange exchange) {

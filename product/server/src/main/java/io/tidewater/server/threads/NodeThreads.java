@@ -23,18 +23,18 @@ public final class NodeThreads implements AutoCloseable {
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
 
     private final ThreadScheduler loop = new ThreadScheduler("protocol", NodeThreads::halt);
+    private final ThreadScheduler store = new ThreadScheduler("store", NodeThreads::halt);
     private final Executor background = pool("background", Math.max(48, 4 * cores), Priority.NORMAL);
     private final Executor chores = pool("chore", cores, Priority.BELOW_PASSES);
     private final Executor commits = pool("commit", cores, Priority.NORMAL);
     private final Executor bulk = pool("bulk", cores, Priority.NORMAL);
     private final Executor workers = pool("worker", cores, Priority.BELOW_APPENDS);
     private final Executor maintenance = pool("maintenance", Math.ceilDiv(cores, 4), Priority.BELOW_PASSES);
-    private final Executor decoding = pool("decode", cores, Priority.BELOW_PASSES);
+    private final Executor decoding = scanPool("decode", cores);
     private final Executor scans;
 
     public NodeThreads(int scanThreads) {
-        // Jobs read after they checkpoint, and those that are still waiting have trips to the store ahead of them.
-        scans = pool("scan", scanThreads, Priority.BELOW_PASSES);
+        scans = scanPool("scan", scanThreads);
         Priority.lowerOptimizingCompiler();
         Arenas.keepSmall();
     }
@@ -47,6 +47,11 @@ public final class NodeThreads implements AutoCloseable {
     /** Owns the protocol's state. */
     public Scheduler loop() {
         return loop;
+    }
+
+    /** Owns the store's retries and hedges. */
+    public Scheduler store() {
+        return store;
     }
 
     /** Has more threads than cores, so that a log object finds one free while shards replay and passes read. */
@@ -92,10 +97,21 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
+        store.close();
         pools.forEach(ThreadPoolExecutor::shutdownNow);
     }
 
+    private Executor scanPool(String name, int size) {
+        return pool(name, size, () -> {
+            Priority.BELOW_APPENDS.applyToThisThread();
+        });
+    }
+
     private Executor pool(String name, int size, Priority priority) {
+        return pool(name, size, priority::applyToThisThread);
+    }
+
+    private Executor pool(String name, int size, Runnable onStart) {
         ThreadFactory named = Thread.ofPlatform()
                 .name(name + "-", 0)
                 .daemon()
@@ -108,7 +124,7 @@ public final class NodeThreads implements AutoCloseable {
                 TimeUnit.SECONDS,
                 new LinkedBlockingQueue<>(),
                 task -> named.newThread(() -> {
-                    priority.applyToThisThread();
+                    onStart.run();
                     task.run();
                 }),
                 new ThreadPoolExecutor.DiscardPolicy());
@@ -119,7 +135,7 @@ public final class NodeThreads implements AutoCloseable {
     }
 
     /** State that a task left half changed must not acknowledge anything more. The other nodes take over. */
-    public static void halt(Throwable thrown) {
+    private static void halt(Throwable thrown) {
         try {
             LOG.error(
                     "Stopping at once, because of a failure on thread {}",

@@ -17,7 +17,7 @@ public enum Priority {
         this.niceness = niceness;
     }
 
-    public void applyToThisThread() {
+    void applyToThisThread() {
         if (niceness != 0) {
             KernelThreads.setNiceness(KernelThreads.CALLER, niceness);
         }
@@ -26,13 +26,5 @@ public enum Priority {
     /** A burst sets off a second or two of compiling, whose results would come too late for it. */
     public static void lowerOptimizingCompiler() {
         KernelThreads.named(OPTIMIZING_COMPILER).forEach(id -> KernelThreads.setNiceness(id, BELOW_PASSES.niceness));
-    }
-
-    /**
-     * Leaves it only the cores that nothing else wants, for good. Niceness is not enough: a core that runs a nice thread
-     * counts as busy, so threads that wake crowd onto the others. See journal/a-one-second-burst.md.
-     */
-    public static void idleOptimizingCompiler() {
-        KernelThreads.named(OPTIMIZING_COMPILER).forEach(KernelThreads::runOnlyWhenIdle);
     }
 }

@@ -25,26 +25,18 @@ export async function showTable() {
   const chosen = location.hash;
   const parts = chosen.length > 1
     ? await describe(chosen.slice(1)).catch((failure) => [element("p", { class: "bad" }, failure.message)])
-    : [note("Choose a table to see its size, columns and generations.")];
+    : [note("Choose a table to see its columns and generations.")];
   if (chosen === location.hash) byId("table").replaceChildren(...parts);
 }
 
 async function describe(encodedName) {
-  const path = `/v1/tables/${encodeURIComponent(decodeURIComponent(encodedName))}`;
-  const [{ table, tablets }, stats] = await Promise.all([get(`${path}/manifest`), get(`${path}/stats`)]);
+  const { table, tablets } = await get(`/v1/tables/${encodeURIComponent(decodeURIComponent(encodedName))}/manifest`);
   const { definition, receipt } = table;
   const refresh = element("a", { href: location.hash }, "refresh");
   refresh.onclick = showTable;
   const partitioning = definition.partition_by.length ? `; partitioned by ${definition.partition_by.join(", ")}` : "";
   return [
     element("h2", {}, definition.name, " · ", refresh),
-    grid(["Rows", "Size", "Files", "Not merged yet", "Last write"], [[
-      stats.rows.toLocaleString("en"),
-      bytes(stats.bytes),
-      stats.files.toLocaleString("en"),
-      bytes(stats.unmerged_bytes),
-      stats.last_write_millis ? `${duration(Math.max(0, Date.now() - stats.last_write_millis))} ago` : "–",
-    ]]),
     element("p", {}, columnsOf(definition.schemas.at(-1)) + partitioning),
     note(receipt.snapshot_id ? `Snapshot ${receipt.snapshot_id} in ${receipt.metadata_location}` : "The base table has no rows yet."),
     ...tablets.flatMap(generations),

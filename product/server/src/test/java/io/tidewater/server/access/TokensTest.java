@@ -27,15 +27,7 @@ class TokensTest {
         assertThat(grant.allows(Role.READ, "docs")).isTrue();
         assertThat(grant.allows(Role.WRITE, "docs")).isFalse();
         assertThat(tokens.nodeToken()).isEqualTo("new-" + SECRET);
-        assertThat(tokens.grantOf("old-" + SECRET).map(Grant::roles)).contains(Grant.EVERYTHING.roles());
-    }
-
-    @Test
-    void theLogKnowsATokenByItsNameOrTheStartOfItsDigest() throws IOException {
-        Tokens tokens = read("node * n-%1$s\nread ads %1$s name=ada # her laptop\nadmin web %1$s".formatted(SECRET));
-
-        assertThat(tokens.grantOf(SECRET).orElseThrow().who()).isEqualTo("ada (token 9f9f5111)");
-        assertThat(tokens.grantOf("n-" + SECRET).orElseThrow().who()).matches("node token [0-9a-f]{8}");
+        assertThat(tokens.grantOf("old-" + SECRET)).contains(Grant.EVERYTHING);
     }
 
     @Test
@@ -45,7 +37,6 @@ class TokensTest {
                 SECRET + " * read",
                 "read web.clicks " + SECRET,
                 "node web " + SECRET,
-                "read web " + SECRET + " " + SECRET,
                 "read " + SECRET + " short")) {
             assertThatThrownBy(() -> read("\n" + line))
                     .hasMessageContaining("line 2")

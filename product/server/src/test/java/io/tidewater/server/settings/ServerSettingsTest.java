@@ -40,9 +40,7 @@ class ServerSettingsTest {
         assertThat(settings.protocol())
                 .isEqualTo(Settings.builder()
                         .workers(30)
-                        .memoryBytes(
-                                Sizing.of("row-memory", Runtime.getRuntime().maxMemory(), file::getParent)
-                                        .orElseThrow())
+                        .memoryBytes(Runtime.getRuntime().maxMemory() / 5)
                         .shards(20)
                         .mergeAge(Duration.ofSeconds(90))
                         .build());

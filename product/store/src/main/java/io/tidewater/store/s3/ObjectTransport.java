@@ -14,7 +14,6 @@ import io.netty.channel.socket.SocketChannel;
 import io.netty.channel.socket.nio.NioDatagramChannel;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.handler.codec.http.HttpRequest;
-import io.netty.handler.ssl.OpenSslContextOption;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.resolver.dns.DnsNameResolver;
@@ -60,9 +59,6 @@ final class ObjectTransport implements AutoCloseable {
 
     /** Long enough for a lost SYN to be sent again. */
     private static final int CONNECT_MILLIS = 2500;
-
-    /** The JDK's choice. BoringSSL's own begins with ML-KEM, which makes each new connection dearer. */
-    private static final String[] KEY_EXCHANGES = {"x25519", "secp256r1", "secp384r1", "secp521r1"};
 
     private final EventLoopGroup promptLoop = loops("store-prompt", 1);
     private final int bulkCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
@@ -125,10 +121,6 @@ final class ObjectTransport implements AutoCloseable {
         return hosts.computeIfAbsent(URI.create(url.getScheme() + "://" + url.getRawAuthority()), Host::new);
     }
 
-    EventLoop promptLoop() {
-        return promptLoop.next();
-    }
-
     /** From now on, hosts that use TLS have connections ready for a burst. */
     void keepWarm() {
         keepsWarm = true;
@@ -166,9 +158,7 @@ final class ObjectTransport implements AutoCloseable {
     private synchronized SslContext tls() {
         if (tls == null) {
             try {
-                var context = SslContextBuilder.forClient()
-                        .endpointIdentificationAlgorithm("HTTPS")
-                        .option(OpenSslContextOption.GROUPS, KEY_EXCHANGES);
+                var context = SslContextBuilder.forClient().endpointIdentificationAlgorithm("HTTPS");
                 tls = (authorities == null ? context : context.trustManager(trusted(authorities))).build();
             } catch (IOException | GeneralSecurityException e) {
                 throw new TidewaterException(

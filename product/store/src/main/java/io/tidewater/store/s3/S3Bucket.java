@@ -1,15 +1,14 @@
 package io.tidewater.store.s3;
 
-import static io.netty.handler.codec.http.HttpMethod.GET;
-import static io.netty.handler.codec.http.HttpMethod.POST;
-import static io.netty.handler.codec.http.HttpMethod.PUT;
 import static io.tidewater.store.s3.Answer.NO_BODY;
 import static io.tidewater.store.s3.Answer.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
+import io.netty.handler.codec.http.DefaultHttpRequest;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
+import io.netty.handler.codec.http.HttpVersion;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.ThrottledException;
 import java.io.IOException;
@@ -17,77 +16,78 @@ import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
-import java.util.Map;
 import java.util.Optional;
-import java.util.SortedMap;
-import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
+import software.amazon.awssdk.http.SdkHttpMethod;
+import software.amazon.awssdk.http.SdkHttpRequest;
+import software.amazon.awssdk.http.auth.aws.signer.AwsV4HttpSigner;
 import software.amazon.awssdk.protocols.query.unmarshall.XmlElement;
 import software.amazon.awssdk.utils.Md5Utils;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * S3's requests and the meaning of their answers. They use the SDK's endpoint rules and credentials directly,
+ * S3's requests and the meaning of their answers. They use the SDK's endpoint rules, credentials and signer directly,
  * because {@code S3Client}'s general pipeline and HTTP clients cost several times the CPU. Objects go up in one PUT, which
  * S3 allows up to 5 GB.
  */
 final class S3Bucket implements Bucket {
-    private final StoreUrl url;
-    private final Signer signer;
-    private final ObjectTransport.Host host;
-    private final String authority;
+    private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
 
-    /** Encoded, and ending with a slash. */
-    private final String root;
+    private final StoreUrl url;
+    private final String region;
+    private final FreshCredentials credentials;
+    private final ObjectTransport.Host host;
+
+    /** A request for the bucket itself. Its path ends with a slash. */
+    private final SdkHttpRequest root;
 
     private interface Reading<T> {
         T read(Answer answer) throws IOException;
     }
 
-    S3Bucket(S3Endpoint endpoint, StoreUrl url, Signer signer, ObjectTransport transport) {
+    S3Bucket(S3Endpoint endpoint, StoreUrl url, FreshCredentials credentials, ObjectTransport transport) {
         URI bucket = endpoint.urlOf(url.bucket());
         this.url = url;
-        this.signer = signer;
+        this.region = endpoint.region();
+        this.credentials = credentials;
         this.host = transport.hostOf(bucket);
-        boolean usualPort = SdkHttpUtils.isUsingStandardPort(bucket.getScheme(), bucket.getPort());
-        this.authority = usualPort ? bucket.getHost() : bucket.getRawAuthority();
-        this.root = bucket.getRawPath();
+        this.root =
+                SdkHttpRequest.builder().method(SdkHttpMethod.GET).uri(bucket).build();
     }
 
     @Override
     public CompletableFuture<Void> put(String key, byte[] bytes) {
-        return read(host.sendInBulk(key, () -> object(PUT, key, putting(bytes)), bytes), S3Bucket::stored);
+        return read(host.sendInBulk(key, () -> sign(putting(key, bytes)), bytes), S3Bucket::stored);
     }
 
     @Override
     public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
-        return read(host.sendPromptly(() -> object(PUT, key, putting(bytes)), bytes), S3Bucket::stored);
+        return read(host.sendPromptly(() -> sign(putting(key, bytes)), bytes), S3Bucket::stored);
     }
 
     @Override
     public CompletableFuture<Boolean> putIfAbsent(String key, byte[] bytes) {
-        Supplier<HttpRequest> request = () -> object(PUT, key, with("if-none-match", "*", putting(bytes)));
-        return read(host.sendPromptly(request, bytes), answer -> {
-            if (answer.status() == 412) {
-                return false;
-            }
-            answer.expect(200);
-            return true;
-        });
+        return read(
+                host.sendPromptly(() -> sign(putting(key, bytes).putHeader("If-None-Match", "*")), bytes), answer -> {
+                    if (answer.status() == 412) {
+                        return false;
+                    }
+                    answer.expect(200);
+                    return true;
+                });
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String key) {
-        return read(host.sendPromptly(() -> object(GET, key, headers()), NO_BODY), answer -> answer.unlessMissing(200));
+        return read(host.sendPromptly(() -> sign(object(key)), NO_BODY), answer -> answer.unlessMissing(200));
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> getRange(String key, long offset, int length) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
-        Supplier<HttpRequest> request = () -> object(GET, key, with("range", range, headers()));
-        return read(host.sendInBulk(range, request, NO_BODY), answer -> {
+        return read(host.sendInBulk(range, () -> sign(object(key).putHeader("Range", range)), NO_BODY), answer -> {
             if (answer.status() == 416) {
                 return Optional.of(NO_BODY);
             }
@@ -103,11 +103,11 @@ final class S3Bucket implements Bucket {
     }
 
     private CompletableFuture<Page> list(String prefix, String parameter, String position) {
-        var query = new TreeMap<>(Map.of("list-type", "2", "prefix", url.prefix() + prefix));
-        if (!position.isEmpty()) {
-            query.put(parameter, position);
-        }
-        Supplier<HttpRequest> request = () -> bucket(GET, query, headers());
+        Supplier<HttpRequest> request = () -> {
+            var listing = bucket().putRawQueryParameter("list-type", "2")
+                    .putRawQueryParameter("prefix", url.prefix() + prefix);
+            return sign(position.isEmpty() ? listing : listing.putRawQueryParameter(parameter, position));
+        };
         return read(host.sendInBulk(prefix, request, NO_BODY), answer -> {
             XmlElement page = answer.expectXml("ListBucketResult");
             String truncated = text(page, "IsTruncated");
@@ -138,10 +138,11 @@ final class S3Bucket implements Bucket {
                         "<Quiet>true</Quiet></Delete>"))
                 .getBytes(UTF_8);
         // DeleteObjects needs a checksum, and Content-MD5 is the one that every store accepts.
-        Supplier<HttpRequest> request = () -> bucket(
-                POST,
-                new TreeMap<>(Map.of("delete", "")),
-                with("content-md5", Md5Utils.md5AsBase64(body), carrying("application/xml", body)));
+        Supplier<HttpRequest> request = () -> sign(bucket().method(SdkHttpMethod.POST)
+                .putRawQueryParameter("delete", "")
+                .putHeader("Content-Type", "application/xml")
+                .putHeader("Content-Length", Integer.toString(body.length))
+                .putHeader("Content-MD5", Md5Utils.md5AsBase64(body)));
         return read(host.sendInBulk("", request, body), answer -> {
             // The status is 200 even when single keys fail.
             for (XmlElement error : answer.expectXml("DeleteResult").getElementsByName("Error")) {
@@ -162,41 +163,46 @@ final class S3Bucket implements Bucket {
         return url.locationOf(key);
     }
 
-    private HttpRequest bucket(HttpMethod method, SortedMap<String, String> query, SortedMap<String, String> headers) {
-        String encoded = query.entrySet().stream()
-                .map(parameter -> parameter.getKey() + "=" + SigningKey.encode(parameter.getValue()))
-                .collect(joining("&"));
-        return signer.sign(method, root.length() > 1 ? root.substring(0, root.length() - 1) : root, encoded, headers);
+    private SdkHttpRequest.Builder bucket() {
+        String path = root.encodedPath();
+        return root.toBuilder().encodedPath(path.length() > 1 ? path.substring(0, path.length() - 1) : path);
     }
 
-    private HttpRequest object(HttpMethod method, String key, SortedMap<String, String> headers) {
-        return signer.sign(method, root + SigningKey.encodePath(url.prefix() + key), "", headers);
+    private SdkHttpRequest.Builder object(String key) {
+        return root.toBuilder()
+                .encodedPath(root.encodedPath() + SdkHttpUtils.urlEncodeIgnoreSlashes(url.prefix() + key));
     }
 
     /** With the checksum, the store refuses a damaged body instead of acknowledging it. Object Lock demands one. */
-    private SortedMap<String, String> putting(byte[] body) {
+    private SdkHttpRequest.Builder putting(String key, byte[] body) {
         var checksum = new CRC32C();
         checksum.update(body);
         byte[] sum = ByteBuffer.allocate(Integer.BYTES)
                 .putInt((int) checksum.getValue())
                 .array();
-        return with(
-                "x-amz-checksum-crc32c",
-                Base64.getEncoder().encodeToString(sum),
-                carrying("application/octet-stream", body));
+        return object(key)
+                .method(SdkHttpMethod.PUT)
+                .putHeader("Content-Type", "application/octet-stream")
+                .putHeader("Content-Length", Integer.toString(body.length))
+                .putHeader("x-amz-checksum-crc32c", Base64.getEncoder().encodeToString(sum));
     }
 
-    private SortedMap<String, String> carrying(String type, byte[] body) {
-        return with("content-type", type, with("content-length", Integer.toString(body.length), headers()));
-    }
-
-    private SortedMap<String, String> headers() {
-        return with("host", authority, new TreeMap<>());
-    }
-
-    private static SortedMap<String, String> with(String name, String value, SortedMap<String, String> headers) {
-        headers.put(name, value);
-        return headers;
+    /** The body is not hashed: TLS guards it on its way, and its checksum is signed. */
+    private HttpRequest sign(SdkHttpRequest.Builder unsigned) {
+        SdkHttpRequest signed = SIGNER.sign(signing -> signing.identity(credentials.current())
+                        .request(unsigned.build())
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
+                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
+                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
+                .request();
+        String target = signed.encodedPath()
+                + signed.encodedQueryParameters().map(query -> "?" + query).orElse("");
+        var request = new DefaultHttpRequest(
+                HttpVersion.HTTP_1_1, HttpMethod.valueOf(signed.method().name()), target);
+        signed.forEachHeader(request.headers()::add);
+        return request;
     }
 
     @SuppressWarnings("NullAway") // Void has no other value.

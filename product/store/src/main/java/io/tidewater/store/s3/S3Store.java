@@ -2,8 +2,6 @@ package io.tidewater.store.s3;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.time.ExecutorScheduler;
-import io.tidewater.api.time.Scheduler;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.StoreProbe;
 import io.tidewater.store.StripedBucket;
@@ -11,12 +9,10 @@ import io.tidewater.store.Striping;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.time.InstantSource;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -102,22 +98,10 @@ public final class S3Store implements AutoCloseable {
         String authorities = System.getenv("AWS_CA_BUNDLE");
         transport =
                 new ObjectTransport(authorities == null || authorities.isBlank() ? null : Path.of(authorities), null);
-        List<Signer> signers = services.stream()
-                .map(service -> new Signer(service.region(), fresh::current, InstantSource.system()))
-                .toList();
-        opener = url -> new S3Bucket(services.getFirst(), StoreUrl.parse(url), signers.getFirst(), transport);
+        opener = url -> new S3Bucket(services.getFirst(), StoreUrl.parse(url), fresh, transport);
         for (int i = 0; i < urls.size(); i++) {
-            int service = i % services.size();
-            stripes.add(new S3Bucket(services.get(service), urls.get(i), signers.get(service), transport));
+            stripes.add(new S3Bucket(services.get(i % services.size()), urls.get(i), fresh, transport));
         }
-    }
-
-    /**
-     * For the retries and hedges of this store's requests. It is the thread that carries log writes, so that each is handed
-     * from thread to thread twice and not four times. Tasks must be brief.
-     */
-    public Scheduler scheduler(Consumer<Throwable> onUncaught) {
-        return new ExecutorScheduler(transport.promptLoop(), onUncaught);
     }
 
     /** All the buckets as one. */

@@ -19,7 +19,7 @@ import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
-import java.time.InstantSource;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
@@ -283,8 +283,8 @@ class FrontEndsTest {
     }
 
     private Bucket bucketAt(String name) {
-        var signer = new Signer("us-east-1", () -> AwsBasicCredentials.create("id", "secret"), InstantSource.system());
-        return new S3Bucket(S3Endpoint.of(urlOf(name)), StoreUrl.parse("s3://lake"), signer, transport);
+        var credentials = new FreshCredentials(() -> AwsBasicCredentials.create("id", "secret"), Duration.ofHours(1));
+        return new S3Bucket(S3Endpoint.of(urlOf(name)), StoreUrl.parse("s3://lake"), credentials, transport);
     }
 
     private URI urlOf(String name) {

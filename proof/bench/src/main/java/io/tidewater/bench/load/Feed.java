@@ -7,11 +7,8 @@ import io.tidewater.bench.data.RowMaker;
 import io.tidewater.bench.history.AckLog;
 import io.tidewater.bench.plan.Stream;
 import io.tidewater.client.stream.StreamWriter;
-import io.tidewater.server.threads.Priority;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
-import java.util.concurrent.Executors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -19,20 +16,6 @@ import org.jspecify.annotations.Nullable;
  * takes no memory, since its rows are made only when the writer has room. Thread-safe.
  */
 final class Feed {
-    /** An append of this many values takes a millisecond or more to make and to encode. */
-    private static final long LARGE_VALUES = 100_000;
-
-    /**
-     * Real jobs have machines of their own. On the threads that all jobs share, a backfill's appends would hold up the
-     * others for seconds, and that wait would be put down to the cluster.
-     */
-    private static final Executor LARGE_APPENDS = Executors.newFixedThreadPool(
-            Runtime.getRuntime().availableProcessors(),
-            task -> Thread.ofPlatform().name("large-appends").daemon().unstarted(() -> {
-                Priority.BELOW_PASSES.applyToThisThread();
-                task.run();
-            }));
-
     private final Stream stream;
     private final int maxBatchRows;
     private final Stage stage;
@@ -125,12 +108,6 @@ final class Feed {
                 return;
             }
             long end = unsent.end();
-            if (Thread.currentThread().isVirtual()
-                    && (end - unsent.start()) * maker.schema().size() >= LARGE_VALUES) {
-                awaitingRoom = true;
-                LARGE_APPENDS.execute(() -> roomMade(sentIn));
-                return;
-            }
             try {
                 RowBatch rows = maker.make(stream, unsent.flush(), unsent.start(), (int) (end - unsent.start()));
                 writer.append(rows, Long.toString(end)).whenComplete((_, thrown) -> answered(sentIn, end, thrown));

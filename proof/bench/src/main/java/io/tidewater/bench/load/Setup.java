@@ -20,10 +20,6 @@ import java.util.concurrent.TimeUnit;
 /** The work before time 0: creates a part's tables, and opens its jobs' streams. */
 final class Setup {
     private static final int TABLES_AT_ONCE = 500;
-
-    /** Each create holds a connection to the store, and a blob service has only so many descriptors. */
-    private static final int TABLES_AT_ONCE_IN_ALL_PARTS = 4_000;
-
     private static final int JOBS_AT_ONCE = 250;
     private static final long TABLE_POLL_MILLIS = 200;
 
@@ -41,8 +37,7 @@ final class Setup {
     List<IngestJob.Ready> run() {
         List<Job> jobs = part.of(plan.jobs());
         try (Tidewater client = dataset.access().connect()) {
-            int atOnce = Math.clamp(TABLES_AT_ONCE_IN_ALL_PARTS / part.count(), 1, TABLES_AT_ONCE);
-            InFlight.map(ownTables(jobs), atOnce, table -> create(client, table));
+            InFlight.map(ownTables(jobs), TABLES_AT_ONCE, table -> create(client, table));
         }
         return InFlight.map(jobs, JOBS_AT_ONCE, this::open);
     }

@@ -17,9 +17,6 @@ import org.jspecify.annotations.Nullable;
 
 /** Carries out a workload's faults on schedule. */
 final class Faults {
-    /** In a burst, asking who owns a table takes so long that the fault would come late. */
-    private static final long LOOK_UP_AHEAD_MICROS = 1_000_000;
-
     private final Workload workload;
     private final List<Victim> nodes;
     private final ToIntFunction<String> ownerOfGroup;
@@ -54,14 +51,10 @@ final class Faults {
     void start(RunClock clock) {
         spawn(() -> {
             for (Strike strike : Strike.all(workload)) {
-                if (!waitFor(clock.until(strike.atMicros() - LOOK_UP_AHEAD_MICROS))) {
-                    return;
-                }
-                List<Integer> victims = strike.nodes(workload, ownerOfGroup);
                 if (!waitFor(clock.until(strike.atMicros()))) {
                     return;
                 }
-                victims.forEach(node -> hit(strike, node, clock));
+                strike.nodes(workload, ownerOfGroup).forEach(node -> hit(strike, node, clock));
             }
         });
     }

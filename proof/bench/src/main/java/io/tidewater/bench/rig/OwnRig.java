@@ -55,11 +55,13 @@ public final class OwnRig implements Rig {
         this.probe = new Probe(cluster.httpOptions());
         this.blob = new BlobAdmin(URI.create(cluster.blob().url()), null);
         boolean proxied = plan.workload().faults().stream().anyMatch(fault -> fault.kind() == Fault.Kind.CUT_PEERS);
+        var proxyPorts = new ArrayList<>(proxied ? Ports.free(2 * options.nodes() + 1) : List.<Integer>of());
+        cluster.members().forEach(member -> proxyPorts.remove(Integer.valueOf(member.port())));
         Optional<SSLContext> tls = cluster.credentials().map(Credentials::context);
         var cuts = new Cuts();
         for (Member node : cluster.nodes()) {
             Optional<PeerProxy> proxy = proxied
-                    ? Optional.of(new PeerProxy(Ports.free(1).getFirst(), node.port(), cuts, tls))
+                    ? Optional.of(new PeerProxy(proxyPorts.removeLast(), node.port(), cuts, tls))
                     : Optional.empty();
             proxy.ifPresent(proxies::add);
             proxy.ifPresent(front -> node.set("advertise", front.address()));

@@ -63,10 +63,6 @@ final class Tap {
         for (int i = 0; i < replies.size(); i++) {
             if (replies.get(i) instanceof Reply.Sealed sealed && calls.get(i) instanceof Call.Seal seal) {
                 firstTicket.putIfAbsent(seal.tablet(), sealed.generation());
-                List<Long> ofAllTablets = sealed.generations();
-                for (int tablet = 0; ofAllTablets != null && tablet < ofAllTablets.size(); tablet++) {
-                    firstTicket.putIfAbsent(tablet, ofAllTablets.get(tablet));
-                }
             } else if (replies.get(i) instanceof Reply.Failure failure && failure.code() == ErrorCode.BUSY) {
                 rejections++;
             }

@@ -86,9 +86,6 @@ class FixtureTest {
             assertThat(client.listTables())
                     .map(TableName::toString)
                     .isEqualTo(Sample.TABLES.stream().map(Sample.Table::name).toList());
-            var positions = new HashMap<String, String>();
-            bases.forEach(base -> positions.put(
-                    base.receipt().table().toString(), base.receipt().position()));
             for (Sample.Table table : Sample.TABLES) {
                 assertRows(
                         client.scan(table.name(), ScanRequest.all()).readAll().rows(), table, table.rows());
@@ -97,30 +94,11 @@ class FixtureTest {
                                 store, client.checkpoint(table.name()).metadataLocation()))),
                         table,
                         table.rows());
-                assertNewRows(client, table, positions.get(table.name()), 0);
                 assertStreamsResume(client, table);
             }
             assertMaintenanceGoesOn(rig);
-            for (Sample.Table table : Sample.TABLES) {
-                long added = client.count(table.name(), ScanRequest.all()) - table.rows();
-                assertNewRows(client, table, positions.get(table.name()), added);
-            }
             rig.killAndVerify();
         }
-    }
-
-    /** The position is that of the stored base table. This test's own rows all have the id -1. */
-    private static void assertNewRows(Tidewater client, Sample.Table table, String position, long added) {
-        assertThat(client.scanSince(client.checkpoint(table.name()), position)
-                        .readAll()
-                        .rows())
-                .as(table.name())
-                .map(row -> ((Number) row.get("id")).longValue())
-                .containsExactlyInAnyOrderElementsOf(LongStream.concat(
-                                LongStream.range(table.baseRows(), table.rows()),
-                                LongStream.generate(() -> -1).limit(added))
-                        .boxed()
-                        .toList());
     }
 
     private static void assertEverySnapshotReads(Table base) throws IOException {

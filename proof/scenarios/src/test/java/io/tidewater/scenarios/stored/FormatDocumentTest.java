@@ -13,7 +13,6 @@ import io.tidewater.api.wire.Wire;
 import io.tidewater.core.cluster.Heartbeat;
 import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.ClusterFile;
-import io.tidewater.core.layout.NamespaceRules;
 import io.tidewater.core.layout.Trash;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.merge.MergeList;
@@ -55,7 +54,6 @@ class FormatDocumentTest {
         Stream.of(
                         ClusterFile.class,
                         AddedBucket.class,
-                        NamespaceRules.class,
                         Heartbeat.class,
                         LogObject.class,
                         MergeList.class,

@@ -18,7 +18,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
-import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
@@ -32,7 +31,6 @@ import io.tidewater.core.manifest.Estate;
 import io.tidewater.scenarios.rig.Rig;
 import io.tidewater.scenarios.rig.StoreGate;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -183,24 +181,12 @@ final class SampleWriter implements AutoCloseable {
         client.addColumn(TYPES, "added", Type.parse("string"));
         client.widenColumn(TYPES, "widened", Type.parse("long"));
         appendAndPack(TYPES);
-        changeColumnsAndRemoveRows();
+        client.stream(EMPTY, "deleted").close();
+        client.deleteStream(EMPTY, "deleted");
         appendALargeBatchAndDrop("sample.large");
         createAndDrop("sample.dropped");
         appendToBothTablets(SPREAD);
         client.checkpoint(SPREAD);
-    }
-
-    private void changeColumnsAndRemoveRows() {
-        client.addColumn(EMPTY, "seen", Type.parse("timestamptz"));
-        client.addColumn(EMPTY, "dropped", Type.parse("string"));
-        append(EMPTY, "deleted", 2);
-        client.renameColumn(EMPTY, "seen", "at");
-        client.dropColumn(EMPTY, "dropped");
-        client.setAutoColumns(EMPTY, true);
-        client.setRetention(EMPTY, Retention.of("at", Duration.ofDays(30)));
-        client.setRetention("another", Retention.of("at", Duration.ofDays(90)));
-        client.delete(EMPTY, "id >= 0");
-        client.deleteStream(EMPTY, "deleted");
     }
 
     /** A sealed generation, a merge that is not published, an orphan, and rows that are only in the log. */

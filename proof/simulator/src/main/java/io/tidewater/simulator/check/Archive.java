@@ -2,10 +2,7 @@ package io.tidewater.simulator.check;
 
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.core.Iterators;
 import io.tidewater.core.pack.GenerationReader;
-import io.tidewater.core.pack.UnmergedRows;
-import io.tidewater.core.port.Block;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.simulator.lake.Rows;
@@ -49,18 +46,7 @@ final class Archive implements PackCache {
 
     long[] idsIn(TableDefinition table, Generation generation) {
         generation.packed().forEach(range -> bytesOf(range.key()));
-        return Rows.idsOf(table, reader.read(table, generation).resultNow());
-    }
-
-    /** Of some of a generation's ranges and batches. */
-    long[] idsIn(TableDefinition table, List<Generation.PackRange> packed, List<Generation.LoggedRows> logged) {
-        List<Block> blocks = UnmergedRows.blocksOf(reader.fetch(packed).resultNow(), logged);
-        return Rows.idsOf(
-                table,
-                Iterators.flatMap(
-                        Block.runs(blocks).iterator(),
-                        run -> new ToyBlocks()
-                                .decode(table.schemas().get(run.getFirst().schemaId()), run)));
+        return Rows.idsOf(reader.read(table, generation).resultNow());
     }
 
     private byte[] bytesOf(String key) {

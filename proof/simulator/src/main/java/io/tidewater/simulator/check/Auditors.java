@@ -3,7 +3,6 @@ package io.tidewater.simulator.check;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.core.Settings;
 import io.tidewater.core.layout.Keys;
-import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
@@ -11,41 +10,31 @@ import io.tidewater.simulator.world.World;
 import io.tidewater.store.RetryingStore;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.stream.LongStream;
 
 /** All the checks of one run, attached to its store and network. */
 public final class Auditors {
     private final World world;
-    private final Map<String, byte[]> objects;
-    private final Condemned removals;
     private final Ledger ledger;
-    private final ColumnAuditor columns;
     private final TrueHistory history;
     private final Archive archive;
     private final StoreAuditor durable;
     private final ReplyAuditor replies;
     private final Stragglers stragglers;
-    private final Followers followers;
     private final Map<String, List<Marks>> marksSeen = new HashMap<>();
 
     private record Marks(long step, List<Long> generations) {}
 
     public Auditors(World world, SimulatedStore store, Network network, Settings settings) {
         this.world = world;
-        objects = store.objects();
-        removals = new Condemned(world, this::worstClockError);
-        ledger = new Ledger(world, removals);
-        columns = new ColumnAuditor(world);
+        ledger = new Ledger(world);
         history = new TrueHistory(world, store.objects(), settings.shards());
         archive = new Archive(new RetryingStore(store.direct(), new Host(world, "auditor")));
         durable = new StoreAuditor(store.objects(), history, archive, ledger);
         replies = new ReplyAuditor(world, store.objects(), history, archive, ledger);
         stragglers = new Stragglers(world, history, settings);
-        followers = new Followers(world, archive);
         store.observe(stragglers);
         store.observe(durable);
         store.observe(replies);
@@ -56,32 +45,8 @@ public final class Auditors {
         return receipt.metadataLocation().substring(receipt.metadataLocation().indexOf(Keys.UPLOADS));
     }
 
-    public ColumnAuditor columns() {
-        return columns;
-    }
-
     public Ledger ledger() {
         return ledger;
-    }
-
-    public Condemned removals() {
-        return removals;
-    }
-
-    /** The packs, data files and log objects that still hold rows that were deleted or have expired. */
-    public List<String> copiesOfErasedRows() {
-        return removals.isAnyGone()
-                ? objects.keySet().stream()
-                        .filter(key -> !stragglers.includes(key) && idsIn(key).anyMatch(removals::isGone))
-                        .toList()
-                : List.of();
-    }
-
-    private LongStream idsIn(String key) {
-        if (key.endsWith(ToyLake.DATA_SUFFIX)) {
-            return Arrays.stream(archive.idsIn(List.of(key)));
-        }
-        return durable.idsOnceIn(key);
     }
 
     public TrueHistory history() {
@@ -106,11 +71,6 @@ public final class Auditors {
     /** The ids of the rows in a receipt's version, even if it has expired since. */
     public long[] idsIn(Receipt receipt) {
         return archive.idsIn(archive.version(versionKeyOf(receipt)).files());
-    }
-
-    /** A client has been given this receipt, and might read it since any other. */
-    public void follow(Receipt receipt) {
-        followers.follow(receipt, archive.version(versionKeyOf(receipt)));
     }
 
     /** A client has been given these marks, in answer to something that it asked at the step {@code began}. */

@@ -1,6 +1,5 @@
 package io.tidewater.simulator.check;
 
-import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
 /** One batch that a writer sent, and the steps at which it passed each point of no return. */
@@ -17,7 +16,6 @@ public final class Batch {
     /** The session's last batch with rows. */
     final @Nullable Batch previous;
 
-    long sentAt;
     long storedAt = NEVER;
     long acknowledgedAt = NEVER;
     long readAt = NEVER;
@@ -33,10 +31,6 @@ public final class Batch {
 
     public long firstId() {
         return (long) number * MOST_ROWS;
-    }
-
-    LongStream ids() {
-        return LongStream.range(firstId(), firstId() + rows);
     }
 
     /** A batch without rows leaves no trace in any read, so only its acknowledgement tells. */

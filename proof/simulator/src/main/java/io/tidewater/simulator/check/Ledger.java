@@ -4,10 +4,8 @@ import static io.tidewater.simulator.check.Batch.MOST_ROWS;
 import static io.tidewater.simulator.check.Batch.NEVER;
 
 import io.tidewater.api.table.StreamState;
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.simulator.world.World;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -29,16 +27,8 @@ public final class Ledger {
     private final Map<String, List<Batch>> batchesByTable = new HashMap<>();
     private final Set<String> condemned = new HashSet<>();
 
-    private final Condemned removals;
-
-    Ledger(World world, Condemned removals) {
+    public Ledger(World world) {
         this.world = world;
-        this.removals = removals;
-    }
-
-    /** A row id a little beyond any that has been sent. */
-    public long nextId() {
-        return (long) batches.size() * MOST_ROWS;
     }
 
     /** Somebody is about to drop the table, so from now on it may be gone. */
@@ -50,8 +40,8 @@ public final class Ledger {
         return condemned.contains(tableId);
     }
 
-    public Session opened(TableDefinition table, StreamState stream) {
-        var session = new Session(table, stream);
+    public Session opened(String tableId, StreamState stream) {
+        var session = new Session(tableId, stream);
         sessions.add(session);
         checkOffset(session);
         return session;
@@ -60,7 +50,6 @@ public final class Ledger {
     public Batch send(Session session, int rows, boolean savesCursor) {
         var batch = new Batch(batches.size(), rows, savesCursor, session, session.last);
         session.last = rows > 0 ? batch : session.last;
-        batch.sentAt = world.steps();
         batches.add(batch);
         batchesOf(session.tableId).add(batch);
         return batch;
@@ -75,41 +64,21 @@ public final class Ledger {
 
     /** The rows that the store would give a node that started now. */
     void stored(String tableId, long[] ids) {
-        noteRemovals(tableId, ids);
         BitSet held = batchesIn(tableId, ids, "the store");
         held.stream().mapToObj(batches::get).forEach(batch -> batch.storedAt = Math.min(batch.storedAt, world.steps()));
         require(Promise.AcknowledgedRowsAppearOnce, tableId, held, batch -> batch.storedAt != NEVER, "the store");
     }
 
-    /** A row that goes without an excuse is not noted, and so fails the checks of what must be there. */
-    private void noteRemovals(String tableId, long[] ids) {
-        var present = new BitSet();
-        Arrays.stream(ids).filter(id -> id >= 0).forEach(id -> present.set((int) id));
-        for (Batch batch : batchesOf(tableId)) {
-            for (long id = batch.firstId(); batch.storedAt != NEVER && id < batch.firstId() + batch.rows; id++) {
-                if (!removals.isGone(id) && !present.get((int) id)) {
-                    removals.went(batch, id);
-                } else if (removals.isGone(id) && present.get((int) id)) {
-                    world.fail(Promise.DeletedRowsStayDeleted.broken("row " + id + " of " + batch + " has come back"));
-                }
-            }
-        }
-    }
-
-    private boolean isGone(Batch batch) {
-        return removals.isGone(batch.firstId()) && batch.ids().allMatch(removals::isGone);
-    }
-
     /** The rows that a successful scan gave. */
     public void scanned(String tableId, long began, long[] ids) {
-        BitSet held = readBy("a scan", tableId, began, ids);
+        BitSet held = readBy("a scan", tableId, ids);
         require(Promise.AcknowledgedRowsAppearOnce, tableId, held, batch -> batch.acknowledgedAt < began, "a scan");
         require(Promise.ReadsNeverGoBack, tableId, held, batch -> batch.readAt < began, "a scan");
     }
 
     /** The rows of a version of the base table, which was asked for at the step {@code began}. */
     public void scannedBase(String tableId, long began, long[] ids) {
-        BitSet held = readBy("the base table", tableId, began, ids);
+        BitSet held = readBy("the base table", tableId, ids);
         require(Promise.ReadsNeverGoBack, tableId, held, batch -> batch.readFromBaseAt < began, "the base table");
         held.stream()
                 .mapToObj(batches::get)
@@ -159,11 +128,8 @@ public final class Ledger {
         }
     }
 
-    private BitSet readBy(String reader, String tableId, long began, long[] ids) {
+    private BitSet readBy(String reader, String tableId, long[] ids) {
         BitSet held = batchesIn(tableId, ids, reader);
-        Arrays.stream(ids)
-                .filter(id -> id >= 0 && id < nextId())
-                .forEach(id -> removals.checkHeld(batches.get((int) (id / MOST_ROWS)), id, began, reader));
         held.stream().mapToObj(batches::get).forEach(batch -> {
             batch.readAt = Math.min(batch.readAt, world.steps());
             if (batch.storedAt == NEVER && !mayBeDropped(tableId)) {
@@ -189,14 +155,9 @@ public final class Ledger {
             }
         }
         held.stream().mapToObj(batches::get).forEach(batch -> {
-            Batch previous = batch.previous;
-            while (previous != null && isGone(previous)) {
-                previous = previous.previous;
-            }
-            if (rows.nextClearBit((int) batch.firstId()) < batch.firstId() + batch.rows
-                    && !batch.ids().allMatch(id -> rows.get((int) id) || removals.isGone(id))) {
+            if (rows.nextClearBit((int) batch.firstId()) < batch.firstId() + batch.rows) {
                 world.fail(Promise.BatchesAreAtomic.broken(holder + " holds only a part of " + batch));
-            } else if (previous != null && !held.get(previous.number)) {
+            } else if (batch.previous != null && !held.get(batch.previous.number)) {
                 world.fail(Promise.BatchesAreAtomic.broken(holder + " holds " + batch + " but not the one before it"));
             }
         });
@@ -205,7 +166,7 @@ public final class Ledger {
 
     private void require(Promise promise, String tableId, BitSet held, Predicate<Batch> due, String holder) {
         for (Batch batch : batchesOf(tableId)) {
-            if (batch.rows > 0 && due.test(batch) && !held.get(batch.number) && !isGone(batch)) {
+            if (batch.rows > 0 && due.test(batch) && !held.get(batch.number)) {
                 world.fail(promise.broken(holder + " lacks " + batch));
             }
         }

@@ -1,21 +1,18 @@
 package io.tidewater.simulator.check;
 
 import io.tidewater.api.table.StreamState;
-import io.tidewater.api.table.TableDefinition;
 import org.jspecify.annotations.Nullable;
 
 /** One writer's use of a stream, under one token. */
 public final class Session {
-    final String table;
     final String tableId;
     final StreamState opened;
 
     @Nullable
     Batch last;
 
-    Session(TableDefinition table, StreamState opened) {
-        this.table = table.name().toString();
-        this.tableId = table.id();
+    Session(String tableId, StreamState opened) {
+        this.tableId = tableId;
         this.opened = opened;
     }
 

@@ -7,7 +7,6 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.layout.Keys;
-import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.lake.Metadata;
@@ -24,7 +23,6 @@ import java.util.NavigableMap;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Supplier;
 import java.util.stream.LongStream;
 
 /**
@@ -37,7 +35,6 @@ final class StoreAuditor implements SimulatedStore.Observer {
     private final Archive archive;
     private final Ledger ledger;
     private final Map<TableName, Set<String>> keysInUse = new TreeMap<>();
-    private final Map<String, Map<Object, long[]>> unmergedIds = new HashMap<>();
     private final Map<String, Long> mergedThrough = new HashMap<>();
 
     StoreAuditor(NavigableMap<String, byte[]> objects, TrueHistory history, Archive archive, Ledger ledger) {
@@ -130,7 +127,6 @@ final class StoreAuditor implements SimulatedStore.Observer {
                     .forEach(files::add);
             for (Generation generation : tablet.generations().unmerged()) {
                 generation.packed().forEach(range -> keys.add(range.key()));
-                notePlaces(history.manifestOf(name, index), definition, generation);
                 ids = LongStream.concat(ids, Arrays.stream(archive.idsIn(definition, generation)));
             }
         }
@@ -142,35 +138,6 @@ final class StoreAuditor implements SimulatedStore.Observer {
         ledger.stored(
                 definition.id(),
                 LongStream.concat(ids, Arrays.stream(archive.idsIn(files))).toArray());
-    }
-
-    private void notePlaces(Manifest manifest, TableDefinition table, Generation all) {
-        for (Generation.PackRange range : all.packed()) {
-            notePlace(range.key(), range, () -> archive.idsIn(table, List.of(range), List.of()));
-        }
-        for (Generation.LoggedRows batch : all.logged()) {
-            if (batch.position() == manifest.position()) {
-                notePlace(
-                        Keys.log(manifest.shard(), batch.position()),
-                        batch,
-                        () -> archive.idsIn(table, List.of(), List.of(batch)));
-            }
-        }
-    }
-
-    private void notePlace(String key, Object part, Supplier<long[]> ids) {
-        unmergedIds.computeIfAbsent(key, _ -> new HashMap<>()).computeIfAbsent(part, _ -> ids.get());
-    }
-
-    /** The rows that a pack or a log object gave a table. A repeated write that lands in a trimmed hole does not count. */
-    LongStream idsOnceIn(String key) {
-        boolean trimmed = history.shardOf(key)
-                .flatMap(history::newestSnapshotOf)
-                .filter(position -> position > Keys.numberIn(key))
-                .isPresent();
-        return trimmed
-                ? LongStream.empty()
-                : unmergedIds.getOrDefault(key, Map.of()).values().stream().flatMapToLong(Arrays::stream);
     }
 
     private static void checkAddedOnce(Metadata version, Tablet home) {

@@ -16,13 +16,11 @@ import io.tidewater.simulator.world.StoreRequest;
 import io.tidewater.simulator.world.World;
 import java.util.Arrays;
 import java.util.HashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Objects;
 import java.util.Optional;
-import java.util.SequencedSet;
 import java.util.TreeMap;
 import org.jspecify.annotations.Nullable;
 
@@ -35,11 +33,6 @@ public final class TrueHistory {
     private final NavigableMap<String, byte[]> objects;
     private final ShardMap map;
     private final Map<String, Chronicle> chronicles = new TreeMap<>();
-
-    /** For each stream, the writers that have asked to open it, in the order in which each was first logged. */
-    private final Map<Stream, SequencedSet<String>> writers = new HashMap<>();
-
-    private record Stream(TableName table, String name) {}
 
     /** An object that has just extended a shard's history, and what each of its records came to. */
     record Extension(List<LogRecord> records, List<Reply> outcomes) {}
@@ -97,12 +90,6 @@ public final class TrueHistory {
         return manifestOf(table, tablet).named(table, tablet);
     }
 
-    /** Whether the log has this writer's open, and after it one by a writer that had never been logged before. */
-    public boolean isOvertaken(TableName table, String stream, String writer) {
-        SequencedSet<String> logged = writers.get(new Stream(table, stream));
-        return logged != null && logged.contains(writer) && !logged.getLast().equals(writer);
-    }
-
     /** Whether, since that step, the process has extended the log that holds this position of the hash space. */
     boolean hasWrittenSince(Host node, long position, long step) {
         return chronicles.values().stream()
@@ -151,12 +138,6 @@ public final class TrueHistory {
         }
         List<Reply> outcomes = manifest.apply(object);
         world.note(() -> "  epoch " + object.epoch() + " " + object.records());
-        for (LogRecord record : object.records()) {
-            if (record instanceof LogRecord.Open open) {
-                writers.computeIfAbsent(new Stream(open.tablet().table(), open.stream()), _ -> new LinkedHashSet<>())
-                        .add(open.writer());
-            }
-        }
         Snapshot state = manifest.snapshot();
         chronicle.log.put(object.position(), request.bytes());
         chronicle.states.put(object.position(), state);

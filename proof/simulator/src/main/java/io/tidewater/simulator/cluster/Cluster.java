@@ -30,7 +30,6 @@ public final class Cluster {
     private final List<Runnable> starvedChores = new ArrayList<>();
     private long budgetBytes = 256 << 20;
     private int allowanceBytes = Sessions.ALLOWANCE_BYTES;
-    private boolean crowded;
     private boolean choresStarve;
     private double slowestTaskMillis = QUICK_TASK_MILLIS;
 
@@ -87,15 +86,6 @@ public final class Cluster {
     public void setBudget(long bytes, int allowance) {
         budgetBytes = bytes;
         allowanceBytes = allowance;
-    }
-
-    /** Makes every node short of connections, so that they pass writers' calls on. */
-    public void crowd() {
-        crowded = true;
-    }
-
-    boolean isCrowded() {
-        return crowded;
     }
 
     long budgetBytes() {

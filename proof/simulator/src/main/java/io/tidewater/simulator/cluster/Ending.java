@@ -1,7 +1,5 @@
 package io.tidewater.simulator.cluster;
 
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.simulator.check.Promise;
@@ -67,7 +65,7 @@ public final class Ending {
                             .ledger()
                             .mayBeDropped(tablet.definition().id())) {
                 TableName table = tablet.definition().name();
-                await("an append", append(client, table));
+                await("an append", client.open(table, "s0").thenCompose(writer -> writer.append(1)));
                 await("a scan", scan(client, table, false, SCAN_ATTEMPTS));
                 await("a checkpoint", client.checkpoint(table));
                 await("a scan of the base", scan(client, table, true, SCAN_ATTEMPTS));
@@ -75,19 +73,6 @@ public final class Ending {
         }
         client.host().kill();
         cluster.auditors().ledger().checkOffsets();
-    }
-
-    /**
-     * A dead client's open may still be on its way, and no node can tell it from a new writer's. Only its first arrival
-     * excuses a fence: a late copy of an open that was logged before must fence nobody.
-     */
-    private static CompletableFuture<Long> append(Client client, TableName table) {
-        return client.open(table, "s0")
-                .thenCompose(writer -> writer.append(1))
-                .exceptionallyCompose(thrown ->
-                        TidewaterException.from(thrown).code() == ErrorCode.STREAM_FENCED && client.isOvertaken()
-                                ? append(client, table)
-                                : CompletableFuture.failedFuture(thrown));
     }
 
     /** Retention is so short in some runs that a merge can overtake even a quick reader. */
@@ -109,15 +94,6 @@ public final class Ending {
                 PATIENCE.plus(cluster.settings().retention().multipliedBy(3)),
                 "garbage",
                 cluster.auditors()::garbage);
-    }
-
-    /** An idle shard takes longest, since its log is not trimmed for many pack intervals. */
-    public void awaitNoErasedRows() {
-        awaitNone(
-                Promise.ErasedRowsLeaveTheBucket,
-                PATIENCE.plus(cluster.settings().packInterval().multipliedBy(40)),
-                "erased rows remain",
-                cluster.auditors()::copiesOfErasedRows);
     }
 
     private List<Tablet> tablets() {

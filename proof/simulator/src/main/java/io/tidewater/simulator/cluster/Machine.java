@@ -5,7 +5,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.routing.Caller;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
-import io.tidewater.core.connection.Budget;
 import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.node.Node;
 import io.tidewater.simulator.lake.ToyLake;
@@ -14,10 +13,8 @@ import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.World;
 import io.tidewater.store.RetryingStore;
 import java.time.Duration;
-import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import org.jspecify.annotations.Nullable;
 
 /** An address, a disk and a clock, on which a real {@link Node} runs, dies and runs again. */
 public final class Machine {
@@ -33,7 +30,6 @@ public final class Machine {
     private Duration clockError = Duration.ZERO;
     private Host host;
     private Node node;
-    private @Nullable Budget budget;
 
     Machine(Cluster cluster, String address) {
         this.cluster = cluster;
@@ -96,7 +92,6 @@ public final class Machine {
                 });
         var launched = new Node(address, cluster.settings(), environment);
         var port = new NodePort(cluster, process, launched, threads);
-        budget = port.budget();
         cluster.network().listen(process, port);
         // A node that cannot start exits, and its supervisor tries again.
         process.execute(() -> launched.start().thenRun(port::serve).exceptionally(_ -> {
@@ -160,10 +155,5 @@ public final class Machine {
     @Override
     public String toString() {
         return address;
-    }
-
-    /** What its clients' unanswered calls hold, for a story that takes some of it up. */
-    public Budget budget() {
-        return Objects.requireNonNull(budget);
     }
 }

@@ -1,6 +1,5 @@
 package io.tidewater.simulator.cluster;
 
-import io.tidewater.api.frame.Frame;
 import io.tidewater.api.frame.Pipe;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -9,17 +8,15 @@ import io.tidewater.core.connection.Service;
 import io.tidewater.core.connection.Session;
 import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.node.Node;
-import io.tidewater.core.shard.Binding;
-import io.tidewater.core.shard.Sender;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.Network;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the server puts in front of a node, without its tokens: sessions, their budgets, and relaying. */
 final class NodePort implements Network.Port {
-    private final Cluster cluster;
     private final Network network;
     private final Host host;
     private final Node node;
@@ -27,7 +24,6 @@ final class NodePort implements Network.Port {
     private @Nullable Sessions sessions;
 
     NodePort(Cluster cluster, Host host, Node node, Executor bulk) {
-        this.cluster = cluster;
         this.network = cluster.network();
         this.host = host;
         this.node = node;
@@ -40,10 +36,6 @@ final class NodePort implements Network.Port {
                 cluster.allowanceBytes());
     }
 
-    Budget budget() {
-        return port.clients();
-    }
-
     /** The node has started. */
     void serve() {
         sessions = new Sessions(port, host);
@@ -53,47 +45,21 @@ final class NodePort implements Network.Port {
     public @Nullable Session accept(Pipe pipe, Host sender, boolean direct) {
         var service = new Service() {
             @Override
-            public boolean isCrowded() {
-                return !direct && cluster.isCrowded();
-            }
+            public void check(Call<?> call) {}
 
             @Override
-            public CompletableFuture<Reply> answer(Call<?> call) {
-                network.arrived(sender, host, call);
-                return !direct && node.relaying().isForAnother(call, isCrowded())
-                        ? node.relaying().passOn(call)
-                        : network.answer(host, call, node::handle);
-            }
-
-            @Override
-            public Runnable prepare(Binding stream, Frame.Append batch, Sender waiting) {
-                if (isCrowded() && node.relaying().isAnothers(stream.position())) {
-                    return Service.super.prepare(stream, batch, waiting);
-                }
-                var reply = new CompletableFuture<Reply>();
-                Runnable start = node.prepare(stream, batch, new Sender() {
-                    @Override
-                    public void answer(Reply given) {
-                        reply.complete(given);
-                        waiting.answer(given);
-                    }
-
-                    @Override
-                    public boolean hasLeft() {
-                        return waiting.hasLeft();
-                    }
-                });
-                return () -> {
-                    Call.Append call = stream.complete(batch);
-                    network.arrived(sender, host, call);
-                    network.answer(host, call, _ -> reply);
-                    start.run();
-                };
-            }
-
-            @Override
-            public void waits(Binding stream, int bytes, CompletableFuture<Boolean> letIn) {
+            public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
                 node.waits(stream, bytes, letIn);
+            }
+
+            @Override
+            public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
+                return () -> {
+                    network.arrived(sender, host, call);
+                    return !direct && node.relaying().isForAnother(call)
+                            ? node.relaying().passOn(call)
+                            : network.answer(host, call, node::handle);
+                };
             }
         };
         return sessions == null ? null : sessions.open(pipe, service, !direct);

@@ -6,11 +6,9 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Iterators;
-import io.tidewater.core.layout.MergeTag;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
-import io.tidewater.core.scan.Lineage;
 import io.tidewater.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -49,7 +47,7 @@ public final class ToyLake implements Lake {
         return ids;
     }
 
-    static byte[] dataFileOf(long[] ids) {
+    private static byte[] dataFileOf(long[] ids) {
         ByteBuffer bytes = ByteBuffer.allocate(ids.length * Long.BYTES);
         bytes.asLongBuffer().put(ids);
         return bytes.array();
@@ -71,11 +69,9 @@ public final class ToyLake implements Lake {
     @Override
     public Iterator<Encoded> join(TableDefinition table, List<Block> rows, String keyPrefix, int pieces) {
         blocks.requireEncodable(table);
-        long[] ids = Rows.idsOf(
-                table,
-                Iterators.flatMap(
-                        Block.runs(rows).iterator(),
-                        run -> blocks.decode(table.schemas().get(run.getFirst().schemaId()), run)));
+        long[] ids = Rows.idsOf(Iterators.flatMap(
+                Block.runs(rows).iterator(),
+                run -> blocks.decode(table.schemas().get(run.getFirst().schemaId()), run)));
         // Larger merges make two files, so that one can be stored while the other is not. Half of those take two steps.
         int cut = ids.length > ROWS_PER_MERGED_FILE ? ids.length / 2 : 0;
         List<DataFile> files = new ArrayList<>();
@@ -97,10 +93,7 @@ public final class ToyLake implements Lake {
     @Override
     public CompletableFuture<Version> create(TableDefinition table, String keyPrefix, long nowMillis) {
         return CompletableFuture.supplyAsync(
-                () -> version(
-                        new Metadata(table.id(), table.schemaId(), 0, List.of(), List.of(), List.of()),
-                        keyPrefix,
-                        List.of()),
+                () -> version(new Metadata(table.id(), table.schemaId(), List.of(), List.of()), keyPrefix, List.of()),
                 threads);
     }
 
@@ -110,20 +103,12 @@ public final class ToyLake implements Lake {
         return load(parent).thenApply(before -> {
             var files = new ArrayList<>(before.files());
             var added = new ArrayList<>(before.added());
-            var lineages = new ArrayList<>(before.lineages());
-            long sequence = before.sequence() + (merges.isEmpty() ? 0 : 1);
             for (Merge merge : merges) {
-                for (DataFile file : merge.files()) {
-                    files.add(file.key());
-                    lineages.add(Lineage.of(sequence, MergeTag.in(file.key()), file.rows())
-                            .toString());
-                }
+                merge.files().forEach(file -> files.add(file.key()));
                 added.add(new Metadata.Added(merge.tablet(), merge.from(), merge.to()));
             }
             return version(
-                    new Metadata(table.id(), table.schemaId(), sequence, files, lineages, added),
-                    keyPrefix,
-                    List.of(parent.metadataKey()));
+                    new Metadata(table.id(), table.schemaId(), files, added), keyPrefix, List.of(parent.metadataKey()));
         });
     }
 
@@ -133,27 +118,18 @@ public final class ToyLake implements Lake {
     }
 
     @Override
-    public CompletableFuture<Outcome> rewrite(TableDefinition table, BaseTable base, Task task, String keyPrefix) {
+    public CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix) {
         return load(base)
-                .thenCompose(before -> read(store, ToyRewrite.inputs(before, task))
-                        .thenApplyAsync(ids -> ToyRewrite.of(this, before, task, ids, keyPrefix), threads));
+                .thenCompose(before -> read(store, before.files())
+                        .thenApplyAsync(
+                                ids -> new Compaction(
+                                        before.files(), new Upload(keyPrefix + "all" + DATA_SUFFIX, dataFileOf(ids))),
+                                threads));
     }
 
     @Override
     public CompletableFuture<List<String>> keysOf(BaseTable base) {
-        return load(base)
-                .thenApply(metadata -> Stream.concat(metadata.files().stream(), Stream.of(base.metadataKey()))
-                        .toList());
-    }
-
-    @Override
-    public CompletableFuture<Size> sizeOf(BaseTable base) {
-        return load(base)
-                .thenCompose(metadata -> read(store, metadata.files())
-                        .thenApply(ids -> new Size(
-                                ids.length,
-                                (long) Long.BYTES * ids.length,
-                                metadata.files().size())));
+        return load(base).thenApply(metadata -> followedBy(metadata.files(), base.metadataKey()));
     }
 
     @Override
@@ -161,18 +137,47 @@ public final class ToyLake implements Lake {
         // Nothing is cached, so that every commit depends on its parent still being stored.
     }
 
-    CompletableFuture<Metadata> load(BaseTable base) {
+    private CompletableFuture<Metadata> load(BaseTable base) {
         return store.get(base.metadataKey()).thenApplyAsync(Metadata::decode, threads);
     }
 
-    static boolean isWorthCompacting(Metadata metadata) {
-        return metadata.files().size() >= FILES_WORTH_REWRITING;
-    }
-
-    static Version version(Metadata metadata, String keyPrefix, List<String> obsolete) {
+    private static Version version(Metadata metadata, String keyPrefix, List<String> obsolete) {
         String key = keyPrefix + "version" + METADATA_SUFFIX;
         Long snapshotId = metadata.added().isEmpty() ? null : Long.valueOf(key.hashCode());
-        var base = new BaseTable(key, null, snapshotId, isWorthCompacting(metadata), metadata.sequence(), null);
+        var base = new BaseTable(key, null, snapshotId, metadata.files().size() >= FILES_WORTH_REWRITING);
         return new Version(base, List.of(new Upload(key, metadata.encode())), obsolete);
+    }
+
+    private static List<String> followedBy(List<String> keys, String last) {
+        return Stream.concat(keys.stream(), Stream.of(last)).toList();
+    }
+
+    private final class Compaction implements Rewrite {
+        private final List<String> replaced;
+        private final Upload compacted;
+
+        Compaction(List<String> replaced, Upload compacted) {
+            this.replaced = replaced;
+            this.compacted = compacted;
+        }
+
+        @Override
+        public List<Upload> uploads() {
+            return List.of(compacted);
+        }
+
+        @Override
+        public CompletableFuture<Version> commit(
+                TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis) {
+            return load(parent).thenApply(before -> {
+                var files = new ArrayList<>(before.files());
+                files.removeAll(replaced);
+                files.add(compacted.key());
+                return version(
+                        new Metadata(table.id(), table.schemaId(), files, before.added()),
+                        keyPrefix,
+                        followedBy(replaced, parent.metadataKey()));
+            });
+        }
     }
 }

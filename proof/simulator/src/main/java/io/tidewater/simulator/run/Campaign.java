@@ -8,7 +8,6 @@ import java.util.List;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
-import org.jspecify.annotations.Nullable;
 
 /** Runs a range of seeds side by side, and adds up what happened in them. */
 public final class Campaign {
@@ -22,12 +21,7 @@ public final class Campaign {
 
     /** Starts no more seeds once {@code mostFailures} have failed. */
     public static Campaign run(
-            long firstSeed,
-            long count,
-            @Nullable Integer nodes,
-            int threads,
-            int mostFailures,
-            Consumer<RandomRun.Result> onFailure) {
+            long firstSeed, long count, int threads, int mostFailures, Consumer<RandomRun.Result> onFailure) {
         var campaign = new Campaign();
         var next = new AtomicLong(firstSeed);
         try (var pool = Executors.newFixedThreadPool(threads)) {
@@ -36,7 +30,7 @@ public final class Campaign {
                     long seed;
                     while (campaign.failures().size() < mostFailures
                             && (seed = next.getAndIncrement()) < firstSeed + count) {
-                        campaign.add(RandomRun.run(seed, nodes, null), onFailure);
+                        campaign.add(RandomRun.run(seed, null), onFailure);
                     }
                 });
             }

@@ -1,6 +1,5 @@
 package io.tidewater.simulator.run;
 
-import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.Settings;
 import io.tidewater.core.layout.Keys;
@@ -100,14 +99,6 @@ final class LastingDamage {
                     .anyMatch(manifest -> bucketOf(Keys.logOf(manifest.shard())) == bucket)) {
                 harmed.add(table);
             }
-        }
-        // A namespace's retention rests on the object that holds the rules, and on the shard that answers for it.
-        long namespace = HashSpace.positionOf(workload.tables().getFirst().namespace());
-        if (bucket == 0
-                || cluster.auditors().history().manifests().stream()
-                        .anyMatch(manifest -> manifest.shard().contains(namespace)
-                                && bucketOf(Keys.logOf(manifest.shard())) == bucket)) {
-            workload.stopSettingRetentions();
         }
         cluster.store().observe(new SimulatedStore.Observer() {
             @Override

@@ -26,6 +26,7 @@ import java.util.function.Supplier;
  * far enough to be interesting.
  */
 final class Nemesis implements SimulatedStore.Observer {
+    private static final int MOST_MACHINES = 5;
     private static final int MOST_SHARDS = 6;
 
     enum Fault {
@@ -59,7 +60,6 @@ final class Nemesis implements SimulatedStore.Observer {
     private final List<Fault> faults;
     private final double meanGapMillis;
     private final double ambushRate;
-    private final int mostMachines;
     private boolean stopped;
 
     Nemesis(Cluster cluster, Supplier<List<String>> clients) {
@@ -67,7 +67,6 @@ final class Nemesis implements SimulatedStore.Observer {
         this.world = cluster.world();
         this.dice = world.dice();
         this.clients = clients;
-        this.mostMachines = Math.max(5, cluster.machines().size() + 1);
         this.faults = someOf(Arrays.asList(Fault.values()));
         this.meanGapMillis = dice.pick(List.of(500, 1500, 4000));
         this.ambushRate = dice.pick(List.of(0.0, 0.002, 0.01));
@@ -160,7 +159,7 @@ final class Nemesis implements SimulatedStore.Observer {
             case ADD_BUCKET -> cluster.store().addBucket();
             case SPLIT_SHARD -> split();
             case ADD_MACHINE -> {
-                if (cluster.machines().size() < mostMachines) {
+                if (cluster.machines().size() < MOST_MACHINES) {
                     cluster.addMachine();
                 }
             }

@@ -24,7 +24,6 @@ public final class RandomRun {
      */
     public record Result(
             long seed,
-            @Nullable Integer nodes,
             long steps,
             Duration simulated,
             long digest,
@@ -32,34 +31,29 @@ public final class RandomRun {
             @Nullable Throwable failure) {
         public String describeFailure() {
             return "seed " + seed + " failed: " + (failure == null ? "" : failure.getMessage())
-                    + "\n  replay: scripts/simulate --seed " + seed + (nodes == null ? "" : " --nodes " + nodes)
-                    + " --trace";
+                    + "\n  replay: scripts/simulate --seed " + seed + " --trace";
         }
     }
 
-    /** Runs one seed. If {@code nodes} is given, it replaces the number that the seed draws. */
-    public static Result run(long seed, @Nullable Integer nodes, @Nullable Consumer<String> trace) {
+    public static Result run(long seed, @Nullable Consumer<String> trace) {
         var world = new World(seed, trace);
         Throwable failure = null;
         try {
-            live(world, nodes);
+            live(world);
         } catch (AssertionError | RuntimeException thrown) {
             failure = thrown;
         }
-        return new Result(seed, nodes, world.steps(), world.lived(), world.digest(), world.coverage(), failure);
+        return new Result(seed, world.steps(), world.lived(), world.digest(), world.coverage(), failure);
     }
 
-    private static void live(World world, @Nullable Integer nodes) {
+    private static void live(World world) {
         Dice dice = world.dice();
         var cluster = new Cluster(world, drawSettings(dice));
         world.note(() -> cluster.settings().toString());
         if (dice.chance(0.3)) {
             cluster.setBudget(dice.pick(List.of(100, 2_000)), dice.pick(List.of(0, 100)));
         }
-        if (dice.chance(0.2)) {
-            cluster.crowd();
-        }
-        for (int machines = nodes != null ? nodes : dice.pick(List.of(1, 2, 2, 3, 3, 3, 4)); machines > 0; machines--) {
+        for (int machines = dice.pick(List.of(1, 2, 2, 3, 3, 3, 4)); machines > 0; machines--) {
             cluster.addMachine();
         }
         var workload = new Workload(cluster);
@@ -81,7 +75,6 @@ public final class RandomRun {
         ending.awaitUnattendedWork();
         ending.useEveryTable();
         ending.awaitCleanBucket();
-        ending.awaitNoErasedRows();
         cluster.machines().forEach(Machine::kill);
     }
 

@@ -2,21 +2,17 @@ package io.tidewater.simulator.run;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.table.Retention;
 import io.tidewater.api.table.TableName;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Cluster;
-import io.tidewater.simulator.lake.Rows;
 import io.tidewater.simulator.world.Dice;
 import io.tidewater.simulator.world.World;
 import java.util.ArrayList;
 import java.util.HashMap;
-import java.util.HashSet;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -37,13 +33,7 @@ final class Workload {
         SCAN_BASE(3),
         CREATE(2),
         ADD_COLUMN(1),
-        CHANGE_COLUMN(4),
-        BRING_COLUMN(2),
-        SET_AUTO_COLUMNS(1),
         DROP(1),
-        DELETE(2),
-        FINISH_SAVED_DELETE(1),
-        SET_RETENTION(1),
         KILL_CLIENT(2),
         PAUSE_CLIENT(1);
 
@@ -69,10 +59,8 @@ final class Workload {
     private final List<Client> clients = new ArrayList<>();
     private final List<Held> writers = new ArrayList<>();
     private final List<Client.SavedTicket> tickets = new ArrayList<>();
-    private final List<Client.Delete> deletes = new ArrayList<>();
     private final List<Operation> unfinished = new ArrayList<>();
     private final Map<TableName, Created> created = new HashMap<>();
-    private final Set<TableName> namesFreed = new HashSet<>();
     private final Map<String, List<CompletableFuture<?>>> opens = new HashMap<>();
 
     /** Opens that were under way beside another of the same stream. */
@@ -137,10 +125,6 @@ final class Workload {
         actLater();
     }
 
-    void stopSettingRetentions() {
-        actions.removeIf(Action.SET_RETENTION::equals);
-    }
-
     void killClients() {
         clients.forEach(client -> client.host().kill());
     }
@@ -184,50 +168,10 @@ final class Workload {
                         action,
                         client,
                         table,
-                        client.createTable(
-                                table,
-                                dice.pick(List.of(Rows.FIRST_SCHEMA, Rows.TIMED_SCHEMA)),
-                                dice.pick(List.of(1, 1, 2, 3, 4))),
+                        client.createTable(table, dice.pick(List.of(1, 1, 2, 3, 4))),
                         made -> created.put(table, new Created(made.id(), world.steps())));
             case ADD_COLUMN -> track(action, client, table, client.addColumn(table));
-            case CHANGE_COLUMN -> changeColumn(client, table);
-            case BRING_COLUMN -> {
-                if (!writers.isEmpty()) {
-                    Held held = dice.pick(writers);
-                    track(
-                            action,
-                            held.client,
-                            held.writer.table(),
-                            held.writer.openedAt(),
-                            held.writer.bring(anyColumn()),
-                            _ -> {});
-                }
-            }
-            case SET_AUTO_COLUMNS -> track(action, client, table, client.setAutoColumns(table, dice.chance(0.8)));
             case DROP -> track(action, client, table, client.drop(table), _ -> act(Action.CREATE, client, table));
-            case DELETE -> delete(client, table);
-            case FINISH_SAVED_DELETE -> {
-                if (!deletes.isEmpty()) {
-                    Client.Delete saved = dice.pick(deletes);
-                    track(
-                            action,
-                            client,
-                            saved.deletion().ticket().table(),
-                            saved.began(),
-                            client.finish(saved),
-                            _ -> {});
-                }
-            }
-            case SET_RETENTION -> {
-                Retention some = Retention.of("at", dice.millis(1_000, 30_000));
-                String subject = dice.chance(0.5) ? table.namespace() : table.toString();
-                track(
-                        action,
-                        client,
-                        table,
-                        client.setRetention(
-                                subject, dice.chance(0.3) ? null : dice.chance(0.2) ? Retention.FOREVER : some));
-            }
             case KILL_CLIENT -> {
                 world.note(() -> "== " + client.host() + " is killed");
                 client.host().kill();
@@ -240,40 +184,6 @@ final class Workload {
                 world.after(dice.millis(10, 10_000), client.host()::wake);
             }
         }
-    }
-
-    private void changeColumn(Client client, TableName table) {
-        String column = anyColumn();
-        int how = dice.between(0, 3);
-        if (how < 2) {
-            track(Action.CHANGE_COLUMN, client, table, client.addColumn(table, column));
-            return;
-        }
-        namesFreed.add(table);
-        track(
-                Action.CHANGE_COLUMN,
-                client,
-                table,
-                how == 2 ? client.dropColumn(table, column) : client.renameColumn(table, column, anyColumn()),
-                _ -> world.coverage().count(how == 2 ? "a column was dropped" : "a column was renamed"));
-    }
-
-    /** Few names, so that they are often used again. */
-    private String anyColumn() {
-        return "c" + dice.between(0, 1);
-    }
-
-    /** The range often takes in rows that have yet to be sent. Some deletes wait for another client to finish them. */
-    private void delete(Client client, TableName table) {
-        int sent = (int) cluster.auditors().ledger().nextId();
-        long from = dice.between(0, sent);
-        boolean finishes = dice.chance(0.7);
-        CompletableFuture<?> outcome = client.beginDelete(table, from, from + dice.between(0, sent + 1_000))
-                .thenCompose(begun -> {
-                    deletes.add(begun);
-                    return finishes ? client.finish(begun) : CompletableFuture.completedFuture(0L);
-                });
-        track(Action.DELETE, client, table, outcome);
     }
 
     private void open(Client client, TableName table) {
@@ -354,15 +264,7 @@ final class Workload {
                         || cluster.auditors().ledger().mayBeDropped(known.tableId);
             }
             case TABLE_EXISTS -> action == Action.CREATE;
-            case SCHEMA_CONFLICT ->
-                action == Action.ADD_COLUMN
-                        || action == Action.CHANGE_COLUMN
-                        || action == Action.SET_AUTO_COLUMNS
-                        || action == Action.SET_RETENTION
-                        || (namesFreed.contains(table) && (action == Action.APPEND || action == Action.BRING_COLUMN));
-            // The column is there already, or is not.
-            case BAD_REQUEST -> action == Action.CHANGE_COLUMN || action == Action.SET_RETENTION;
-            case BAD_ROWS -> action == Action.BRING_COLUMN && namesFreed.contains(table);
+            case SCHEMA_CONFLICT -> action == Action.ADD_COLUMN;
             // An open whose answer was lost is fenced if another writer opens before it is repeated.
             case STREAM_FENCED -> action == Action.APPEND || hadRival;
             // A reader that outlasts the retention period, or cannot reach the store, fails loudly.

@@ -19,7 +19,7 @@ class SeedsTest {
 
     @Test
     void everyPromiseHoldsAndEveryRareBranchRuns() {
-        Campaign campaign = Campaign.run(1, SEEDS, null, 2, 1, _ -> {});
+        Campaign campaign = Campaign.run(1, SEEDS, 2, 1, _ -> {});
 
         assertThat(campaign.failures().stream().map(RandomRun.Result::describeFailure))
                 .isEmpty();
@@ -37,8 +37,6 @@ class SeedsTest {
                         Stream.of(
                                 "a claim landed in a trimmed hole",
                                 "a repeated write landed in a trimmed hole",
-                                "a position lay inside a compacted file",
-                                "a position was refused",
                                 "torn cache file",
                                 "request repeated",
                                 "request aborted",
@@ -59,17 +57,7 @@ class SeedsTest {
                                 "finished CHECKPOINT",
                                 "finished FINISH_SAVED_TICKET",
                                 "finished ADD_COLUMN",
-                                "a column was dropped",
-                                "a column was renamed",
-                                "finished BRING_COLUMN",
-                                "failed BRING_COLUMN with bad_rows",
-                                "failed APPEND with schema_conflict",
                                 "finished DROP",
-                                "finished DELETE",
-                                "finished FINISH_SAVED_DELETE",
-                                "a row was deleted",
-                                "a row expired",
-                                "a delete spared a later row",
                                 "failed SCAN with unavailable"))
                 .flatMap(names -> names);
     }
@@ -80,13 +68,11 @@ class SeedsTest {
         List<String> first = new ArrayList<>();
         List<String> second = new ArrayList<>();
 
-        long digest = RandomRun.run(seed, null, first::add).digest();
+        long digest = RandomRun.run(seed, first::add).digest();
 
-        assertThat(RandomRun.run(seed, null, second::add).digest()).isEqualTo(digest);
+        assertThat(RandomRun.run(seed, second::add).digest()).isEqualTo(digest);
         assertThat(second).hasSameSizeAs(first);
-        assertThat(RandomRun.run(seed, null, null).digest())
-                .as("without a trace")
-                .isEqualTo(digest);
-        assertThat(RandomRun.run(seed + 100, null, null).digest()).isNotEqualTo(digest);
+        assertThat(RandomRun.run(seed, null).digest()).as("without a trace").isEqualTo(digest);
+        assertThat(RandomRun.run(seed + 100, null).digest()).isNotEqualTo(digest);
     }
 }

@@ -10,10 +10,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters.Count;
 import io.tidewater.core.Settings;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
-import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
@@ -22,7 +19,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -83,51 +79,6 @@ class BurstTest {
         assertThat(requests.get()).isLessThanOrEqualTo(4 * CHECKPOINTS);
         // Each merge reads its parent version and stores a file and a version. The rest is retries and the log.
         assertThat(story.cluster.store().requests() - storeRequests).isLessThanOrEqualTo(5L * CHECKPOINTS);
-    }
-
-    @Test
-    void anHeirInABurstLetsALogRunAheadByAboutOneFailureTimeout() {
-        Settings.Builder settings = Story.hasty().shards(3).workers(3).packInterval(Duration.ofSeconds(60));
-        long objectsInATimeout =
-                settings.build().failureTimeout().dividedBy(settings.build().gather());
-        var story = new Story(settings, 1);
-        List<TableName> tables = createWithRows(story, 60);
-        Client.Writer writer = story.open("job");
-        story.pass(15);
-        assertThat(mostUnreadLogObjects(story, writer)).isLessThan(objectsInATimeout / 2);
-
-        var uploads = story.hold(Story.uploading(ToyLake.DATA_SUFFIX));
-        var burst = Futures.all(tables.stream().map(story.client::checkpoint).toList());
-        assertThat(mostUnreadLogObjects(story, writer)).isBetween(objectsInATimeout * 3 / 4, objectsInATimeout * 2);
-
-        uploads.lift();
-        story.await(burst);
-        assertThat(mostUnreadLogObjects(story, writer)).isLessThan(objectsInATimeout / 2);
-    }
-
-    /** Keeps a log growing for five seconds, and gives the furthest that its heir falls behind in them. */
-    private static long mostUnreadLogObjects(Story story, Client.Writer writer) {
-        String log = Keys.logOf(story.manifest().shard());
-        var owners = Story.sentBy(story.owner());
-        var read = new AtomicLong(story.manifest().position());
-        var reads = story.when(
-                request -> {
-                    if (request.verb() == StoreRequest.Verb.GET
-                            && request.key().startsWith(log)
-                            && !owners.test(request)) {
-                        read.accumulateAndGet(Keys.numberIn(request.key()), Math::max);
-                    }
-                    return false;
-                },
-                Fate.SUCCEEDS);
-        long most = 0;
-        for (int step = 0; step < 100; step++) {
-            var _ = writer.append(1);
-            story.world.runFor(Duration.ofMillis(50));
-            most = Math.max(most, story.manifest().position() - read.get());
-        }
-        reads.lift();
-        return most;
     }
 
     private static List<TableName> createWithRows(Story story, int count) {

@@ -56,13 +56,7 @@ class CheckpointTest {
 
     static List<Reply> done(Receipt old, String tableId, List<Long> published) {
         var receipt = new Receipt(
-                old.table(),
-                tableId,
-                old.metadataLocation(),
-                old.snapshotId(),
-                old.readableUntilMillis(),
-                published,
-                old.position());
+                old.table(), tableId, old.metadataLocation(), old.snapshotId(), old.readableUntilMillis(), published);
         return List.of(new Reply.Progress(State.DONE, 0, null, receipt));
     }
 
@@ -162,7 +156,7 @@ class CheckpointTest {
     }
 
     @ParameterizedTest(name = "as its call {0} arrives")
-    @ValueSource(ints = {1, 2, 3})
+    @ValueSource(ints = {1, 2, 3, 4})
     void clientKilledAtAnyStepOfACheckpointLeavesNothingBehind(int step) {
         writeTenRows();
         Client doomed = story.newClient();

@@ -69,10 +69,7 @@ class ConnectionTest {
         story.await(writer.append(1));
 
         assertThat(connectionsOpenedBy(story.client)).isEqualTo(opened);
-        assertThat(story.count(Counters.Count.APPENDS))
-                .as("the late one, and the other four as one")
-                .isEqualTo(2);
-        assertThat(story.count(Counters.Count.ROWS)).isEqualTo(5);
+        assertThat(story.count(Counters.Count.APPENDS)).isEqualTo(5);
     }
 
     @Test

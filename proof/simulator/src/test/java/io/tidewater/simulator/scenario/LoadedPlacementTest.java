@@ -2,7 +2,6 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
@@ -11,11 +10,8 @@ import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
-import io.tidewater.core.shard.OfferedLoad;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Host;
-import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -35,7 +31,6 @@ import org.junit.jupiter.api.Test;
  */
 class LoadedPlacementTest {
     private static final int NODES = Integer.getInteger("nodes", 8);
-    private static final long SEED = Long.getLong("seed", 1);
     private static final byte[] BATCH = new byte[8 << 20];
 
     /** What a simulated node is rated at, in batches a second. */
@@ -43,10 +38,9 @@ class LoadedPlacementTest {
 
     private final Story story = new Story(Settings.builder(), 1);
     private final Transport writers = story.cluster.network().seenFrom(new Host(story.world, "writers"), true);
-    private final SplittableRandom random = new SplittableRandom(SEED);
+    private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
     private final Map<TableName, Double> shares = new LinkedHashMap<>();
     private final Map<Machine, Double> trueCapacities = new HashMap<>();
-    private final Map<String, List<String>> ownersByShard = new HashMap<>();
     private Set<String> overloaded = Set.of();
     private Map<Machine, Double> loads = new LinkedHashMap<>();
 
@@ -59,24 +53,22 @@ class LoadedPlacementTest {
         double sum = IntStream.range(0, tables)
                 .mapToDouble(LoadedPlacementTest::weightOf)
                 .sum();
-        IntStream.range(0, tables)
-                .forEach(i -> shares.put(new TableName("load", "t" + SEED + "_" + i), weightOf(i) / sum));
-        story.pass(10 + NODES / 10 + random.nextInt(30));
+        IntStream.range(0, tables).forEach(i -> shares.put(new TableName("load", "t" + i), weightOf(i) / sum));
+        story.pass(10 + NODES / 10);
     }
 
     private static double weightOf(int table) {
-        return Math.pow(1 + Math.floorDiv(table, Math.max(1, NODES / 4)), -0.9);
+        return Math.pow(1 + Math.floorDiv(table, NODES / 4), -0.9);
     }
 
     @Test
     void aHeavyUnevenLoadIsSpreadAndThenNothingMoves() {
         long changes = offer(0.75, 120);
         System.out.printf(
-                "%d takeovers, %d returns, and the busiest node is at %.2f of its capacity%n",
-                changes, returns(), Collections.max(loads.values()) / CAPACITY);
+                "%d takeovers, and the busiest node is at %.2f of its capacity%n",
+                changes, Collections.max(loads.values()) / CAPACITY);
         assertThat(loads.values()).allMatch(load -> load < CAPACITY);
         assertThat(offer(0.75, 90)).isZero();
-        assertThat(returns()).isZero();
     }
 
     @Test
@@ -84,24 +76,6 @@ class LoadedPlacementTest {
         offer(0.75, 120);
         assertThat(offer(0, 30) + offer(0.75, 30) + offer(0, 30) + offer(0.75, 30))
                 .isZero();
-    }
-
-    @Test
-    void aShardSplitsWhenItsLogCannotCarryItsBatchesAndNotForThoseThatGoPastTheLog() {
-        List<TableName> neighbours = shares.keySet().stream()
-                .filter(table -> HashSpace.positionOf(table, 0) < HashSpace.SIZE / 48)
-                .toList();
-        for (int bytes : List.of(2 << 20, 1 << 19)) {
-            long before = story.count(Counters.Count.SPLITS);
-            byte[] batch = new byte[bytes];
-            for (int second = 0; second < 100; second++) {
-                for (int sent = 0; sent < 90_000_000 / bytes; sent++) {
-                    send(neighbours.get(sent % neighbours.size()), batch);
-                }
-                story.pass(1);
-            }
-            assertThat(story.count(Counters.Count.SPLITS) > before).isEqualTo(bytes < 1 << 20);
-        }
     }
 
     @Test
@@ -126,40 +100,20 @@ class LoadedPlacementTest {
     void appendsThatWaitForCreditAreCountedOnceAndShowInTheStatus() {
         var table = new TableName("load", "greedy");
         Machine owner = story.cluster.ownerOf(table, 0).orElseThrow();
-        long perBatch = BATCH.length / OfferedLoad.PERIOD.toSeconds();
-
-        // A rise is stated after its second period, which ends when the budget has let in a twelfth of these.
-        story.pass(30);
-        offerBehindAHeldLog(owner, table, 200);
-        passUntilPeriodHasLeft(owner, 2);
         var queue = story.hold(request -> request.puts() && request.key().contains("/log/"));
         offer(table, 200);
-        story.pass(3);
-        assertThat(busiestShardOf(owner).load()).isBetween(180 * perBatch, 220 * perBatch);
-        story.world.runFor(Duration.ofMillis(2_800));
+        story.pass(1);
+        // The load is a mean over 30 s, and the budget has let in a twelfth of these.
+        long load = 200L * BATCH.length / 30;
+        assertThat(busiestShardOf(owner).load()).isBetween(load * 9 / 10, load * 11 / 10);
+
+        story.pass(5);
         assertThat(busiestShardOf(owner).problem()).contains("appends to load.greedy have waited");
+
         queue.lift();
         story.pass(3);
         assertThat(busiestShardOf(owner).problem()).isNull();
-
-        offerBehindAHeldLog(owner, table, 300);
-        offerBehindAHeldLog(owner, table, 300);
-        assertThat(busiestShardOf(owner).load()).isBetween(270 * perBatch, 330 * perBatch);
-    }
-
-    /** The batches both wait and are let in within one period, which then ends. */
-    private void offerBehindAHeldLog(Machine owner, TableName table, int batches) {
-        passUntilPeriodHasLeft(owner, 15);
-        var queue = story.hold(request -> request.puts() && request.key().contains("/log/"));
-        offer(table, batches);
-        story.pass(3);
-        queue.lift();
-        story.pass(13);
-    }
-
-    private void passUntilPeriodHasLeft(Machine machine, int seconds) {
-        long period = OfferedLoad.PERIOD.toMillis();
-        story.world.runFor(Duration.ofMillis(Math.floorMod(-machine.host().wallMillis() - 1000L * seconds, period)));
+        assertThat(busiestShardOf(owner).load()).isBetween(load * 8 / 10, load * 11 / 10);
     }
 
     private ShardStatus busiestShardOf(Machine machine) {
@@ -185,29 +139,11 @@ class LoadedPlacementTest {
                         .filter(machine -> loads.get(machine) > trueCapacities.getOrDefault(machine, CAPACITY))
                         .map(Machine::address)
                         .collect(Collectors.toSet());
-                noteOwners();
                 story.pass(1);
             }
             queue.lift();
         }
         return story.count(Counters.Count.TAKEOVERS) - before;
-    }
-
-    private void noteOwners() {
-        for (var manifest : story.cluster.auditors().history().manifests()) {
-            List<String> owners = ownersByShard.computeIfAbsent(manifest.shard().name(), _ -> new ArrayList<>());
-            var claim = manifest.claim();
-            if (claim != null && (owners.isEmpty() || !owners.getLast().equals(claim.address()))) {
-                owners.add(claim.address());
-            }
-        }
-    }
-
-    /** How often a shard has come back to a node that it had left. */
-    private int returns() {
-        return ownersByShard.values().stream()
-                .mapToInt(owners -> owners.size() - Set.copyOf(owners).size())
-                .sum();
     }
 
     private void offer(TableName table, double batches) {
@@ -218,17 +154,9 @@ class LoadedPlacementTest {
         }
         loads.merge(owner, batches, Double::sum);
         for (int sent = (int) (batches + random.nextDouble()); sent > 0; sent--) {
-            send(owner, table, BATCH);
+            writers.send(
+                    owner.address(),
+                    List.of(new Call.Append(table, "none", 0, "s", 1, 0, 1, 0, null, RowFormat.NATIVE, BATCH)));
         }
-    }
-
-    private void send(TableName table, byte[] batch) {
-        story.cluster.ownerOf(table, 0).ifPresent(owner -> send(owner, table, batch));
-    }
-
-    private void send(Machine owner, TableName table, byte[] batch) {
-        writers.send(
-                owner.address(),
-                List.of(new Call.Append(table, "none", 0, "s", 1, 0, 1, 0, null, RowFormat.NATIVE, batch)));
     }
 }

@@ -2,13 +2,8 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.table.TableName;
-import io.tidewater.core.Counters.Count;
 import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
@@ -34,41 +29,6 @@ class ShortMemoryTest {
 
         story.pass(PACK_INTERVAL_SECONDS / 2);
         assertThat(packs.hits()).isPositive();
-    }
-
-    @Test
-    void whileTheMemoryIsFullAppendsWaitTheirTurnAndNoneIsRefused() {
-        var packs = story.hold(Story.uploading(".pack"));
-        List<CompletableFuture<Long>> appends = overfill();
-        story.pass(2);
-        assertThat(appends).anyMatch(append -> !append.isDone());
-
-        packs.lift();
-        appends.forEach(story::await);
-        assertThat(story.count(Count.APPENDS_REFUSED)).isZero();
-        assertThat(story.count(Count.ROWS)).isEqualTo(160);
-    }
-
-    @Test
-    void onceItIsClearThatNoMemoryComesFreeTheyAreToldWhy() {
-        var packs = story.hold(Story.uploading(".pack"));
-        List<CompletableFuture<Long>> appends = overfill();
-        story.pass(8);
-        assertThat(story.count(Count.APPENDS_REFUSED)).isPositive();
-
-        packs.lift();
-        appends.forEach(story::await);
-    }
-
-    private List<CompletableFuture<Long>> overfill() {
-        return IntStream.range(0, 40)
-                .mapToObj(i -> new TableName("shop", "table_" + i))
-                .map(table -> story.await(
-                        story.client.createTable(table, 1).thenCompose(_ -> story.client.open(table, "job"))))
-                .toList()
-                .stream()
-                .map(writer -> writer.append(4))
-                .toList();
     }
 
     @Test

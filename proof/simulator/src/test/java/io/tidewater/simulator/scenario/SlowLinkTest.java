@@ -4,15 +4,12 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.core.Counters;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
-import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -46,24 +43,6 @@ class SlowLinkTest {
     @Test
     void nothingMovesWhenNoNodeCanKeepUp() {
         assertNothingMovesWhenHeld(story.logging(LogRecord.Append.class), 60);
-    }
-
-    @Test
-    void peersThatWriteNothingDoNotShowThatTheyCouldDoBetter() {
-        List<Client.Writer> writers = IntStream.range(0, STREAMS)
-                .filter(stream -> story.cluster
-                        .ownerOf(ORDERS, HashSpace.tabletOf("job-" + stream, TABLETS))
-                        .equals(Optional.of(story.owner())))
-                .mapToObj(stream -> story.open("job-" + stream))
-                .toList();
-        story.pass(10);
-        long handovers = story.count(Counters.Count.HANDOVERS);
-        var choked = story.hold(request -> request.puts() && request.key().contains("/log/"));
-        writers.forEach(writer -> writer.append(1));
-        story.pass(40);
-
-        assertThat(story.count(Counters.Count.HANDOVERS) - handovers).isZero();
-        choked.lift();
     }
 
     @Test

@@ -5,9 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.wire.Call;
-import io.tidewater.core.connection.Budget;
 import io.tidewater.core.record.LogRecord;
-import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.world.Fate;
 import java.util.List;
 import org.junit.jupiter.api.Test;
@@ -51,26 +49,6 @@ class StallTest {
             story.write(3);
             story.pass(120);
             assertThat(stalls(story)).anyMatch(stall -> stall.cause().contains("500 from the store"));
-        }
-    }
-
-    @Test
-    void appendsThatKeepAskingForCreditAndGetNone() {
-        try (var story = new Story()) {
-            Client.Writer writer = story.open("job");
-            Budget budget = story.owner().budget();
-            Budget.Share hog = budget.shareOf("another table");
-            hog.addBytes(1L << 40);
-            var appended = writer.append(1);
-            story.pass(70);
-            assertThat(stalls(story))
-                    .anyMatch(stall -> stall.what().equals("appending to shop.orders")
-                            && stall.cause().contains("request-memory"));
-
-            hog.release();
-            story.await(appended);
-            story.pass(5);
-            assertThat(stalls(story)).isEmpty();
         }
     }
 
