@@ -26,6 +26,7 @@ from harness import (
     free_port,
     start_minio,
     store_variables,
+    wait_for_start,
     wait_until,
 )
 
@@ -123,7 +124,8 @@ class FrailCluster(Cluster):
             admit_unsigned_requests(address)
         else:
             self.store = self._launch("blob", "--dir", self.directory / "blob", "--listen", address)
-            wait_until(lambda: answers(f"http://{address}/_admin/stats"), "the store")
+            stats = f"http://{address}/_admin/stats"
+            wait_for_start([self.store], lambda: answers(stats), "the store", self.directory / "blob.log")
 
     def launch_nodes(self, *flags: str) -> None:
         self.nodes = [
@@ -135,7 +137,8 @@ class FrailCluster(Cluster):
 
     def start_nodes(self, *flags: str) -> None:
         self.launch_nodes(*flags)
-        wait_until(lambda: all(answers(f"{url}/readyz") for url in self.urls), "the nodes")
+        ready = [f"{url}/readyz" for url in self.urls]
+        wait_for_start(self.nodes, lambda: all(map(answers, ready)), "a node", self.directory / "node.log")
         wait_until(lambda: self.call({"op": "status"})["settled"], "the shards to be shared out")
 
     def kill_nodes(self) -> None:
@@ -146,8 +149,9 @@ class FrailCluster(Cluster):
     def stop(self) -> None:
         self.proxy.mischief = behave
         self.kill_nodes()
-        self.store.kill()
-        self.store.wait()
+        if hasattr(self, "store"):
+            self.store.kill()
+            self.store.wait()
         self.proxy.shutdown()
         self.proxy.server_close()
 

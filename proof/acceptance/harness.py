@@ -2,31 +2,27 @@
 
 import json
 import os
-import random
 import re
 import shlex
 import shutil
 import signal
-import socket
 import ssl
 import subprocess
 import sys
 import time
 import urllib.request
 from collections.abc import Callable
-from contextlib import suppress
 from pathlib import Path
 
 import pyarrow as pa
 from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.table import StaticTable
 
+from ports import free_port
+
 ROOT = Path(__file__).resolve().parents[2]
 LAUNCHER = str(ROOT / "tidewater")
 PATIENCE_S = 180
-
-# Below those that systems give to outgoing connections, one of which would take the port before its node binds it.
-_UNTRIED_PORTS = iter(random.sample(range(10_000, 20_000), 10_000))
 
 MINIO = os.environ.get("MINIO_BINARY") or shutil.which("minio")
 KEY_ID, SECRET = "acceptance", "not-a-secret"
@@ -53,11 +49,17 @@ def wait_until(condition: Callable[[], object], what: str) -> None:
         time.sleep(0.05)
 
 
-def free_port() -> int:
-    for port in _UNTRIED_PORTS:
-        with suppress(OSError), socket.create_server(("127.0.0.1", port)):
-            return port
-    raise AssertionError("no port is free")
+def wait_for_start(processes: list[subprocess.Popen], ready: Callable[[], object], what: str, *logs: Path) -> None:
+    """Fails as soon as one of the processes ends. Without `logs`, they write to the test's own output."""
+
+    def all_run_and_are_ready() -> object:
+        for process in processes:
+            if process.poll() is not None:
+                words = "".join(log.read_text()[-4000:] for log in logs)
+                raise AssertionError(f"{what} ended with status {process.returncode} while starting\n{words}")
+        return ready()
+
+    wait_until(all_run_and_are_ready, what)
 
 
 def answers(url: str, trust: ssl.SSLContext | None = None) -> bool:
@@ -83,9 +85,13 @@ def start_minio(directory: Path, address: str) -> subprocess.Popen:
     assert MINIO, "MinIO is not installed"
     (directory / "lake").mkdir(parents=True, exist_ok=True)
     settings = {"MINIO_ROOT_USER": KEY_ID, "MINIO_ROOT_PASSWORD": SECRET, "MINIO_BROWSER": "off", "MINIO_UPDATE": "off"}
-    command = [MINIO, "server", "--quiet", "--address", address, str(directory)]
-    minio = subprocess.Popen(command, env={**CLEAN_ENV, **settings})
-    wait_until(lambda: answers(f"http://{address}/minio/health/cluster"), "MinIO")
+    # Left to itself MinIO asks the system for its console's port, even with the console off, and may get `address`.
+    addresses = ["--address", address, "--console-address", f"127.0.0.1:{free_port()}"]
+    log = directory.with_name(f"{directory.name}.log")
+    with log.open("ab") as output:
+        command = [MINIO, "server", "--quiet", *addresses, str(directory)]
+        minio = subprocess.Popen(command, env={**CLEAN_ENV, **settings}, stdout=output, stderr=output)
+    wait_for_start([minio], lambda: answers(f"http://{address}/minio/health/cluster"), "MinIO", log)
     return minio
 
 
@@ -208,6 +214,7 @@ class MinioCluster(Cluster):
         self.directory = directory
         self.store_address = f"127.0.0.1:{free_port()}"
         self.node_addresses = [f"127.0.0.1:{free_port()}" for _ in range(2)]
+        self.store: subprocess.Popen | None = None
         self.nodes: list[subprocess.Popen] = []
         self.env = {
             "TIDEWATER_URL": ",".join(f"http://{address}" for address in self.node_addresses),
@@ -222,10 +229,11 @@ class MinioCluster(Cluster):
             self.spawn("node", "--listen", address, "--dir", self.directory / f"node-{index}")
             for index, address in enumerate(self.node_addresses)
         ]
-        wait_until(lambda: all(answers(f"http://{address}/readyz") for address in self.node_addresses), "the nodes")
+        urls = [f"http://{address}/readyz" for address in self.node_addresses]
+        wait_for_start(self.nodes, lambda: all(map(answers, urls)), "a node")
 
     def kill(self) -> None:
-        _end([*self.nodes, self.store], signal.SIGKILL)
+        _end([*self.nodes, *filter(None, [self.store])], signal.SIGKILL)
 
     def stop_nodes(self) -> None:
         _end(self.nodes, signal.SIGTERM)

@@ -11,7 +11,7 @@ from harness import admit_unsigned_requests, free_port, start_minio
 
 def main(command: list[str]) -> int:
     address = f"127.0.0.1:{free_port()}"
-    with TemporaryDirectory() as directory, start_minio(Path(directory), address) as minio:
+    with TemporaryDirectory() as directory, start_minio(Path(directory) / "minio", address) as minio:
         try:
             admit_unsigned_requests(address)
             return subprocess.call(command, env={**os.environ, "TEST_MINIO_URL": f"http://{address}"})

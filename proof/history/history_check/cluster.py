@@ -1,16 +1,16 @@
 """A cluster on this machine, started as docs/operations.md says. Whatever dies is started again."""
 
 import os
-import random
 import secrets
 import signal
-import socket
 import subprocess
 import threading
 from collections.abc import Iterator
-from contextlib import contextmanager, suppress
+from contextlib import contextmanager
 from dataclasses import dataclass
 from pathlib import Path
+
+from history_check.ports import free_port
 
 HOST = "127.0.0.1"
 STORE = "blob"
@@ -36,7 +36,7 @@ class Cluster:
         self.store = ",".join(f"s3://lake-{index}/history" for index in range(shape.buckets))
         self.token = secrets.token_hex(16) if shape.tls else None
         self.ca_file = str(folder / "ca.pem") if shape.tls else None
-        store_port, store_tls_port, *ports = _free_ports(2 + shape.nodes)
+        store_port, store_tls_port, *ports = (free_port() for _ in range(2 + shape.nodes))
         self.urls = [f"{'https' if shape.tls else 'http'}://{HOST}:{port}" for port in ports]
         self.endpoint = f"http://{HOST}:{store_port}"
         self._build, self._heap = build, shape.heap
@@ -131,13 +131,3 @@ class Cluster:
         (self.folder / "key.pem").write_bytes(key.private_bytes(Encoding.PEM, PrivateFormat.PKCS8, NoEncryption()))
         (self.folder / "tokens").write_text(f"node * {secrets.token_hex(16)}\nadmin * {self.token}\n")
         return [f"--tls-cert={self.folder / 'cert.pem'}", f"--tls-key={self.folder / 'key.pem'}"]
-
-
-def _free_ports(count: int) -> list[int]:
-    """Below the range that connections take theirs from, so that a restarted process finds its own free."""
-    ports: set[int] = set()
-    while len(ports) < count:
-        with socket.socket() as probe, suppress(OSError):
-            probe.bind((HOST, port := random.randrange(20_000, 32_000)))
-            ports.add(port)
-    return list(ports)

@@ -4,8 +4,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.store.s3.S3Store;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,12 +23,16 @@ class MinioContractTest extends StoreContract {
 
     @BeforeAll
     static void start(@TempDir Path directory) throws IOException, InterruptedException {
-        try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            endpoint = URI.create("http://127.0.0.1:" + free.getLocalPort());
-        }
+        endpoint = URI.create("http://127.0.0.1:" + Ports.free());
         Path log = directory.resolve("minio.log");
         var command = new ProcessBuilder(
-                        System.getenv("MINIO_BINARY"), "server", "data", "--address", endpoint.getAuthority())
+                        System.getenv("MINIO_BINARY"),
+                        "server",
+                        "data",
+                        "--address",
+                        endpoint.getAuthority(),
+                        "--console-address",
+                        "127.0.0.1:" + Ports.free())
                 .directory(directory.toFile())
                 .redirectErrorStream(true)
                 .redirectOutput(log.toFile());

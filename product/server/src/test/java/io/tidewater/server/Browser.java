@@ -5,11 +5,10 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.api.wire.Wire;
+import io.tidewater.blob.Ports;
 import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -31,7 +30,7 @@ final class Browser implements AutoCloseable {
                 .filter(Files::isExecutable)
                 .findFirst();
         assumeTrue(program.isPresent(), "needs Chromium and chromedriver");
-        int port = freePort();
+        int port = Ports.free();
         driver = new ProcessBuilder(program.orElseThrow().toString(), "--port=" + port, "--silent").start();
         http = new Http("http://127.0.0.1:" + port);
         try {
@@ -112,11 +111,5 @@ final class Browser implements AutoCloseable {
             flags.add("--no-sandbox");
         }
         return flags;
-    }
-
-    private static int freePort() throws IOException {
-        try (var socket = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-            return socket.getLocalPort();
-        }
     }
 }

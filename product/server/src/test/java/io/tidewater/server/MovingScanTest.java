@@ -5,10 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Type;
+import io.tidewater.blob.Ports;
 import io.tidewater.client.Tidewater;
 import java.io.IOException;
-import java.net.InetAddress;
-import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -33,10 +32,7 @@ class MovingScanTest {
         try (var cluster = new TestCluster(dir, Map.of())) {
             NodeServer first = cluster.startNode();
             TestCluster.awaitSettled(new Http(first.address()), 1);
-            String later;
-            try (var free = new ServerSocket(0, 1, InetAddress.getLoopbackAddress())) {
-                later = "127.0.0.1:" + free.getLocalPort();
-            }
+            String later = "127.0.0.1:" + Ports.free();
             try (var client = Tidewater.connect(first.address() + ",http://" + later)) {
                 client.createTable(TABLE, "id long, padding string");
                 append(client, 0, MERGED);

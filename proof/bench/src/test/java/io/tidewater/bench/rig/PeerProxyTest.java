@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.sun.net.httpserver.HttpServer;
-import io.tidewater.cluster.Ports;
+import io.tidewater.blob.Ports;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.InetAddress;

@@ -1,0 +1,1 @@
+../history/history_check/ports.py
