@@ -4,7 +4,7 @@ import io.tidewater.api.Limits;
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.lake.parquet.Pages.Page;
 import java.io.IOException;
-import java.nio.ByteBuffer;
+import java.io.InputStream;
 import java.util.Arrays;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.DataPageHeader;
@@ -28,12 +28,17 @@ final class ChunkReader {
     private int pageSlot;
     private ValueDecoder decoder = (_, _) -> {};
 
+    /** What to expect of each slot of the current page, once it is decoded. */
+    private long pageSlotBytes;
+
+    private int longestEntry;
+
     private int[] repetitions = {};
     private int[] definitions = {};
     private int slots;
     private final DenseValues values = new DenseValues();
 
-    ChunkReader(StoredField.Primitive field, ColumnMetaData chunk, ByteBuffer bytes) {
+    ChunkReader(StoredField.Primitive field, ColumnMetaData chunk, InputStream bytes) {
         this.element = field.element();
         this.maxDefinition = field.levels().definition();
         this.maxRepetition = field.levels().repetition();
@@ -63,21 +68,44 @@ final class ChunkReader {
 
     /** How many bytes one index may stand for. Call it first. */
     int longestDictionaryEntry() throws IOException {
-        int longest = 0;
         if (ValueDecoder.holdsBytes(element.type) && !isExhausted()) {
             nextPage();
-            for (int i = 0; i < dictionary.size(); i++) {
-                longest = Math.max(
-                        longest, dictionary.offsets()[i + 1] - dictionary.offsets()[i]);
-            }
         }
-        return longest;
+        return longestEntry;
     }
 
-    /** Replaces the levels and values with those of the next rows. A row with a list may span pages. */
+    /** About what the levels and values take. */
+    long heldBytes() {
+        return (long) Long.BYTES * slots
+                + (ValueDecoder.holdsBytes(element.type) ? values.offsets()[values.size()] : 0);
+    }
+
+    /** How many of the next rows decode to about so many bytes: at least one, and only those that start in this page. */
+    int rowsWithin(long bytes) throws IOException {
+        while (pageSlot == pageDefinitions.length && !isExhausted()) {
+            nextPage();
+        }
+        int count = (int) Math.min(pageDefinitions.length - pageSlot, bytes / (Long.BYTES + pageSlotBytes));
+        int rows = maxRepetition == 0 ? count : 0;
+        for (int slot = pageSlot; maxRepetition > 0 && slot < pageSlot + count; slot++) {
+            rows += pageRepetitions[slot] == 0 ? 1 : 0;
+        }
+        return Math.max(1, rows);
+    }
+
+    /** Replaces the levels and values with those of the next rows. */
     void advance(int rows) throws IOException {
+        clear();
+        add(rows);
+    }
+
+    void clear() {
         slots = 0;
         values.clear();
+    }
+
+    /** Adds the levels and values of the next rows. A row with a list may span pages. */
+    void add(int rows) throws IOException {
         int rowsStarted = 0;
         while (!isExhausted()) {
             if (pageSlot == pageDefinitions.length) {
@@ -129,9 +157,7 @@ final class ChunkReader {
         Page page = pages.next();
         byte[] body = page.body();
         switch (page.header().type) {
-            case DICTIONARY_PAGE ->
-                new ValueDecoder.Plain(element, body, 0)
-                        .read(checkSlots(page.header().dictionary_page_header.num_values), dictionary);
+            case DICTIONARY_PAGE -> readDictionary(body, page.header().dictionary_page_header.num_values);
             case DATA_PAGE -> {
                 DataPageHeader header = page.header().data_page_header;
                 int definitionsAt = endOfLevels(body, 0, maxRepetition, header.repetition_level_encoding);
@@ -145,6 +171,14 @@ final class ChunkReader {
                 startPage(body, header.num_values, header.encoding, 0, definitionsAt, valuesAt);
             }
             case INDEX_PAGE -> {}
+        }
+    }
+
+    private void readDictionary(byte[] body, int count) throws IOException {
+        new ValueDecoder.Plain(element, body, 0).read(checkSlots(count), dictionary);
+        for (int i = 0; ValueDecoder.holdsBytes(element.type) && i < dictionary.size(); i++) {
+            longestEntry = Math.max(
+                    longestEntry, dictionary.offsets()[i + 1] - dictionary.offsets()[i]);
         }
     }
 
@@ -169,6 +203,12 @@ final class ChunkReader {
             new BitUnpacker(body, definitionsAt + lengthBytes, valuesAt, BitPacker.bitsFor(maxDefinition))
                     .read(pageDefinitions, count);
         }
+        pageSlotBytes = switch (encoding) {
+            case PLAIN_DICTIONARY, RLE_DICTIONARY -> longestEntry;
+            // Each value may repeat all that the page has spelled out before it.
+            case DELTA_BYTE_ARRAY -> body.length;
+            default -> body.length / Math.max(1, count);
+        };
         decoder = switch (encoding) {
             case PLAIN -> new ValueDecoder.Plain(element, body, valuesAt);
             case PLAIN_DICTIONARY, RLE_DICTIONARY -> ValueDecoder.indexed(element, dictionary, body, valuesAt);

@@ -5,11 +5,13 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.core.Iterators;
 import io.tidewater.lake.parquet.ParquetReader.Origin;
+import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;
-import java.io.UncheckedIOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.nio.channels.FileChannel;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Map;
@@ -19,22 +21,29 @@ import java.util.Map;
  * {@link ErrorCode#BAD_REQUEST}.
  */
 public final class LocalParquetFile implements Closeable {
-    private final FileChannel channel;
+    /** Page headers are read a byte at a time. */
+    private static final int HEADER_BYTES = 256;
+
+    private final SeekableByteChannel channel;
     private final ParquetReader reader;
     private final Schema schema;
 
-    private LocalParquetFile(Path path, FileChannel channel) {
+    private LocalParquetFile(String name, SeekableByteChannel channel) {
         this.channel = channel;
-        var origin = new Origin(path.toString(), ErrorCode.BAD_REQUEST);
+        var origin = new Origin(name, ErrorCode.BAD_REQUEST);
         this.reader = origin.reading(() -> new ParquetReader(
                 origin, Footer.read(tail(Footer.length(tail(Footer.TRAILER_BYTES), channel.size())))));
         this.schema = origin.reading(reader::inferSchema);
     }
 
     public static LocalParquetFile open(Path path) throws IOException {
-        FileChannel channel = FileChannel.open(path);
+        return open(path.toString(), FileChannel.open(path));
+    }
+
+    /** Takes the channel over, and closes it in the end. */
+    public static LocalParquetFile open(String name, SeekableByteChannel channel) throws IOException {
         try {
-            return new LocalParquetFile(path, channel);
+            return new LocalParquetFile(name, channel);
         } catch (RuntimeException e) {
             channel.close();
             throw e;
@@ -57,25 +66,58 @@ public final class LocalParquetFile implements Closeable {
     public Iterator<RowBatch> batches() {
         return Iterators.flatMap(
                 reader.wholeRowGroups(schema).iterator(),
-                group -> group.batches(range -> map(range.offset(), range.length())));
+                group -> group.measuredBatches(
+                        range -> new BufferedInputStream(new Section(range.offset(), range.length()), HEADER_BYTES)));
     }
 
     private byte[] tail(int length) throws IOException {
         byte[] tail = new byte[(int) Math.min(length, channel.size())];
-        map(channel.size() - tail.length, tail.length).get(tail);
+        new Section(channel.size() - tail.length, tail.length).readNBytes(tail, 0, tail.length);
         return tail;
-    }
-
-    private ByteBuffer map(long offset, int length) {
-        try {
-            return channel.map(FileChannel.MapMode.READ_ONLY, offset, length);
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
     }
 
     @Override
     public void close() throws IOException {
         channel.close();
+    }
+
+    /** A part of the file. It is not mapped, since the JVM cannot recover from a mapped file's being cut short. */
+    private final class Section extends InputStream {
+        /** The JDK reads through a native buffer of the size that is asked for. */
+        private static final int MOST_AT_ONCE = 1 << 20;
+
+        private long position;
+        private int left;
+
+        Section(long offset, int length) {
+            position = offset;
+            left = length;
+        }
+
+        @Override
+        public int available() {
+            return left;
+        }
+
+        @Override
+        public int read() throws IOException {
+            byte[] one = new byte[1];
+            return read(one, 0, 1) < 0 ? -1 : one[0] & 0xFF;
+        }
+
+        @Override
+        public int read(byte[] bytes, int offset, int length) throws IOException {
+            if (left <= 0) {
+                return -1;
+            }
+            var into = ByteBuffer.wrap(bytes, offset, Math.min(length, Math.min(left, MOST_AT_ONCE)));
+            int count = channel.position(position).read(into);
+            if (count < 0) {
+                throw new IOException("it ends before its columns do");
+            }
+            position += count;
+            left -= count;
+            return count;
+        }
     }
 }

@@ -8,10 +8,8 @@ import io.tidewater.core.layout.Zstandard;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.ByteBuffer;
 import java.util.zip.CRC32;
 import java.util.zip.GZIPInputStream;
-import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
@@ -27,8 +25,9 @@ final class Pages {
     private final InputStream chunk;
     private final CompressionCodec codec;
 
-    Pages(ByteBuffer chunk, CompressionCodec codec) {
-        this.chunk = ByteBufferInputStream.wrap(chunk);
+    /** @param chunk its {@code available()} is exactly what is left of it */
+    Pages(InputStream chunk, CompressionCodec codec) {
+        this.chunk = chunk;
         this.codec = codec;
     }
 

@@ -7,6 +7,7 @@ import io.tidewater.core.Iterators;
 import io.tidewater.lake.parquet.ParquetReader.Origin;
 import io.tidewater.lake.parquet.StoredField.Primitive;
 import java.io.IOException;
+import java.io.InputStream;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -18,14 +19,15 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
+import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
 
 /** Some columns of one row group: where their bytes lie, and the batches that those bytes hold. */
 public final class RowGroupReader {
-    private static final int BATCH_ROWS = 8192;
-    private static final long BATCH_BYTES = 2 << 20;
+    static final int BATCH_ROWS = 8192;
+    static final long BATCH_BYTES = 2 << 20;
 
     private final Origin origin;
     private final RowGroup group;
@@ -100,13 +102,24 @@ public final class RowGroupReader {
                 : batches(bytes);
     }
 
+    /** For another writer's file, whose row groups may be of any size and as uneven as they like. */
+    Iterator<RowBatch> measuredBatches(Function<Range, InputStream> bytes) {
+        return origin.reading(() -> {
+            var readers = new HashMap<Integer, ChunkReader>();
+            for (Primitive leaf : leaves) {
+                readers.put(leaf.column(), new ChunkReader(leaf, chunk(leaf), bytes.apply(rangeOf(chunk(leaf)))));
+            }
+            return new MeasuredBatches(origin, schema, fields, readers, group.num_rows);
+        });
+    }
+
     private Iterator<RowBatch> zip(Function<Range, ByteBuffer> bytes, UnaryOperator<Iterator<Column>> run) {
         return origin.reading(() -> {
             var readers = new HashMap<Integer, ChunkReader>();
             long groupBytes = decodedBytes();
             for (Primitive leaf : leaves) {
                 ColumnMetaData chunk = chunk(leaf);
-                var reader = new ChunkReader(leaf, chunk, bytes.apply(rangeOf(chunk)));
+                var reader = new ChunkReader(leaf, chunk, ByteBufferInputStream.wrap(bytes.apply(rangeOf(chunk))));
                 readers.put(leaf.column(), reader);
                 groupBytes += chunk.num_values * reader.longestDictionaryEntry();
             }
