@@ -106,6 +106,9 @@ class ThisLoop:
     def post(self, task: Callable[[], None]) -> None:
         task()
 
+    def in_callback(self) -> bool:
+        return False
+
     def check_may_wait(self) -> None:
         raise AssertionError("the script has ended, and the stream still waits")
 

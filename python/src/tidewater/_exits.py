@@ -18,9 +18,9 @@ _ending = False
 
 
 def in_pool_worker() -> bool:
-    """A pool kills its workers when it is done, which leaves them no last chance to flush."""
+    """A pool kills its workers when it is done, or ignores their exit status, so a failure at exit would go unheard."""
     multiprocessing = if_imported("multiprocessing")
-    return multiprocessing is not None and multiprocessing.current_process().daemon
+    return multiprocessing is not None and multiprocessing.parent_process() is not None
 
 
 def is_ending() -> bool:
@@ -28,10 +28,11 @@ def is_ending() -> bool:
     return _ending
 
 
-def watch() -> None:
-    """Forked children end through `os._exit`, which runs no handlers, so it is wrapped."""
-    if os._exit is _exit:
-        os._exit = _exit_once_stored
+def _wrap_exit() -> None:
+    """Forked children end through `os._exit`, which runs no handlers. The platform's own module has it too."""
+    for module in (os, sys.modules[os.name]):
+        if module._exit is _exit:
+            vars(module)["_exit"] = _exit_once_stored
 
 
 def _exit_once_stored(status: int) -> NoReturn:
@@ -44,13 +45,15 @@ def _store_or_fail() -> None:
     global _ending
     _ending = True
     failures = []
-    for outbox in list(Outbox.unsettled):
+    patient = True
+    for outbox in Outbox.unsettled():
         try:
-            outbox.flush(outbox.loop.patience)
-        except (TidewaterError, RuntimeError, KeyboardInterrupt) as failure:
-            failures.append(f"rows of {outbox.name} may not be stored: {str(failure) or 'interrupted'}")
-            if isinstance(failure, KeyboardInterrupt):
-                break
+            outbox.flush(outbox.loop.patience if patient else 0)
+        except BaseException as failure:
+            # A signal handler may raise anything, and Python would print that and keep the exit status.
+            patient &= isinstance(failure, TidewaterError)
+            why = str(failure) if isinstance(failure, TidewaterError | RuntimeError) else "interrupted"
+            failures.append(f"rows of {outbox.name} may not be stored: {why}; {outbox.progress}")
     if failures:
         fail(*failures)
 
@@ -72,7 +75,7 @@ class _ExitHandler:
 
     def __del__(self) -> None:
         """If another exit handler imported the client, Python drops this one uncalled, while threads still run."""
-        if Outbox.unsettled:
+        if Outbox.unsettled():
             self()
 
 
@@ -93,8 +96,9 @@ def _import_thread_pools() -> None:
 
 
 _import_thread_pools()
+_wrap_exit()
 atexit.register(_ExitHandler())
 
 if hasattr(os, "register_at_fork"):
     # The parent answers for its own batches.
-    os.register_at_fork(after_in_child=Outbox.unsettled.clear)
+    os.register_at_fork(after_in_child=Outbox.disown_all)

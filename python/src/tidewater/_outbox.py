@@ -1,9 +1,12 @@
 """The batches that a stream has taken from a job and not yet answered for."""
 
-import threading
+from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
+from contextlib import suppress
+from dataclasses import dataclass, field
 from functools import partial
+from queue import Empty, SimpleQueue
 from typing import ClassVar, Protocol
 
 from ._errors import ErrorCode, TidewaterError
@@ -17,29 +20,82 @@ class Loop(Protocol):
 
     def post(self, task: Callable[[], None]) -> None: ...
 
+    def in_callback(self) -> bool: ...
+
     def check_may_wait(self) -> None:
         """Raises if waiting for the loop would never end."""
         ...
 
 
-class Outbox:
-    """Thread-safe. An interrupt or a signal handler may cut in anywhere, so no count is kept that both sides change."""
+@dataclass(eq=False)
+class _Place:
+    """Where a stream stands after one batch. Places form a chain, in which each has the totals so far."""
 
-    # Those with a batch under way, or with a failure that the job has not been told of.
-    unsettled: ClassVar[set["Outbox"]] = set()
+    batches: int
+    offset: int
+    size: int
+    unsent: tuple[memoryview, str | None, Future[int]] | None = None
+    _following: dict[None, "_Place"] = field(default_factory=dict, repr=False)
+
+    @property
+    def following(self) -> "_Place | None":
+        return self._following.get(None)
+
+    def extend(self, place: "_Place") -> bool:
+        """One step, which neither a thread nor a signal can cut in two. False if another place came first."""
+        return self._following.setdefault(None, place) is place
+
+
+class Outbox:
+    """Thread-safe. A signal handler may raise anywhere, or use the stream itself and wait for it.
+
+    So a batch is taken in a single step, from which every count follows, and no lock is ever held.
+    """
+
+    # A place is here while its batch is under way, and an outbox while it has a failure that the job has not heard of.
+    _owed: ClassVar[dict[object, "Outbox"]] = {}
 
     def __init__(self, pipeline: Pipeline, loop: Loop, buffer_bytes: int) -> None:
         self.loop = loop
         self.name = f'stream "{pipeline.opened["name"]}" of {pipeline.table.name}'
-        self.next_offset: int = pipeline.opened["next_offset"]
         self.cursor: str | None = pipeline.opened.get("cursor")
         self.closed = False
         self._pipeline = pipeline
         self._buffer_bytes = buffer_bytes
-        self._changed = threading.Condition()
-        self._queued_bytes = 0
-        self._settled_bytes = 0
+        # Only the loop moves the first two. The last is a hint, from which the chain's end is near.
+        self._sent = self._settled = self._recent = _Place(0, pipeline.opened["next_offset"], 0)
+        self._stored_offset = self._settled.offset
+        self._waiters: deque[SimpleQueue[None]] = deque()
         self._failure: TidewaterError | None = None
+        self._told = self._interrupted = False
+        for earlier in Outbox.unsettled():
+            if earlier._interrupted and earlier.name == self.name:
+                earlier.told()
+
+    @classmethod
+    def unsettled(cls) -> list["Outbox"]:
+        """Those that may have a batch under way, or a failure that the job has not been told of."""
+        return [outbox for outbox in dict.fromkeys(cls._owed.copy().values()) if not outbox._told]
+
+    @classmethod
+    def disown_all(cls) -> None:
+        cls._owed.clear()
+
+    @property
+    def next_offset(self) -> int:
+        return self._last().offset
+
+    @property
+    def progress(self) -> str:
+        cursor = "" if self.cursor is None else f" and cursor {self.cursor!r}"
+        return f"it is stored at least up to offset {self._stored_offset}{cursor}. Open it again to see where to resume"
+
+    def _last(self) -> _Place:
+        place = self._recent
+        while (following := place.following) is not None:
+            place = following
+        self._recent = place
+        return place
 
     def check_open(self) -> None:
         self._raise_failure()
@@ -48,26 +104,45 @@ class Outbox:
 
     def put(self, rows: memoryview, count: int, cursor: str | None) -> Future[int]:
         acknowledged = _Acknowledgement(self)
-        with self._changed:
-            self._wait_for(lambda: self._queued_bytes - self._settled_bytes < self._buffer_bytes)
-            self.check_open()
-            Outbox.unsettled.add(self)
-            on_outcome = partial(self._settled, acknowledged, len(rows), cursor)
-            self.loop.post(partial(self._pipeline.submit, rows, count, cursor, on_outcome))
-            self._queued_bytes += len(rows)
-            self.next_offset += count
+        self._wait_for(lambda: self._last().size - self._settled.size < self._buffer_bytes or bool(self._failure))
+        self.check_open()
+        while True:
+            last = self._last()
+            place = _Place(last.batches + 1, last.offset + count, last.size + len(rows), (rows, cursor, acknowledged))
+            Outbox._owed[place] = self
+            if last.extend(place):
+                break
+            Outbox._owed.pop(place, None)
+        self._wake_loop()
+        if self.closed:
+            # Whoever closed it meanwhile may not have waited for this batch.
+            self.flush()
         return acknowledged
 
-    def _settled(self, future: Future[int], size: int, cursor: str | None, outcome: int | TidewaterError) -> None:
-        with self._changed:
-            self._settled_bytes += size
-            if isinstance(outcome, TidewaterError):
-                self._failure = self._failure or outcome
-            elif cursor is not None:
-                self.cursor = cursor
-            if self._failure is None and self._settled_bytes >= self._queued_bytes:
-                Outbox.unsettled.discard(self)
-            self._changed.notify_all()
+    def _wake_loop(self) -> None:
+        try:
+            self.loop.post(self._send)
+        except TidewaterError as stopped:
+            self._failure = self._failure or stopped
+            self._raise_failure()
+
+    def _send(self) -> None:
+        while (place := self._sent.following) is not None and place.unsent is not None:
+            (rows, cursor, future), count = place.unsent, place.offset - self._sent.offset
+            self._sent, place.unsent = place, None
+            self._pipeline.submit(rows, count, cursor, partial(self._settle, place, cursor, future))
+
+    def _settle(self, place: _Place, cursor: str | None, future: Future[int], outcome: int | TidewaterError) -> None:
+        if isinstance(outcome, TidewaterError):
+            self.fail(outcome)
+        else:
+            self._stored_offset = outcome
+            self.cursor = self.cursor if cursor is None else cursor
+        if place.batches > self._settled.batches:
+            self._settled = place
+        Outbox._owed.pop(place, None)
+        for _ in range(len(self._waiters)):
+            self._waiters.popleft().put(None)
         if isinstance(outcome, TidewaterError):
             future.set_exception(outcome)
         else:
@@ -75,35 +150,57 @@ class Outbox:
 
     def flush(self, patience: float | None = None) -> int:
         """Waits for the batches so far. With `patience`, it gives up once none has been acknowledged for that long."""
-        with self._changed:
-            queued, offset = self._queued_bytes, self.next_offset
-            while (settled := self._settled_bytes) < queued:
-                if not self._wait_for(lambda: self._settled_bytes > settled, patience):
-                    self._stop(f"no batch of {self.name} was acknowledged for {patience:g} s")
-                    break
-            self._raise_failure()
-            return offset
+        last = self._last()
+        while (settled := self._settled).batches < last.batches:
+            if not self._wait_for(lambda: self._settled is not settled, patience):
+                self._stop(f"no batch of {self.name} was acknowledged for {patience:g} s")
+                break
+        self._raise_failure()
+        return last.offset
+
+    def fail(self, cause: TidewaterError) -> None:
+        """Takes no more batches, and sees to it that the job hears why."""
+        self._failure = self._failure or cause
+        if not self._told:
+            Outbox._owed[self] = self
 
     def abandon(self) -> None:
         self._stop("the stream was abandoned before the batch was acknowledged")
         self.told()
 
+    def interrupt(self) -> None:
+        """Ctrl-C says nothing of rows. A job that catches it must hear of any that it cost, or open the stream anew."""
+        self._interrupted = True
+        self._stop("the stream was interrupted before the batch was acknowledged")
+
     def told(self) -> None:
         """The job knows that batches have failed, and what it does then is its own affair."""
-        Outbox.unsettled.discard(self)
+        self._told = True
+        Outbox._owed.pop(self, None)
 
     def _stop(self, why: str) -> None:
         self.closed = True
-        cause = TidewaterError(ErrorCode.UNAVAILABLE, why)
-        with self._changed:
-            if self._settled_bytes < self._queued_bytes:
-                self._failure = self._failure or cause
+        if self._settled is not self._last():
+            cause = TidewaterError(ErrorCode.UNAVAILABLE, why)
+            self.fail(cause)
+            with suppress(TidewaterError):
                 self.loop.post(partial(self._pipeline.fail, cause))
+                self.loop.post(self._send)
 
     def _wait_for(self, condition: Callable[[], bool], timeout: float | None = None) -> bool:
-        if not condition():
+        while not condition():
             self.loop.check_may_wait()
-        return self._changed.wait_for(condition, timeout)
+            if self._sent is not self._last():
+                # A signal may have come between taking a batch and telling the loop.
+                self._wake_loop()
+            waiter: SimpleQueue[None] = SimpleQueue()
+            self._waiters.append(waiter)
+            try:
+                if not condition():
+                    waiter.get(timeout=timeout)
+            except Empty:
+                return condition()
+        return True
 
     def _raise_failure(self) -> None:
         if self._failure is not None:

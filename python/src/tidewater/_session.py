@@ -99,8 +99,10 @@ class Session:
             await self._stop.wait()
         finally:
             # A callback that calls `sys.exit` ends the loop too, and nobody may be left waiting for it.
-            with self._lock:
-                self._closed = True
+            # A signal handler that closes the client may have cut in while its own thread held the lock.
+            if not self._closed:
+                with self._lock:
+                    self._closed = True
             await asyncio.sleep(0)
             for pipeline in list(self._pipelines):
                 pipeline.fail(_closed())
@@ -121,9 +123,12 @@ class Session:
         if self.process != os.getpid():
             raise TidewaterError(ErrorCode.BAD_REQUEST, "a stream or scan cannot be used after a fork: open it again")
 
+    def in_callback(self) -> bool:
+        return threading.current_thread() is self._thread
+
     def check_may_wait(self) -> None:
         self._check_process()
-        if threading.current_thread() is self._thread:
+        if self.in_callback():
             raise RuntimeError("a callback cannot wait for the client that runs it")
         if sys.is_finalizing():
             raise RuntimeError("Python has stopped its threads, and the client's among them")
@@ -160,13 +165,13 @@ class Session:
         """With `flush`, it first waits for the streams' batches, and raises if any is not stored."""
         if self.process != os.getpid() or sys.is_finalizing():
             return
-        elsewhere = threading.current_thread() is not self._thread
+        elsewhere = not self.in_callback()
         failures = []
         try:
-            for outbox in [outbox for outbox in list(Outbox.unsettled) if outbox.loop is self]:
+            for outbox in [outbox for outbox in Outbox.unsettled() if outbox.loop is self]:
                 try:
                     if not flush:
-                        outbox.abandon()
+                        outbox.interrupt()
                     elif elsewhere:
                         outbox.flush(self.patience)
                 except TidewaterError as failure:

@@ -29,7 +29,6 @@ class Stream:
         self._fitter = fitter
         self._process = os.getpid()
         self._in_block = False
-        _exits.watch()
 
     @property
     def schema(self) -> pa.Schema:
@@ -53,6 +52,9 @@ class Stream:
 
         Rows past the 32 MiB of one batch go in as several, each visible once it is stored. They cannot have a cursor,
         since no one cursor would be true of a part of them.
+
+        If a signal handler raises in here, a batch is queued whole or not at all, and `next_offset` says which. Rows
+        that were going in as several batches fail the stream.
         """
         if sys.is_finalizing():
             _exits.fail(f"rows were appended to {self._outbox.name} after Python had stopped its threads")
@@ -62,10 +64,24 @@ class Stream:
         if cursor is not None and len(cursor.encode()) > _MAX_CURSOR_BYTES:
             raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
         self._outbox.check_open()
-        batches = encode(self._fitter.fit(rows), divisible=cursor is None)
-        acknowledged = [self._outbox.put(encoded, count, cursor) for encoded, count in batches][-1]
-        if _exits.is_ending() or (not self._in_block and _exits.in_pool_worker()):
-            self._outbox.flush(self._outbox.loop.patience if _exits.is_ending() else None)
+        acknowledged = self._put(self._fitter.fit(rows), cursor)
+        if _exits.is_ending():
+            self._outbox.flush(self._outbox.loop.patience)
+        elif not self._in_block and _exits.in_pool_worker() and not self._outbox.loop.in_callback():
+            self._outbox.flush()
+        return acknowledged
+
+    def _put(self, rows: pa.Table, cursor: str | None) -> Future[int]:
+        in_parts = False
+        try:
+            for encoded, count in encode(rows, divisible=cursor is None):
+                in_parts = count < rows.num_rows
+                acknowledged = self._outbox.put(encoded, count, cursor)
+        except BaseException:
+            if in_parts:
+                why = f"an append to {self._outbox.name} was interrupted, and only its first rows may be stored"
+                self._outbox.fail(TidewaterError(ErrorCode.UNAVAILABLE, f"{why}: open it again and see next_offset"))
+            raise
         return acknowledged
 
     def flush(self) -> int:
@@ -97,7 +113,7 @@ class Stream:
 
     def __exit__(self, kind: type[BaseException] | None, error: BaseException | None, _: TracebackType | None) -> None:
         # Ctrl-C and `sys.exit` must work while the cluster is down, and the cursor makes stopping safe.
-        if isinstance(error, KeyboardInterrupt):
-            self.abandon()
-        else:
+        if not isinstance(error, KeyboardInterrupt):
             self._close(self._outbox.loop.patience if isinstance(error, SystemExit) else None)
+        elif self._process == os.getpid():
+            self._outbox.interrupt()

@@ -1,0 +1,81 @@
+"""Ends of a process at which nobody would hear that rows were lost."""
+
+import os
+import signal
+from pathlib import Path
+from uuid import uuid4
+
+import pytest
+from conftest import Cluster
+from test_exits import FREEZE, PRELUDE, run
+
+from tidewater import Client
+
+
+@pytest.fixture
+def table(tw: Client) -> str:
+    return tw.create_table(f"exits.t{uuid4().hex}", {"id": "int64"}).name
+
+
+def run_on_frozen_nodes(cluster: Cluster, script: str, directory: Path, table: str, prelude: str = PRELUDE) -> str:
+    nodes = [file.read_text().strip() for file in cluster.directory.glob("node-*.pid")]
+    try:
+        done = run(script, directory, table, *nodes, prelude=prelude)
+    finally:
+        for node in nodes:
+            os.kill(int(node), signal.SIGCONT)
+    return f"{done.stderr}exit {done.returncode}"
+
+
+def test_a_task_of_a_process_pool_executor_hears_of_its_lost_rows(table: str, tmp_path: Path) -> None:
+    script = """
+        from concurrent.futures import ProcessPoolExecutor
+        def fenced():
+            stream = tidewater.stream(TABLE, "job")
+            tidewater.stream(TABLE, "job")
+            stream.append([{"id": 9}])
+        if __name__ == "__main__":
+            with ProcessPoolExecutor(1) as pool:
+                pool.submit(fenced).result()
+        """
+
+    done = run(script, tmp_path, table)
+
+    assert done.returncode != 0 and "fenced" in done.stderr
+
+
+def test_a_job_that_catches_ctrl_c_and_reopens_its_stream_ends_well(table: str, tmp_path: Path) -> None:
+    script = """
+        try:
+            with write():
+                raise KeyboardInterrupt
+        except KeyboardInterrupt:
+            write()
+        """
+
+    done = run(script, tmp_path, table)
+
+    assert (done.returncode, done.stderr) == (0, "")
+
+
+ENDS = {
+    "posix._exit": "import posix; posix._exit(0)",
+    "Ctrl-C is caught outside": "try:\n  with stream: raise KeyboardInterrupt\nexcept KeyboardInterrupt: pass",
+    "a handler exits during the last wait": (
+        "signal.signal(signal.SIGALRM, lambda *_: sys.exit(0))\natexit.register(signal.alarm, 1)"
+    ),
+}
+
+
+@pytest.mark.parametrize("name", ENDS)
+def test_rows_that_are_not_stored_fail_the_process(cluster: Cluster, table: str, tmp_path: Path, name: str) -> None:
+    said = run_on_frozen_nodes(cluster, FREEZE + ENDS[name], tmp_path, table)
+
+    assert "stored at least up to offset 0" in said and said.endswith("exit 1"), said
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K6: nothing runs in an _exit bound before the import")
+def test_an_exit_that_was_bound_before_the_import(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    said = run_on_frozen_nodes(cluster, FREEZE + "_exit(0)", tmp_path, table, "from os import _exit\n" + PRELUDE)
+
+    assert said.endswith("exit 1"), said
