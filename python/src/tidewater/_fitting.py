@@ -8,6 +8,8 @@ behind a refused one would give one offset two meanings, and a late copy of the 
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
+from datetime import date
+from decimal import Decimal
 from typing import Any, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -20,6 +22,7 @@ from ._protocol import Message
 
 _CONVERSIONS_AT_ONCE = 4
 _DICTS_AT_A_TIME = 5000
+_OF_EACH_KIND = {type(value): value for value in (True, 1, 1.0, Decimal(1), b"", date(2000, 1, 1))}
 
 
 class ArrowStream(Protocol):
@@ -42,6 +45,8 @@ def schema_of(like: Any) -> pa.Schema:
     """The columns of a frame or table, or of anything that `pyarrow.schema` takes."""
     if _frames.is_frame_of("pandas", like):
         return pa.Schema.from_pandas(_frames.with_named_index(like), preserve_index=False)
+    if _frames.is_series_of_objects(like):
+        raise TypeError("a Series of objects has no columns: give a frame, such as pandas.DataFrame(list(series))")
     if hasattr(like, "__arrow_c_stream__"):
         return pa.RecordBatchReader.from_stream(like).schema
     if isinstance(like, str):
@@ -62,9 +67,13 @@ class Fitter:
         """The rows that fit, in order and in the table's schema."""
         rejected: dict[int, str] = {}
         row_at: Callable[[int], Any]
-        if _frames.is_frame_of("polars", rows) and {"Object", "Int128", "UInt128"} & set(map(str, rows.dtypes)):
-            # Arrow has no such types, and Polars would export the addresses of its objects.
+        if _frames.is_frame_of("polars", rows) and any(map(_frames.is_beyond_arrow, rows.dtypes)):
+            if len(rows):
+                self._check_columns(rows.columns, [_sample_of_polars(series) for series in rows])
             rows = rows.to_dicts()
+        elif _frames.is_series_of_objects(rows):
+            # Arrow would guess one type for each key, and force every value into it.
+            rows = list(rows)
         if _frames.is_frame_of("pandas", rows):
             frame = _frames.with_named_index(rows)
             parts, row_at = self._from_pandas(frame, rejected), lambda at: frame.iloc[[at]].to_dict("records")[0]
@@ -112,7 +121,7 @@ class Fitter:
             return []
         table = _frames.sliceable(given)
         if table is None:
-            self._check_columns(pa.Table.from_arrays([pa.nulls(0)] * given.num_columns, given.column_names))
+            self._check_columns(given.column_names, [_sample_of_arrow(column) for column in given.columns])
             return self._from_dicts(given.to_pylist(), rejected)
         parts: list[pa.Table | None] = []
 
@@ -136,9 +145,12 @@ class Fitter:
         columns = list(map(self._from_series, names, series))
         if all(column is not None for column in columns):
             return self._from_arrow(pa.Table.from_arrays(columns, names), rejected)
-        samples = [pa.nulls(1) if column is None else _first_value(column) for column in columns]
-        self._check_columns(pa.Table.from_arrays(samples, names))
-        rows = zip(*map(_objects_in, series), strict=True)
+        objects = list(map(_objects_in, series))
+        pairs = zip(columns, objects, strict=True)
+        self._check_columns(
+            names, [_sample_of(each) if exact is None else _sample_of_arrow(exact) for exact, each in pairs]
+        )
+        rows = zip(*objects, strict=True)
         return self._from_dicts([dict(zip(names, row, strict=True)) for row in rows], rejected)
 
     def _from_series(self, name: str, series: Any) -> pa.Array | pa.ChunkedArray | None:
@@ -152,9 +164,9 @@ class Fitter:
         column, others = self._packers[name].pack(_objects_in(series))
         return None if others else column
 
-    def _check_columns(self, sample: pa.Table) -> None:
+    def _check_columns(self, names: list[str], samples: list[pa.Array | pa.ChunkedArray]) -> None:
         """What is wrong with a whole column must refuse a frame, even one that then travels row by row."""
-        self._convert({"rows": stream_of(sample), "set_aside": True})()
+        self._convert({"rows": stream_of(pa.Table.from_arrays(samples, names)), "set_aside": True})()
 
     def _converted(self, pieces: Iterator[_Piece], rejected: dict[int, str]) -> list[pa.Table]:
         """A table for each piece. The next pieces are prepared while a node works."""
@@ -218,6 +230,24 @@ def _refusal(number: int, message: str) -> TidewaterError:
 
 def _first_value(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
     return column.slice(max(0, pc.index(column.is_valid(), True).as_py()), 1)
+
+
+def _sample_of_arrow(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
+    """One value of a column's kind, or a null if a node could not read that from Arrow."""
+    readable = _frames.sliceable(pa.table([column], ["column"]))
+    return pa.nulls(1) if readable is None or not len(column) else _first_value(readable.column(0))
+
+
+def _sample_of_polars(series: Any) -> pa.Array | pa.ChunkedArray:
+    if _frames.is_beyond_arrow(series.dtype):
+        return _sample_of(series.to_list())
+    return _sample_of_arrow(series.drop_nulls().head(1).to_arrow())
+
+
+def _sample_of(values: list[Any]) -> pa.Array:
+    """Objects are of one kind only if they are all of one plain class. Any others are judged row by row."""
+    classes = set(map(type, values)) - {type(None)}
+    return pa.array([_OF_EACH_KIND.get(classes.pop()) if len(classes) == 1 else None])
 
 
 def _objects_in(series: Any) -> list[Any]:

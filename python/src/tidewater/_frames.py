@@ -20,6 +20,21 @@ def is_frame_of(library: str, rows: Any) -> bool:
     return module is not None and isinstance(rows, module.DataFrame)
 
 
+def is_series_of_objects(rows: Any) -> bool:
+    """Whether it is a pandas or Polars Series that holds Python's own objects."""
+    pandas, polars = if_imported("pandas"), if_imported("polars")
+    if pandas is not None and isinstance(rows, pandas.Series):
+        return bool(rows.dtype == object)
+    return polars is not None and isinstance(rows, polars.Series) and is_beyond_arrow(rows.dtype)
+
+
+def is_beyond_arrow(polars_type: Any) -> bool:
+    """Arrow has no such types, and Polars would export the addresses of its objects."""
+    parts = [part.dtype for part in getattr(polars_type, "fields", [])]
+    parts += [polars_type.inner] if hasattr(polars_type, "inner") else []
+    return str(polars_type) in {"Object", "Int128", "UInt128"} or any(map(is_beyond_arrow, parts))
+
+
 def with_named_index(frame: Any) -> Any:
     """A pandas frame's named index is a column, and an unnamed one is left out."""
     levels = [name for name in frame.index.names if name is not None]
