@@ -23,19 +23,26 @@ final class BatchEncoder {
 
     private void writeAll(List<Field> fields, List<Column> columns, boolean parentHasNulls) {
         for (int i = 0; i < fields.size(); i++) {
-            write(fields.get(i), columns.get(i), parentHasNulls);
+            try {
+                write(fields.get(i), columns.get(i), parentHasNulls);
+            } catch (BadRowException e) {
+                throw e.within(fields.get(i).name());
+            }
         }
     }
 
     private void write(Field field, Column column, boolean parentHasNulls) {
-        boolean hasNulls = hasNulls(column);
+        int firstNull = firstNull(column);
+        boolean hasNulls = firstNull >= 0;
         if (!field.required() || parentHasNulls) {
             writeNulls(column, hasNulls);
         } else if (hasNulls) {
-            throw BadRowException.nullInRequired().within(field.name());
+            throw BadRowException.nullInRequired().atRow(firstNull);
         }
         if (column instanceof Column.Bytes bytes) {
-            if (!Layout.isWide(field.type())) {
+            if (Layout.isWide(field.type())) {
+                checkWide(field, bytes);
+            } else {
                 writeLengths(column, bytes.offsets());
             }
             int length = bytes.offsets()[bytes.size()];
@@ -43,7 +50,11 @@ final class BatchEncoder {
             System.arraycopy(bytes.data(), 0, out, at, length);
         } else if (column instanceof Column.Repeated repeated) {
             writeLengths(column, repeated.offsets());
-            writeAll(field.type().children(), repeated.children(), false);
+            try {
+                writeAll(field.type().children(), repeated.children(), false);
+            } catch (BadRowException e) {
+                throw e.atRow(slotAround(repeated.offsets(), e.row()));
+            }
         } else if (column instanceof Column.Structs structs) {
             writeAll(field.type().children(), structs.children(), hasNulls);
         } else {
@@ -51,14 +62,34 @@ final class BatchEncoder {
         }
     }
 
-    private static boolean hasNulls(Column column) {
+    /** The encoding has no lengths for these, so no later check could tell that one value's bytes are another's. */
+    private static void checkWide(Field field, Column.Bytes column) {
+        for (int i = 0; i < column.size(); i++) {
+            int expected = column.isNull(i) ? 0 : Layout.WIDE_BYTES;
+            if (column.length(i) != expected) {
+                String what = column.isNull(i) ? "null" : field.type().toString();
+                throw new BadRowException("a " + what + " has " + expected + " bytes, not " + column.length(i))
+                        .atRow(i);
+            }
+        }
+    }
+
+    private static int slotAround(int[] offsets, long element) {
+        int slot = 0;
+        while (slot + 2 < offsets.length && offsets[slot + 1] <= element) {
+            slot++;
+        }
+        return slot;
+    }
+
+    private static int firstNull(Column column) {
         boolean[] nulls = column.nulls();
         for (int i = 0; nulls != null && i < nulls.length; i++) {
             if (nulls[i]) {
-                return true;
+                return i;
             }
         }
-        return false;
+        return -1;
     }
 
     private void writeNulls(Column column, boolean hasNulls) {

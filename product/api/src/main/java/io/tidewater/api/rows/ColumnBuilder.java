@@ -54,9 +54,16 @@ public final class ColumnBuilder {
         return children.get(index);
     }
 
-    /** Appends a Java object: see {@link Values}. A failure may leave part of a nested value behind. */
+    /** Appends a Java object: see {@link Values}. A failure leaves no part of it behind. */
     public void append(@Nullable Object value) {
-        Values.append(this, value);
+        int before = size;
+        try {
+            Values.append(this, value);
+        } finally {
+            if (size == before) {
+                truncate(before);
+            }
+        }
     }
 
     public void appendNull() {
@@ -243,8 +250,9 @@ public final class ColumnBuilder {
         }
     }
 
-    /** Forgets the slots from {@code newSize} on, and any unfinished value. */
-    void truncate(int newSize) {
+    /** Forgets the slots from {@code most} on, and any unfinished value. A shorter column stays as short. */
+    void truncate(int most) {
+        int newSize = Math.min(size, most);
         if (nulls != null && newSize < nulls.length) {
             Arrays.fill(nulls, newSize, Math.min(size, nulls.length), false);
         }

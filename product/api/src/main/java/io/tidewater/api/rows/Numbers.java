@@ -1,5 +1,6 @@
 package io.tidewater.api.rows;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
@@ -7,6 +8,11 @@ import java.math.BigInteger;
 
 /** Fits numbers to columns. Only a float or double column rounds, and nothing overflows. */
 final class Numbers {
+    /** Any decimal number of this many digits comes back unchanged from the type. */
+    private static final int FLOAT_DIGITS = 6;
+
+    private static final int DOUBLE_DIGITS = 15;
+
     private Numbers() {}
 
     static int toInt(Number number) {
@@ -62,7 +68,7 @@ final class Numbers {
     private static BigInteger unscaled(Number number, Type.Decimal type) {
         try {
             // The digits are counted before scaling, which would spell out every zero of 1e999999999.
-            BigDecimal value = toDecimal(number).stripTrailingZeros();
+            BigDecimal value = meant(number, type).stripTrailingZeros();
             long wholeDigits = value.signum() == 0 ? 0 : (long) value.precision() - value.scale();
             if (value.scale() > type.scale() || wholeDigits > type.precision() - type.scale()) {
                 throw doesNotFit(number, type);
@@ -73,7 +79,28 @@ final class Numbers {
         }
     }
 
+    /**
+     * A float or double stands for its exact value, as in a long column. A fraction stands for its shortest digits, as
+     * 19.99 does, if they are so few that the type keeps any such number, or if the column cannot hold the exact value.
+     */
+    private static BigDecimal meant(Number number, Type.Decimal type) {
+        BigDecimal spelt = toDecimal(number);
+        if (!isFloating(number)) {
+            return spelt;
+        }
+        var exact = new BigDecimal(number.doubleValue());
+        boolean few =
+                spelt.stripTrailingZeros().precision() <= (number instanceof Float ? FLOAT_DIGITS : DOUBLE_DIGITS);
+        return exact.scale() > 0 && (few || exact.scale() > type.scale()) ? spelt : exact;
+    }
+
+    /** The JDK's own text of a float or double is not always the shortest before version 19. */
     static BigDecimal toDecimal(Number number) {
+        if (number instanceof Double value) {
+            return new BigDecimal(NumberOutput.toString(value.doubleValue(), true));
+        } else if (number instanceof Float value) {
+            return new BigDecimal(NumberOutput.toString(value.floatValue(), true));
+        }
         return number instanceof BigDecimal decimal ? decimal : new BigDecimal(number.toString());
     }
 

@@ -46,12 +46,18 @@ public final class RowBatchBuilder {
 
     private RowBatchBuilder add(Supplier<List<?>> values, boolean byPosition) {
         int row = rowCount();
+        boolean whole = false;
         try {
             Values.appendFields(schema.fields(), columns::get, values.get(), byPosition);
+            whole = true;
             return this;
         } catch (BadRowException e) {
-            columns.forEach(column -> column.truncate(row));
             throw e.atRow(row);
+        } finally {
+            // The caller's own lists, maps and numbers may throw anything while they are read.
+            if (!whole) {
+                columns.forEach(column -> column.truncate(row));
+            }
         }
     }
 

@@ -23,14 +23,18 @@ record EncodedBatch(int schemaId, int rowCount, byte[] bytes) {
                     "the batch has the columns (" + batch.schema() + "), but " + table.name() + " had ("
                             + table.schema() + ") when the stream was opened: build batches with the writer's schema");
         }
-        byte[] bytes = BatchCodec.encode(batch);
         try {
+            byte[] bytes = BatchCodec.encode(batch);
             return new EncodedBatch(schemaId, BatchCodec.validate(batch.schema(), bytes), bytes);
         } catch (BadRowException bad) {
             if (bad.row() < 0) {
                 throw bad;
             }
-            return of(table, withoutBadRows(batch, onRejected), StreamOptions.RejectedRows.FAIL);
+            RowBatch rest = withoutBadRows(batch, onRejected);
+            if (rest.rowCount() == batch.rowCount()) {
+                throw bad;
+            }
+            return of(table, rest, StreamOptions.RejectedRows.FAIL);
         }
     }
 
