@@ -14,8 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class TableWriter implements AutoCloseable {
     private final StreamWriter writer;
     private final Waiter waiter;
+    private final Runnable afterAppend;
 
-    TableWriter(StreamWriter writer, Waiter waiter) {
+    TableWriter(StreamWriter writer, Waiter waiter, Runnable afterAppend) {
+        this.afterAppend = afterAppend;
         this.writer = writer;
         this.waiter = waiter;
     }
@@ -38,7 +40,7 @@ public final class TableWriter implements AutoCloseable {
     }
 
     public CompletableFuture<Long> append(RowBatch batch, @Nullable String cursor) {
-        return whenReady().append(batch, cursor);
+        return queued(whenReady().append(batch, cursor));
     }
 
     public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows) {
@@ -46,11 +48,16 @@ public final class TableWriter implements AutoCloseable {
     }
 
     public CompletableFuture<Long> append(Iterable<? extends Map<String, ?>> rows, @Nullable String cursor) {
-        return whenReady().append(rows, cursor);
+        return queued(whenReady().append(rows, cursor));
     }
 
     public CompletableFuture<Long> saveCursor(String cursor) {
-        return whenReady().saveCursor(cursor);
+        return queued(whenReady().saveCursor(cursor));
+    }
+
+    private CompletableFuture<Long> queued(CompletableFuture<Long> acknowledged) {
+        afterAppend.run();
+        return acknowledged;
     }
 
     private StreamWriter whenReady() {

@@ -22,6 +22,7 @@ import io.tidewater.client.routing.RouterOptions;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.client.scan.Scan;
 import io.tidewater.client.scan.Scans;
+import io.tidewater.client.stream.OpenWriters;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
@@ -29,7 +30,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -50,6 +53,7 @@ public final class Tidewater implements AutoCloseable {
     private final HttpTransport transport;
     private final AsyncTidewater async;
     private final Waiter waiter;
+    private final @Nullable OpenWriters writers;
 
     private Tidewater(Builder settings) {
         transport = new HttpTransport(settings.http);
@@ -68,9 +72,11 @@ public final class Tidewater implements AutoCloseable {
             }
         };
         var router = new Router(settings.seeds, watched, scheduler, settings.routing);
+        Duration patience = Objects.requireNonNullElse(settings.routing.connectTimeout(), Builder.CONNECT_TIMEOUT);
+        writers = settings.abandonWriters ? null : new OpenWriters(patience);
         async = new AsyncTidewater(
                 new Tables(router, scheduler),
-                new Streams(router, scheduler),
+                new Streams(router, scheduler, writers),
                 new Checkpoints(router, scheduler),
                 new Scans(router, transport),
                 router);
@@ -132,7 +138,10 @@ public final class Tidewater implements AutoCloseable {
     }
 
     public TableWriter stream(String table, String name, StreamOptions options) {
-        return new TableWriter(await(async.streams().open(TableName.parse(table), name, options)), waiter);
+        return new TableWriter(
+                await(async.streams().open(TableName.parse(table), name, options)),
+                waiter,
+                () -> awaitWriters(OpenWriters::awaitIfJvmIsEnding));
     }
 
     public List<StreamState> listStreams(String table) {
@@ -187,11 +196,25 @@ public final class Tidewater implements AutoCloseable {
         return await(async.router().ask(new Call.GetStatus()));
     }
 
-    /** Drops every connection and fails whatever is unanswered, without waiting. Close writers first. */
+    /**
+     * Waits for the batches of writers that are still open, and throws if any may not be stored. It gives up once none
+     * has been acknowledged for the connect timeout. Then it drops every connection and fails whatever is unanswered.
+     */
     @Override
     public void close() {
-        async.router().close();
-        transport.close();
+        try {
+            awaitWriters(OpenWriters::await);
+        } finally {
+            async.router().close();
+            transport.close();
+        }
+    }
+
+    /** A callback cannot wait. Batches that fail for that are reported when the JVM ends. */
+    private void awaitWriters(Consumer<OpenWriters> wait) {
+        if (writers != null && !transport.onOwnThread()) {
+            wait.accept(writers);
+        }
     }
 
     /** A client's settings. */
@@ -206,6 +229,7 @@ public final class Tidewater implements AutoCloseable {
         private RouterOptions routing =
                 RouterOptions.defaults().withAppendLinger(APPEND_LINGER).withConnectTimeout(CONNECT_TIMEOUT);
         private UnaryOperator<Transport> wrapper = UnaryOperator.identity();
+        private boolean abandonWriters;
 
         private Builder(String urls) {
             seeds = Arrays.stream(urls.split(","))
@@ -234,6 +258,15 @@ public final class Tidewater implements AutoCloseable {
         /** Puts tracing or metrics round every call. */
         public Builder wrapTransport(UnaryOperator<Transport> wrap) {
             wrapper = wrap;
+            return this;
+        }
+
+        /**
+         * For a program that accounts for every batch itself: the end of the client or of the JVM drops whatever its
+         * writers still hold, at once and without a word.
+         */
+        public Builder abandonWritersAtEnd() {
+            abandonWriters = true;
             return this;
         }
 

@@ -72,6 +72,7 @@ final class WarmUp implements AutoCloseable {
         try (NodeServer scratch = NodeServer.startInMemory(ServerSettings.resolve(flags, Map.of()));
                 Tidewater client = Tidewater.builder(scratch.address())
                         .token(tokens.map(Tokens::read).map(Tokens::nodeToken).orElse(null))
+                        .abandonWritersAtEnd()
                         .build()) {
             return new PracticeBursts(client).play(bursts);
         }

@@ -44,6 +44,7 @@ public final class Session implements AutoCloseable {
                 .token(flags.token(terminal))
                 .caFile(flags.caFile(terminal))
                 .connectTimeout(CONNECT_TIMEOUT)
+                .abandonWritersAtEnd()
                 .build();
     }
 

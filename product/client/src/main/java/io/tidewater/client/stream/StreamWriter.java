@@ -27,6 +27,7 @@ public final class StreamWriter {
     private final String name;
     private final StreamOptions options;
     private final Pipeline pipeline;
+    private final @Nullable OpenWriters writers;
 
     private long nextOffset;
     private @Nullable String cursor;
@@ -34,8 +35,19 @@ public final class StreamWriter {
     private CompletableFuture<Long> newest;
     private @Nullable CompletableFuture<Void> room;
     private @Nullable TidewaterException ended;
+    private @Nullable TidewaterException failure;
+    private boolean failureSeen;
+    private long storedOffset;
+    private long acknowledgedBatches;
 
-    StreamWriter(TableDefinition table, StreamState opened, StreamOptions options, Pipeline pipeline) {
+    StreamWriter(
+            TableDefinition table,
+            StreamState opened,
+            StreamOptions options,
+            Pipeline pipeline,
+            @Nullable OpenWriters writers) {
+        this.writers = writers;
+        this.storedOffset = opened.nextOffset();
         this.table = table;
         this.name = opened.name();
         this.options = options;
@@ -117,7 +129,7 @@ public final class StreamWriter {
 
     /** Gives the next offset once every batch queued so far is durable. */
     public synchronized CompletableFuture<Long> flush() {
-        return newest.copy();
+        return Outcome.of(newest, this::noteFailureSeen);
     }
 
     /** Refuses further appends, and flushes. */
@@ -131,8 +143,56 @@ public final class StreamWriter {
     /** Stops at once. Batches that were not acknowledged fail, though a first part of them may be stored. */
     public void abandon() {
         close();
-        pipeline.abandon(new TidewaterException(
+        stop(new TidewaterException(
                 ErrorCode.UNAVAILABLE, "stream \"" + name + "\" was abandoned before the batch was acknowledged"));
+        noteFailureSeen();
+    }
+
+    /** Fails the batches that are under way, if there are any. */
+    void stop(TidewaterException cause) {
+        synchronized (this) {
+            if (bufferedBytes == 0) {
+                return;
+            }
+            fail(cause);
+        }
+        pipeline.abandon(cause);
+    }
+
+    synchronized long acknowledgedBatches() {
+        return acknowledgedBatches;
+    }
+
+    /** What the application must still be told, with what it needs to resume. */
+    synchronized @Nullable TidewaterException takeUnseenFailure() {
+        TidewaterException cause = failure;
+        if (cause == null || failureSeen) {
+            return null;
+        }
+        noteFailureSeen();
+        return new TidewaterException(
+                cause.code(),
+                "rows of stream \"" + name + "\" of " + table.name() + " may not be stored: " + cause.getMessage()
+                        + "; it is stored at least up to offset " + storedOffset
+                        + (cursor == null ? "" : " and cursor \"" + cursor + '"')
+                        + ". Open it again to see where to resume",
+                cause);
+    }
+
+    private synchronized void noteFailureSeen() {
+        failureSeen = failure != null;
+        track();
+    }
+
+    private void fail(TidewaterException cause) {
+        failure = failure == null ? cause : failure;
+        ended = failure;
+    }
+
+    private void track() {
+        if (writers != null) {
+            writers.track(this, failure == null ? bufferedBytes > 0 : !failureSeen);
+        }
     }
 
     private synchronized void checkRoom() {
@@ -145,6 +205,7 @@ public final class StreamWriter {
 
     private void checkOpen() {
         if (ended != null) {
+            noteFailureSeen();
             throw new TidewaterException(ended.code(), String.valueOf(ended.getMessage()), ended);
         }
     }
@@ -159,26 +220,30 @@ public final class StreamWriter {
         EncodedBatch encoded = EncodedBatch.of(table, batch, options.onRejected());
         long size = (long) encoded.bytes().length + cursorBytes + BATCH_OVERHEAD_BYTES;
         var stored = new CompletableFuture<Long>();
-        var acknowledged = stored.whenComplete((offset, thrown) -> settled(size, newCursor, thrown));
+        var acknowledged = stored.whenComplete((offset, thrown) -> settled(size, offset, newCursor, thrown));
         synchronized (this) {
             checkOpen();
             bufferedBytes += size;
+            track();
             newest = acknowledged;
             pipeline.submit(nextOffset, encoded, newCursor, stored);
             nextOffset += encoded.rowCount();
         }
-        return acknowledged.copy();
+        return Outcome.of(acknowledged, this::noteFailureSeen);
     }
 
-    private void settled(long size, @Nullable String batchCursor, @Nullable Throwable thrown) {
+    private void settled(long size, Long offset, @Nullable String batchCursor, @Nullable Throwable thrown) {
         CompletableFuture<Void> freed = null;
         synchronized (this) {
             bufferedBytes -= size;
             if (thrown != null) {
-                ended = TidewaterException.from(thrown);
-            } else if (batchCursor != null) {
-                cursor = batchCursor;
+                fail(TidewaterException.from(thrown));
+            } else {
+                acknowledgedBatches++;
+                storedOffset = offset;
+                cursor = batchCursor == null ? cursor : batchCursor;
             }
+            track();
             if (bufferedBytes < options.bufferBytes()) {
                 freed = room;
                 room = null;

@@ -17,13 +17,21 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Opens, lists and deletes streams. Thread-safe. */
 public final class Streams {
     private final Caller caller;
     private final Scheduler scheduler;
+    private final @Nullable OpenWriters writers;
 
+    /** Whoever opens a writer answers for its batches. */
     public Streams(Caller caller, Scheduler scheduler) {
+        this(caller, scheduler, null);
+    }
+
+    public Streams(Caller caller, Scheduler scheduler, @Nullable OpenWriters writers) {
+        this.writers = writers;
         this.caller = caller;
         this.scheduler = scheduler;
     }
@@ -42,7 +50,7 @@ public final class Streams {
                 operation -> operation.call(open).thenApply(opened -> {
                     var pipeline = new Pipeline(
                             caller, scheduler, open, opened.stream().token());
-                    return new StreamWriter(table, opened.stream(), options, pipeline);
+                    return new StreamWriter(table, opened.stream(), options, pipeline, writers);
                 }));
     }
 

@@ -52,6 +52,7 @@ public record Access(
                 .token(token)
                 .caFile(caFile == null ? null : Path.of(caFile))
                 .connectTimeout(null)
+                .abandonWritersAtEnd()
                 .wrapTransport(direct -> observer.apply(
                         (address, calls) -> direct.send(shortcuts.getOrDefault(address, address), calls)))
                 .build();

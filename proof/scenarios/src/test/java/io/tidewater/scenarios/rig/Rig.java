@@ -41,7 +41,7 @@ public final class Rig implements AutoCloseable {
     /** Starts nothing yet. */
     public Rig(ClusterOptions options) {
         cluster = new LocalCluster(options);
-        client = Tidewater.connect(urls());
+        client = Tidewater.builder(urls()).abandonWritersAtEnd().build();
         String store = MINIO_URL == null
                 ? options.nodeSettings().getOrDefault("store", LocalCluster.STORE)
                 : "s3://lake/" + UUID.randomUUID();

@@ -18,7 +18,10 @@ final class Tap {
     private int repeatedSeals;
 
     Tidewater connect(String urls) {
-        return Tidewater.builder(urls).wrapTransport(this::around).build();
+        return Tidewater.builder(urls)
+                .wrapTransport(this::around)
+                .abandonWritersAtEnd()
+                .build();
     }
 
     synchronized int requests() {

@@ -1,0 +1,93 @@
+package io.tidewater.client.stream;
+
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.BiConsumer;
+import java.util.function.BiFunction;
+import java.util.function.Function;
+
+/** A future that knows when its failure reaches the application, so that only one that nobody saw is reported again. */
+final class Outcome<T> extends CompletableFuture<T> {
+    private final Runnable onFailureSeen;
+
+    private Outcome(Runnable onFailureSeen) {
+        this.onFailureSeen = onFailureSeen;
+    }
+
+    /** A copy, whose cancellation leaves the source alone. */
+    static <T> CompletableFuture<T> of(CompletableFuture<T> source, Runnable onFailureSeen) {
+        var copy = new Outcome<T>(onFailureSeen);
+        source.whenComplete((value, thrown) -> {
+            if (thrown == null) {
+                copy.complete(value);
+            } else {
+                copy.completeExceptionally(thrown);
+            }
+        });
+        return copy;
+    }
+
+    @Override
+    public <U> CompletableFuture<U> newIncompleteFuture() {
+        return new Outcome<>(onFailureSeen);
+    }
+
+    @Override
+    public T get() throws InterruptedException, ExecutionException {
+        try {
+            return super.get();
+        } finally {
+            noteSeen();
+        }
+    }
+
+    @Override
+    public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
+        try {
+            return super.get(timeout, unit);
+        } finally {
+            noteSeen();
+        }
+    }
+
+    @Override
+    public T join() {
+        try {
+            return super.join();
+        } finally {
+            noteSeen();
+        }
+    }
+
+    @Override
+    public CompletableFuture<T> whenComplete(BiConsumer<? super T, ? super Throwable> action) {
+        return super.whenComplete((value, thrown) -> {
+            noteSeen();
+            action.accept(value, thrown);
+        });
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> handler) {
+        return super.handle((value, thrown) -> {
+            noteSeen();
+            return handler.apply(value, thrown);
+        });
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> handler) {
+        return super.exceptionally(thrown -> {
+            noteSeen();
+            return handler.apply(thrown);
+        });
+    }
+
+    private void noteSeen() {
+        if (isCompletedExceptionally() && !isCancelled()) {
+            onFailureSeen.run();
+        }
+    }
+}
