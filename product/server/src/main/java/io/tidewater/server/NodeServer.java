@@ -157,8 +157,8 @@ public final class NodeServer implements AutoCloseable {
         var generations = new GenerationReader(store, cache, lake.blocks(), threads.bulk());
         endpoints.add(new ConnectApi(gateway::serviceFor, port).endpoint());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
-        endpoints.add(
-                new ScanApi(client, new PinnedVersions(client, store), lake, generations, threads.scans()).endpoint());
+        endpoints.add(new ScanApi(client, new PinnedVersions(client, store, lake), lake, generations, threads.scans())
+                .endpoint());
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());

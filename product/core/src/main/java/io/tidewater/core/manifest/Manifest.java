@@ -139,7 +139,12 @@ public final class Manifest {
             case LogRecord.Create create -> {
                 return create(create);
             }
-            case LogRecord.Install install -> install(install);
+            case LogRecord.Install install -> {
+                if (!tombstones.contains(install.definition().id())) {
+                    install(install);
+                }
+            }
+            case LogRecord.Reinstall again -> install(again.definition(), again.index(), again.firstSchemaId());
             case LogRecord.Remove remove -> remove(remove);
             case LogRecord.Fence fence -> fence(fence);
             case LogRecord.Packed packed -> pack(packed);
@@ -231,7 +236,10 @@ public final class Manifest {
     private Reply create(LogRecord.Create create) {
         TableDefinition definition = create.definition();
         if (tombstones.contains(definition.id())) {
-            return noSuchTable(new TabletRef(definition.name(), definition.id(), 0));
+            return Reply.Failure.of(
+                    ErrorCode.NO_SUCH_TABLE,
+                    "cannot create \"" + definition.name() + "\": a table with id " + definition.id()
+                            + " has been dropped, and a new table needs a new id");
         }
         if (named(definition.name(), 0) == null) {
             var home = new Home(
@@ -245,16 +253,19 @@ public final class Manifest {
         return DONE;
     }
 
-    /** A home keeps a dropped table's name until every tablet is removed, so no other table can be in the way. */
+    /** A tablet that is still here has not been removed, so a tombstone with its id is another table's. */
     void install(LogRecord.Install install) {
         TableDefinition definition = install.definition();
-        if (tombstones.contains(definition.id())) {
-            return;
+        if (!tombstones.contains(definition.id()) || named(definition.name(), install.index()) != null) {
+            install(definition, install.index(), install.firstSchemaId());
         }
-        Tablet tablet = named(definition.name(), install.index());
-        int first = install.firstSchemaId();
+    }
+
+    /** A home keeps a dropped table's name until every tablet is removed, so no other table can be in the way. */
+    private void install(TableDefinition definition, int index, int first) {
+        Tablet tablet = named(definition.name(), index);
         if (tablet == null && first == 0) {
-            add(Tablet.empty(definition, install.index(), holdings, null));
+            add(Tablet.empty(definition, index, holdings, null));
         } else if (tablet != null && tablet.definition().id().equals(definition.id())) {
             for (int i = tablet.definition().schemas().size() - first;
                     i >= 0 && i < definition.schemas().size();

@@ -26,6 +26,7 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Creating.class, name = "creating"),
     @JsonSubTypes.Type(value = LogRecord.Create.class, name = "create"),
     @JsonSubTypes.Type(value = LogRecord.Install.class, name = "install"),
+    @JsonSubTypes.Type(value = LogRecord.Reinstall.class, name = "reinstall"),
     @JsonSubTypes.Type(value = LogRecord.Remove.class, name = "remove"),
     @JsonSubTypes.Type(value = LogRecord.Installed.class, name = "installed"),
     @JsonSubTypes.Type(value = LogRecord.Drop.class, name = "drop"),
@@ -66,6 +67,12 @@ public sealed interface LogRecord {
 
     /** Creates another of a table's tablets, or gives it newer schemas. The definition's start at {@code firstSchemaId}. */
     record Install(TableDefinition definition, int index, int firstSchemaId) implements LogRecord {}
+
+    /**
+     * An {@link Install} that no tombstone stops, since the home has just said that the table exists. It is a kind of its
+     * own so that a release that would ignore it, and so lose the tablet's rows, refuses the log instead.
+     */
+    record Reinstall(TableDefinition definition, int index, int firstSchemaId) implements LogRecord {}
 
     /** Forgets a dropped table's tablet and leaves a tombstone. At the home, {@code files} are the base table's. */
     record Remove(TableName table, String tableId, int index, List<String> files) implements LogRecord {}

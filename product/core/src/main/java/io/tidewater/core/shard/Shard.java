@@ -34,6 +34,7 @@ public final class Shard {
     private final Merger merger;
     private final Patrol patrol;
     private final Packer packer;
+    private final Reinstaller reinstaller;
     private final TableCalls tables;
     private final StreamCalls streams;
     private final CheckpointCalls checkpoints;
@@ -63,7 +64,8 @@ public final class Shard {
         var intents = new Intents(tenure);
         var lookup = new Lookup(tenure, intents);
         var views = new Views(manifest, node.env().store(), node.settings().retention());
-        tables = new TableCalls(tenure, lookup, intents, views, publisher, waiters);
+        reinstaller = new Reinstaller(tenure);
+        tables = new TableCalls(tenure, lookup, intents, views, publisher, waiters, reinstaller);
         streams = new StreamCalls(tenure, lookup, node, patrol, load);
         checkpoints = new CheckpointCalls(tenure, lookup, views, merger, publisher, waiters);
     }
@@ -78,6 +80,10 @@ public final class Shard {
 
     /** A refusal may come as a failed future, or be thrown. */
     public CompletableFuture<Reply> serve(Request request) {
+        return reinstaller.before(request.call(), () -> dispatch(request));
+    }
+
+    private CompletableFuture<Reply> dispatch(Request request) {
         return switch (request.call()) {
             case Call.Append call -> streams.append(call, request.checked());
             case Call.OpenStream call -> streams.open(call);

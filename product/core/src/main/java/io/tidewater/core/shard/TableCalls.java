@@ -35,8 +35,16 @@ final class TableCalls {
     private final Views views;
     private final Publisher publisher;
     private final Waiters waiters;
+    private final Reinstaller reinstaller;
 
-    TableCalls(Tenure tenure, Lookup lookup, Intents intents, Views views, Publisher publisher, Waiters waiters) {
+    TableCalls(
+            Tenure tenure,
+            Lookup lookup,
+            Intents intents,
+            Views views,
+            Publisher publisher,
+            Waiters waiters,
+            Reinstaller reinstaller) {
         this.tenure = tenure;
         this.manifest = tenure.manifest();
         this.lookup = lookup;
@@ -44,6 +52,7 @@ final class TableCalls {
         this.views = views;
         this.publisher = publisher;
         this.waiters = waiters;
+        this.reinstaller = reinstaller;
     }
 
     CompletableFuture<Reply> create(Call.CreateTable call) {
@@ -174,10 +183,12 @@ final class TableCalls {
 
     CompletableFuture<Reply> install(Call.InstallTablet call) {
         return tenure.log()
-                .submit(new LogRecord.Install(call.definition(), call.tablet(), call.firstSchemaId()), Pace.NOW);
+                .commit(new LogRecord.Install(call.definition(), call.tablet(), call.firstSchemaId()), Pace.NOW)
+                .thenApply(_ -> reinstaller.afterInstall(call));
     }
 
     CompletableFuture<Reply> remove(Call.RemoveTablet call) {
+        reinstaller.beforeRemove(call);
         Tablet tablet = manifest.named(call.table(), call.tablet());
         return tenure.log()
                 .submit(new LogRecord.Remove(call.table(), call.tableId(), call.tablet(), List.of()), Pace.NOW)

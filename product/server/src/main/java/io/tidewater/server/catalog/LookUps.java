@@ -35,7 +35,7 @@ final class LookUps {
         this.client = client;
         this.lake = lake;
         this.store = store;
-        this.pinned = new PinnedVersions(client, store);
+        this.pinned = new PinnedVersions(client, store, lake);
     }
 
     /** With {@code fresh}, checkpoints first, so that the version holds every row acknowledged before the request. */

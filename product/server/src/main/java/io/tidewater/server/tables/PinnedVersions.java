@@ -6,12 +6,16 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.layout.TableFolders;
+import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.store.ObjectStore;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the version of a table that a {@link PinnedName} stands for. */
@@ -32,20 +36,24 @@ public final class PinnedVersions {
 
     private final ClientLogic client;
     private final ObjectStore store;
+    private final IcebergLake lake;
 
-    public PinnedVersions(ClientLogic client, ObjectStore store) {
+    public PinnedVersions(ClientLogic client, ObjectStore store, IcebergLake lake) {
         this.client = client;
         this.store = store;
+        this.lake = lake;
     }
 
     /**
-     * The sender chooses the key, so the file must prove to be this table's. It comes from the store and not from the
-     * lake's cache, which could outlive the files that it names.
+     * The sender chooses the key, and a table's id, so the file must prove to be this table's by where it lies. It comes
+     * from the store and not from the lake's cache, which could outlive the files that it names.
      */
     public Version fetch(Exchange exchange, TableName table, String pin) {
-        TableDefinition now =
-                exchange.await(client.tables(exchange).describe(table)).definition();
+        Reply.Table current = exchange.await(client.tables(exchange).describe(table));
+        TableDefinition now = current.definition();
+        String folders = TableFolders.of(now).stem();
         String key = PinnedName.metadataKey(pin)
+                .filter(named -> named.startsWith(folders) || !named.startsWith(TableFolders.ALL))
                 .filter(named -> store.buckets().numberOf(named).isPresent())
                 .orElseThrow(() -> unknown(table));
         byte[] json = CheckedKeys.verify(key, exchange.await(store.find(key)).orElseThrow(() -> unknown(table)));
@@ -55,13 +63,30 @@ public final class PinnedVersions {
         }
         var schemas = now.schemas().subList(0, metadata.currentSchemaId() + 1);
         Snapshot snapshot = metadata.currentSnapshot();
-        return new Version(
+        var version = new Version(
                 new TableDefinition(table, now.id(), now.tablets(), schemas, now.partitionBy()),
                 snapshot == null
                         ? new BaseTable(key, null, null, false)
                         : new BaseTable(
                                 key, new LakeStore(store).keyOf(snapshot.manifestList()), snapshot.snapshotId(), false),
                 json);
+        if (!key.startsWith(folders) && !isInHistory(exchange, version, metadata, current.base())) {
+            throw unknown(table);
+        }
+        return version;
+    }
+
+    /** Format 1 put files in no table's folder. Such a version must show nothing that the table itself does not reach. */
+    private boolean isInHistory(Exchange exchange, Version version, Metadata metadata, BaseTable current) {
+        String list = version.base().manifestListKey();
+        if (list == null) {
+            Metadata own = Metadata.blank(metadata.tableUuid(), metadata.parseSpec())
+                    .next(version.definition(), List.of(), List.of(), 0);
+            return own.schemas().equals(metadata.schemas());
+        }
+        // A copy, because other readers may share a cached future, and this one's leaving cancels it.
+        return list.equals(current.manifestListKey())
+                || exchange.await(lake.keysOf(current).copy()).contains(list);
     }
 
     private static TidewaterException unknown(TableName table) {

@@ -92,6 +92,8 @@ class FixtureContentsTest {
                                 : Arrays.stream(Wire.recordsIn(LogRecord.class))
                                         // A ration takes 8 MB of streams, which is too much for a fixture.
                                         .filter(kind -> kind != LogRecord.Ration.class)
+                                        // The release that wrote the fixture has no such record.
+                                        .filter(kind -> kind != LogRecord.Reinstall.class)
                                         .map(kind -> kind.getSimpleName().toLowerCase(Locale.ROOT))
                                         .toList());
         assertEachIsFilled(records, "obsolete", "schema", "details");
