@@ -123,13 +123,13 @@ class FrailCluster(Cluster):
             self.store = start_minio(self.directory / "minio", address)
             admit_unsigned_requests(address)
         else:
-            self.store = self._launch("blob", "--dir", self.directory / "blob", "--listen", address)
+            self.store = self.launch("blob", "--dir", self.directory / "blob", "--listen", address)
             stats = f"http://{address}/_admin/stats"
             wait_for_start([self.store], lambda: answers(stats), "the store", self.directory / "blob.log")
 
     def launch_nodes(self, *flags: str) -> None:
         self.nodes = [
-            self._launch(
+            self.launch(
                 "node", "--listen", url.removeprefix("http://"), "--dir", self.directory / str(n), *SETTINGS, *flags
             )
             for n, url in enumerate(self.urls)
@@ -207,7 +207,7 @@ class FrailCluster(Cluster):
         assert status < 300, answer
         return answer
 
-    def _launch(self, role: str, *arguments: object) -> subprocess.Popen:
+    def launch(self, role: str, *arguments: object) -> subprocess.Popen:
         # The count of processors fixes the size of the pools, and so how many requests are decoded at once.
         options = {"TIDEWATER_JAVA_OPTS": f"-Xmx{self.heap_mib}m -XX:ActiveProcessorCount=8"}
         with (self.directory / f"{role}.log").open("ab") as log:

@@ -51,7 +51,9 @@ class FixtureTest {
 
     static List<Path> fixtures() throws IOException {
         try (Stream<Path> entries = Files.list(FIXTURES)) {
-            return entries.filter(Files::isDirectory).sorted().toList();
+            return entries.filter(entry -> entry.getFileName().toString().startsWith("format-"))
+                    .sorted()
+                    .toList();
         }
     }
 

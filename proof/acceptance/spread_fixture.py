@@ -1,0 +1,87 @@
+"""The fixture of a cluster on several buckets: what it holds, and how it is written. Run this file to write it."""
+
+import json
+import re
+import shutil
+import sys
+import urllib.request
+from pathlib import Path
+from tempfile import TemporaryDirectory
+from typing import Any
+
+from frail import BUCKET, FrailCluster, StoreRequest
+from harness import PATIENCE_S, answers, wait_for_start, wait_until
+
+STORE = "s3://lake/frail,s3://lake/second"
+TABLES = [f"spread.t{number}" for number in range(9)]
+
+# Each table gets one batch for each stage, so a row's id says how far it had come.
+CHECKPOINTED_FIRST, CHECKPOINTED_AFTER_ADDING, MERGED_WITHOUT_A_VERSION, UNMERGED = range(4)
+
+
+def rows_of(table: str, stage: int) -> list[dict[str, Any]]:
+    """The first table's are large enough to be stored beside the log."""
+    note = "x" * (2 << 20) if table == TABLES[0] else f"naïve {table}"
+    return [{"id": stage, "note": note}]
+
+
+def upload(folder: Path, cluster: FrailCluster) -> None:
+    for file in (each for each in folder.rglob("*") if each.is_file()):
+        cluster.proxy.ask_store(StoreRequest("PUT", f"{BUCKET}/{file.relative_to(folder)}", {}, file.read_bytes()))
+
+
+def write(folder: Path, cluster: FrailCluster) -> None:
+    def post(path: str, body: str = "", kind: str = "application/json") -> Any:
+        request = urllib.request.Request(f"{url}/v1/tables{path}", body.encode(), {"Content-Type": kind})
+        return json.load(urllib.request.urlopen(request, timeout=PATIENCE_S))
+
+    def append(stage: int, checkpoint: bool) -> None:
+        for table in TABLES:
+            lines = "\n".join(map(json.dumps, rows_of(table, stage)))
+            query = f"handle={handles[table]}&offset={stage}&cursor={stage}"
+            post(f"/{table}/streams/job/append?{query}", lines, "application/jsonl")
+            if checkpoint:
+                post(f"/{table}/checkpoint")
+
+    def shards() -> list[dict[str, Any]]:
+        return cluster.call({"op": "status"})["nodes"][0]["shards"]
+
+    url = cluster.urls[0]
+    cluster.env["TIDEWATER_STORE"] = STORE
+    # A node that opens the fixture calls the address that it finds there, and nothing can listen at this one.
+    place = ["--listen", url.removeprefix("http://"), "--advertise", "http://127.0.0.1:0", "--dir", cluster.directory]
+    settings = ["--shards=2", "--shards-per-node=0", "--merge-age=1s", "--merges-per-version=100"]
+    cluster.nodes = [cluster.launch("node", *place, *settings)]
+    wait_for_start(cluster.nodes, lambda: answers(f"{url}/readyz"), "the node", cluster.directory / "node.log")
+    for table in TABLES:
+        post("", json.dumps({"table": table, "columns": "id long, note string"}))
+    handles = {table: post(f"/{table}/streams/job/open")["handle"] for table in TABLES}
+    append(CHECKPOINTED_FIRST, checkpoint=True)
+
+    cluster.call({"op": "split_shard", "position": 0, "shard": "000"})
+    cluster.run("bucket", "add", "s3://lake/added", "--yes")
+    wait_until(lambda: "go to 3 buckets" in cluster.log(), "the node to use the added bucket")
+    append(CHECKPOINTED_AFTER_ADDING, checkpoint=True)
+
+    append(MERGED_WITHOUT_A_VERSION, checkpoint=False)
+    wait_until(lambda: not any(shard["unmerged_bytes"] for shard in shards()), "the merges")
+    # An append by this route looks its table up, which would give the merges a version.
+    cluster.proxy.mischief = lambda request: 500 if request.method == "PUT" and "/tables/" in request.path else None
+    append(UNMERGED, checkpoint=False)
+    cluster.kill_nodes()
+
+    shutil.rmtree(folder, ignore_errors=True)
+    listing = cluster.proxy.ask_store(StoreRequest("GET", f"{BUCKET}?list-type=2", {}, b""))[2].decode()
+    for key in re.findall("<Key>(.*?)</Key>", listing):
+        (folder / key).parent.mkdir(parents=True, exist_ok=True)
+        (folder / key).write_bytes(cluster.proxy.ask_store(StoreRequest("GET", f"{BUCKET}/{key}", {}, b""))[2])
+
+
+if __name__ == "__main__":
+    with TemporaryDirectory() as scratch:
+        writer = FrailCluster(Path(scratch), on_minio=False)
+        try:
+            writer.start()
+            write(Path(sys.argv[1]), writer)
+        finally:
+            writer.stop()
