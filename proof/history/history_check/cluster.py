@@ -28,11 +28,12 @@ class Shape:
 
 
 class Cluster:
-    def __init__(self, folder: Path, shape: Shape, build: Path, node_build: Path) -> None:
-        """A build is a checkout or an unpacked tarball. `node_build` may be changed while the cluster runs."""
+    def __init__(self, folder: Path, shape: Shape, build: Path, node_build: Path, rolls: bool) -> None:
+        """A build is a checkout or an unpacked tarball. Nodes run `node_build` until they are upgraded."""
         self.folder = folder
-        self.node_build = node_build
+        self.rolls = rolls
         self.nodes = [f"node-{index}" for index in range(shape.nodes)]
+        self._builds = {STORE: build} | dict.fromkeys(self.nodes, node_build)
         self.store = ",".join(f"s3://lake-{index}/history" for index in range(shape.buckets))
         self.token = secrets.token_hex(16) if shape.tls else None
         self.ca_file = str(folder / "ca.pem") if shape.tls else None
@@ -53,7 +54,7 @@ class Cluster:
             store += [f"--tls-listen={HOST}:{store_tls_port}", *keys]
             node += [f"--tokens-file={folder / 'tokens'}", f"--tls-ca={self.ca_file}", *keys]
         # Release 0.1 does not read AWS_CA_BUNDLE.
-        secure_store = shape.tls and node_build == build
+        secure_store = shape.tls and (rolls or node_build == build)
         node.append(f"--endpoint={f'https://{HOST}:{store_tls_port}' if secure_store else self.endpoint}")
         self._commands = {STORE: store} | {
             name: [*node, f"--listen={HOST}:{port}"] for name, port in zip(self.nodes, ports, strict=True)
@@ -65,7 +66,7 @@ class Cluster:
 
     @contextmanager
     def running(self) -> Iterator[None]:
-        for build in {self._build, self.node_build}:  # a checkout builds itself when it is first run
+        for build in set(self._builds.values()):  # a checkout builds itself when it is first run
             subprocess.run([build / "tidewater", "blob", "--help"], check=True, stdout=subprocess.DEVNULL)
         self._processes = {name: self._start(name) for name in self._commands}
         threading.Thread(target=self._supervise, daemon=True).start()
@@ -91,12 +92,15 @@ class Cluster:
 
     def add_bucket(self) -> None:
         command = [str(self._build / "tidewater"), "bucket", "add", "--yes", ADDED_BUCKET, f"--store={self.store}"]
-        if self.node_build == self._build and not self._has_added:
+        if (self.rolls or not self.old_nodes()) and not self._has_added:
             self._has_added = True
             subprocess.run(command, check=True, stdout=subprocess.DEVNULL, env=os.environ | self.variables("client"))
 
-    def upgrade(self) -> None:
-        self.node_build = self._build
+    def old_nodes(self) -> list[str]:
+        return [name for name in self.nodes if self._builds[name] != self._build]
+
+    def upgrade(self, names: list[str]) -> None:
+        self._builds |= dict.fromkeys(names, self._build)
 
     def _supervise(self) -> None:
         while not self._closed.wait(0.2):
@@ -106,7 +110,7 @@ class Cluster:
                         self._processes[name] = self._start(name)
 
     def _start(self, name: str) -> "subprocess.Popen[bytes]":
-        launcher = (self._build if name == STORE else self.node_build) / "tidewater"
+        launcher = self._builds[name] / "tidewater"
         variables = self.variables(name) | {"TIDEWATER_JAVA_OPTS": f"-Xms256m -Xmx{self._heap}"}
         if self.ca_file:
             variables["AWS_CA_BUNDLE"] = self.ca_file

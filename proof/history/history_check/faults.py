@@ -68,15 +68,22 @@ class Faults:
             # It waits until all serve, or a slow machine would see faults and no work.
             self.await_service(RECOVERY_SECONDS)
             if self._client.stopping.wait(1 + calm) or not self._client.pause(4):
-                return
-            if recorder.now() > upgrade_at:
-                fault, upgrade_at = "upgrade", inf
+                break
             node = random.choice(self._nodes)
-            event = recorder.begin("fault", {"fault": fault, "node": node}, "")
-            with suppress(FileNotFoundError):  # it is being started again
-                self._inflict(fault, node)
-            self.await_service(RECOVERY_SECONDS, "/healthz")
-            recorder.finish(event, {})
+            if recorder.now() > upgrade_at and (old := self._cluster.old_nodes()):
+                fault, node = "roll" if self._cluster.rolls else "upgrade", old[0]
+                upgrade_at += self._upgrade_after or inf
+            self._record(fault, node)
+        # On a slow machine the time may be up first.
+        for node in self._cluster.old_nodes() if self._cluster.rolls else []:
+            self._record("roll", node)
+
+    def _record(self, fault: str, node: str) -> None:
+        event = self._client.recorder.begin("fault", {"fault": fault, "node": node}, "")
+        with suppress(FileNotFoundError):  # it is being started again
+            self._inflict(fault, node)
+        self.await_service(RECOVERY_SECONDS, "/healthz")
+        self._client.recorder.finish(event, {})
 
     def _all_answer(self, route: str) -> bool:
         try:
@@ -117,7 +124,10 @@ class Faults:
                 self._cluster.add_bucket()
             case "upgrade":
                 with self._cluster.down(random.choice([signal.SIGTERM, signal.SIGKILL]), self._nodes):
-                    self._cluster.upgrade()
+                    self._cluster.upgrade(self._nodes)
+            case "roll":
+                with self._cluster.down(signal.SIGTERM, [node]):
+                    self._cluster.upgrade([node])
             case "stutter":
                 self._stutter(node)
             case "stutter and kill":

@@ -32,9 +32,11 @@ def main() -> int:
     quick = not options.default_settings
     settings = [*QUICK_CLEAN_UP, f"retention={options.retention}s"] if quick else []
     history_seconds = QUICK_HISTORY_SECONDS if quick else 7 * 3600
+    old_build = options.upgrade_from or options.roll_from
+    if old_build:
+        sys.path.insert(0, str(old_build / "python" / "src"))
     if options.upgrade_from:
         history_seconds = 0  # release 0.1 has no such setting, and expires snapshots by their number
-        sys.path.insert(0, str(options.upgrade_from / "python" / "src"))
     else:
         settings.append(f"history={history_seconds}s")
     if quick and not options.flood:
@@ -42,12 +44,13 @@ def main() -> int:
     shape = Shape(
         options.nodes, options.buckets, options.tls, options.blob_profile, options.heap, settings + options.set
     )
-    cluster = Cluster(folder, shape, options.build, options.upgrade_from or options.build)
+    cluster = Cluster(folder, shape, options.build, old_build or options.build, rolls=bool(options.roll_from))
     os.environ.update(cluster.variables("client"))
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with cluster.running(), closing(Recorder(record)) as recorder:
         client = Client(Wire(cluster.urls, cluster.token, cluster.ca_file), recorder)
-        faults = Faults(client, cluster, options.longest_freeze, options.seconds / 2 if options.upgrade_from else None)
+        stages = options.nodes + 2 if options.roll_from else 2
+        faults = Faults(client, cluster, options.longest_freeze, options.seconds / stages if old_build else None)
         if not faults.await_service(SETTLE_SECONDS):
             raise SystemExit(f"error: the cluster did not start: see its logs in {folder}")
         print(f"The cluster is at {','.join(cluster.urls)}, its store at {cluster.endpoint}.", file=sys.stderr)
@@ -77,7 +80,14 @@ def _options() -> argparse.Namespace:
     parser.add_argument("--buckets", type=int, default=1, help="default: %(default)s")
     parser.add_argument("--blob-profile", default="none", help="none, s3, s3-strict or s3-bad")
     parser.add_argument("--build", type=Path, default=CHECKOUT, help="another checkout, or an unpacked tarball")
-    parser.add_argument(
+    older = parser.add_mutually_exclusive_group()
+    older.add_argument(
+        "--roll-from",
+        type=Path,
+        metavar="CHECKOUT",
+        help="its nodes are replaced one by one, and its Python client runs throughout",
+    )
+    older.add_argument(
         "--upgrade-from",
         type=Path,
         metavar="CHECKOUT",
