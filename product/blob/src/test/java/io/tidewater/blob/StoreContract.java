@@ -8,8 +8,10 @@ import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.time.ThreadScheduler;
+import io.tidewater.store.BlockingBucket;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.RetryingStore;
+import io.tidewater.store.StoreProbe;
 import io.tidewater.store.s3.S3Store;
 import java.net.URI;
 import java.util.Arrays;
@@ -50,8 +52,9 @@ abstract class StoreContract {
 
     @Test
     void passesTheProbeOfEveryNode() {
-        s3.probe();
-        assertThatNoException().isThrownBy(s3::probe);
+        StoreProbe.check(new BlockingBucket(bucket), StoreProbe.placeOf(0, 1));
+        assertThatNoException()
+                .isThrownBy(() -> StoreProbe.check(new BlockingBucket(bucket), StoreProbe.placeOf(0, 1)));
     }
 
     @ParameterizedTest

@@ -8,7 +8,7 @@ import io.tidewater.core.Settings;
 import io.tidewater.core.connection.Budget;
 import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.connection.Sessions;
-import io.tidewater.core.layout.ShardStriping;
+import io.tidewater.core.layout.ClusterBuckets;
 import io.tidewater.core.node.Node;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.formats.RowFormats;
@@ -75,8 +75,10 @@ public final class NodeServer implements AutoCloseable {
             S3Store s3 = S3Store.open(
                     settings.get(Options.STORE), settings.find(Options.ENDPOINT).orElse(null));
             opened.push(s3);
-            s3.probe();
-            return new Storage(s3.bucket(ShardStriping.INSTANCE), s3.endpoint().orElse(null), s3.region());
+            Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
+                    .openOrCreate(settings.protocol().shards());
+            s3.keepWarm();
+            return new Storage(buckets, s3.endpoint().orElse(null), s3.region());
         });
         LOG.info("Listening at {}, on the store {}", server.address, settings.get(Options.STORE));
         server.own(new WarmUp(settings, server.directory, server.node));

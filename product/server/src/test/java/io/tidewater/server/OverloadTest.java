@@ -9,7 +9,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.Tidewater;
-import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.store.s3.S3Store;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -142,11 +141,11 @@ class OverloadTest {
             http.append("big.damaged", "s", 0, 100_000);
             client.checkpoint("big.damaged");
             // The last of a hundred files lies beyond what a scan reads ahead, so rows go out before it is missed.
-            List<String> last = store.bucket(ShardStriping.INSTANCE).list("objects/", "").join().keys().stream()
+            List<String> last = store.stripes().getFirst().list("objects/", "").join().keys().stream()
                     .filter(key -> key.contains("-d99-"))
                     .toList();
             assertThat(last).hasSize(1);
-            store.bucket(ShardStriping.INSTANCE).delete(last).join();
+            store.stripes().getFirst().delete(last).join();
 
             assertThatThrownBy(() -> http.post("/v1/tables/big.damaged/scan", ""))
                     .isInstanceOf(UncheckedIOException.class);

@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CopyOnWriteArrayList;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What one process knows of a cluster's buckets, numbered from 0: those that the cluster began with, and any that were
@@ -18,11 +19,21 @@ public final class Buckets {
     private final List<String> added = new CopyOnWriteArrayList<>();
     private volatile Striping striping;
     private volatile int inUse;
+    private volatile @Nullable String clusterId;
 
     public Buckets(int first, Striping striping) {
         this.first = first;
         this.striping = striping;
         this.inUse = first;
+    }
+
+    /** The id that every bucket of this cluster holds, as a copy of them does. A store in memory has none. */
+    public Optional<String> clusterId() {
+        return Optional.ofNullable(clusterId);
+    }
+
+    public void identify(String id) {
+        clusterId = id;
     }
 
     /** How many the cluster began with. */

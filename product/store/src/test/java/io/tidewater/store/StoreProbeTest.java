@@ -1,16 +1,9 @@
 package io.tidewater.store;
 
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatNoException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.CountDownLatch;
-import java.util.concurrent.TimeUnit;
-import java.util.function.Function;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -29,8 +22,7 @@ class StoreProbeTest {
                                 .thenApply(_ -> true)
                         : method.invoke(second, arguments));
 
-        assertThatThrownBy(() -> StoreProbe.check(List.of(first, overwriting)))
-                .hasMessageContaining("ignores put-if-absent");
+        assertThatThrownBy(() -> check(overwriting)).hasMessageContaining("ignores put-if-absent");
     }
 
     @ParameterizedTest
@@ -41,35 +33,13 @@ class StoreProbeTest {
                 new Class<?>[] {Bucket.class},
                 (_, method, arguments) ->
                         method.getName().equals(refused) && !(refused.equals("get") && arguments[0].equals("stripe"))
-                                ? CompletableFuture.failedFuture(new IOException("HTTP 403 AccessDenied"))
+                                ? CompletableFuture.failedFuture(new RefusedException("HTTP 403 AccessDenied"))
                                 : method.invoke(first, arguments));
 
-        assertThatThrownBy(() -> StoreProbe.check(List.of(limited)))
-                .hasMessageContainingAll(permission, "AccessDenied");
+        assertThatThrownBy(() -> check(limited)).hasMessageContainingAll(permission, "AccessDenied");
     }
 
-    @Test
-    void bucketsAfterTheFirstAreTestedSideBySide() {
-        var bothAsked = new CountDownLatch(2);
-        Function<Bucket, Bucket> waitingForTheOther = real -> (Bucket) Proxy.newProxyInstance(
-                getClass().getClassLoader(), new Class<?>[] {Bucket.class}, (_, method, arguments) -> {
-                    bothAsked.countDown();
-                    assertThat(bothAsked.await(1, TimeUnit.MINUTES)).isTrue();
-                    return method.invoke(real, arguments);
-                });
-        List<Bucket> stripes =
-                List.of(first, waitingForTheOther.apply(second), waitingForTheOther.apply(new MemoryBucket()));
-
-        assertThatNoException().isThrownBy(() -> StoreProbe.check(stripes));
-    }
-
-    @Test
-    void everyNodeMustListTheSameBucketsInTheSameOrder() {
-        StoreProbe.check(List.of(first, second));
-
-        assertThatNoException().isThrownBy(() -> StoreProbe.check(List.of(first, second)));
-        assertThatThrownBy(() -> StoreProbe.check(List.of(second, first)))
-                .hasMessageContaining("first used as bucket 2 of 2, but is given as bucket 1 of 2");
-        assertThatThrownBy(() -> StoreProbe.check(List.of(first))).hasMessageContaining("bucket 1 of 1");
+    private static void check(Bucket bucket) {
+        StoreProbe.check(new BlockingBucket(bucket), StoreProbe.placeOf(0, 1));
     }
 }

@@ -2,7 +2,7 @@ package io.tidewater.cli.command;
 
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.cli.terminal.Terminal;
-import io.tidewater.core.layout.ShardStriping;
+import io.tidewater.core.layout.ClusterBuckets;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.s3.S3Store;
@@ -40,8 +40,8 @@ public final class StoreFlags {
         return use(terminal, (_, objects) -> reader.apply(objects));
     }
 
-    /** The same for a command that needs the connections too. */
-    public <T> T use(Terminal terminal, BiFunction<S3Store, ObjectStore, T> user) {
+    /** The same for a command that adds a bucket. */
+    public <T> T use(Terminal terminal, BiFunction<ClusterBuckets, ObjectStore, T> user) {
         String url = store != null
                 ? store
                 : terminal.variable("TIDEWATER_STORE")
@@ -52,8 +52,8 @@ public final class StoreFlags {
                 : terminal.variable("TIDEWATER_ENDPOINT").orElse(null);
         try (S3Store s3 = S3Store.open(url, host);
                 var scheduler = new ThreadScheduler("store", thrown -> terminal.note("error: " + thrown))) {
-            s3.checkOrder();
-            return user.apply(s3, new RetryingStore(s3.bucket(ShardStriping.INSTANCE), scheduler));
+            var buckets = new ClusterBuckets(s3.stripes(), s3::beside);
+            return user.apply(buckets, new RetryingStore(buckets.open(), scheduler));
         }
     }
 }

@@ -75,11 +75,11 @@ public final class BucketCommand implements Group {
             if (!consent.given("add the bucket " + url, terminal, json())) {
                 return Exit.DONE;
             }
-            List<String> urls = store.use(terminal, (s3, objects) -> {
+            List<String> urls = store.use(terminal, (buckets, objects) -> {
                 if (await(ClusterFile.open(objects)).level() < Envelope.FORMAT_VERSION) {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "upgrade the cluster's nodes first");
                 }
-                await(new AddedBucket(s3.admit(url)).addTo(objects));
+                await(new AddedBucket(buckets.admit(url)).addTo(objects));
                 return urlsOf(objects);
             });
             return report(

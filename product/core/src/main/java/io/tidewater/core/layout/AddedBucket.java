@@ -1,11 +1,17 @@
 package io.tidewater.core.layout;
 
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
+import io.tidewater.store.Buckets;
 import io.tidewater.store.ObjectStore;
 import java.util.concurrent.CompletableFuture;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** A bucket that a running cluster was given, for tables' files. Each takes the next number, and stays for ever. */
 public record AddedBucket(String url) {
+    private static final Logger LOG = LoggerFactory.getLogger(AddedBucket.class);
+
     public static String keyOf(int number) {
         return "buckets/" + number;
     }
@@ -20,6 +26,26 @@ public record AddedBucket(String url) {
             }
             store.buckets().add(next, Envelope.CLUSTER.read(key, found.get(), AddedBucket.class).url);
             return learnAll(store);
+        });
+    }
+
+    /** Lets new files go to the added buckets that the store knows of, up to the first that fails a trial. Never fails. */
+    public static CompletableFuture<Void> useKnown(ObjectStore store) {
+        Buckets buckets = store.buckets();
+        CompletableFuture<Void> done = Futures.done();
+        for (int number = buckets.inUse(); number < buckets.known(); number++) {
+            int next = number;
+            CompletableFuture<Void> trial = store.probe(next);
+            done = done.thenCompose(_ -> trial).thenRun(() -> {
+                buckets.use(next + 1);
+                LOG.info("tables' files now go to {} buckets", next + 1);
+            });
+        }
+        return done.exceptionally(failure -> {
+            LOG.warn(
+                    "this node cannot use an added bucket: {}",
+                    TidewaterException.from(failure).getMessage());
+            return null;
         });
     }
 

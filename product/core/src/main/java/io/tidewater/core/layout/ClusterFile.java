@@ -14,11 +14,19 @@ import java.util.concurrent.CompletableFuture;
  * @param childrenApart see {@link ShardStriping}
  */
 public record ClusterFile(int roots, int level, boolean childrenApart) {
-    /** The cluster in this store, made with {@code roots} shards if there is none. The store learns its buckets. */
+    static ClusterFile fresh(int roots) {
+        return new ClusterFile(roots, Envelope.FORMAT_VERSION, true);
+    }
+
+    /**
+     * The cluster in this store, made with {@code roots} shards if there is none. The store learns its buckets, and uses
+     * those that work. {@link ClusterBuckets} has seen to it that a store without this object is empty.
+     */
     public static CompletableFuture<ClusterFile> openOrCreate(ObjectStore store, int roots) {
-        var fresh = new ClusterFile(roots, Envelope.FORMAT_VERSION, true);
+        var fresh = fresh(roots);
         return store.create(Keys.CLUSTER, Envelope.CLUSTER.write(fresh))
-                .thenCompose(rival -> rival.map(ClusterFile::read).orElse(fresh).arrange(store));
+                .thenCompose(rival -> rival.map(ClusterFile::read).orElse(fresh).arrange(store))
+                .thenCompose(cluster -> AddedBucket.useKnown(store).thenApply(_ -> cluster));
     }
 
     public static CompletableFuture<ClusterFile> open(ObjectStore store) {
@@ -37,13 +45,10 @@ public record ClusterFile(int roots, int level, boolean childrenApart) {
 
     private CompletableFuture<ClusterFile> arrange(ObjectStore store) {
         store.buckets().stripeBy(new ShardStriping(childrenApart));
-        return AddedBucket.learnAll(store).thenApply(_ -> {
-            store.buckets().use(store.buckets().known());
-            return this;
-        });
+        return AddedBucket.learnAll(store).thenApply(_ -> this);
     }
 
-    private static ClusterFile read(byte[] bytes) {
+    static ClusterFile read(byte[] bytes) {
         return Envelope.CLUSTER.read(Keys.CLUSTER, bytes, ClusterFile.class);
     }
 }

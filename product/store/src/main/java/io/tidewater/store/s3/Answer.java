@@ -1,6 +1,7 @@
 package io.tidewater.store.s3;
 
 import io.netty.handler.codec.http.HttpHeaders;
+import io.tidewater.store.RefusedException;
 import io.tidewater.store.ThrottledException;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -73,6 +74,12 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
             words.append(" (request id %s, %s)"
                     .formatted(headers.get("x-amz-request-id"), headers.get("x-amz-id-2", "no extended id")));
         }
-        return new IOException(words.toString());
+        // S3 gives a body that came too slowly a 400, and a race between conditional writes a 409.
+        boolean passing = status < 300
+                || status >= 500
+                || status == 408
+                || status == 409
+                || text(error, "Code").equals("RequestTimeout");
+        return passing ? new IOException(words.toString()) : new RefusedException(words.toString());
     }
 }

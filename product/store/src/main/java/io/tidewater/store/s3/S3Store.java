@@ -3,9 +3,6 @@ package io.tidewater.store.s3;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.store.Bucket;
-import io.tidewater.store.StoreProbe;
-import io.tidewater.store.StripedBucket;
-import io.tidewater.store.Striping;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -104,16 +101,9 @@ public final class S3Store implements AutoCloseable {
         }
     }
 
-    /** All the buckets as one. */
-    public Bucket bucket(Striping striping) {
-        return new StripedBucket(stripes, striping, opener);
-    }
-
-    /** Blocks until a bucket at the first one's endpoint is known to be fit for adding, and gives its URL in full. */
-    public String admit(String url) {
-        Bucket added = opener.apply(url);
-        StoreProbe.admit(added, stripes.getFirst());
-        return added.locationOf("");
+    /** Another bucket, at the first one's endpoint. */
+    public Bucket beside(String url) {
+        return opener.apply(url);
     }
 
     public List<Bucket> stripes() {
@@ -129,15 +119,9 @@ public final class S3Store implements AutoCloseable {
         return services.getFirst().region();
     }
 
-    /** Blocks until every bucket has passed {@link StoreProbe}, and throws if one does not. For a starting node. */
-    public void probe() {
-        StoreProbe.check(stripes);
+    /** Keeps connections ready for a burst from now on. For a node. */
+    public void keepWarm() {
         transport.keepWarm();
-    }
-
-    /** For a reader: throws unless these are all of a cluster's buckets, in order, since others would look empty. */
-    public void checkOrder() {
-        StoreProbe.checkOrder(stripes);
     }
 
     @Override

@@ -12,6 +12,7 @@ import io.tidewater.cluster.Member;
 import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
+import io.tidewater.store.StripedBucket;
 import io.tidewater.store.s3.S3Store;
 import io.tidewater.verify.Findings;
 import io.tidewater.verify.Verifier;
@@ -96,7 +97,7 @@ public final class Rig implements AutoCloseable {
 
     /** The cluster's store, past the gate. */
     public ObjectStore store() {
-        return new RetryingStore(s3.bucket(ShardStriping.INSTANCE), timers);
+        return new RetryingStore(new StripedBucket(s3.stripes(), ShardStriping.INSTANCE, s3::beside), timers);
     }
 
     /** The sum of {@code tidewater_NAME_total} over the nodes, which must all be up. */

@@ -13,6 +13,7 @@ import io.tidewater.api.wire.Wire;
 import io.tidewater.core.cluster.Heartbeat;
 import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.ClusterFile;
+import io.tidewater.core.layout.Identity;
 import io.tidewater.core.layout.Trash;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.merge.MergeList;
@@ -53,6 +54,7 @@ class FormatDocumentTest {
     void theDocumentDefinesExactlyWhatIsStored() throws IOException {
         Stream.of(
                         ClusterFile.class,
+                        Identity.class,
                         AddedBucket.class,
                         Heartbeat.class,
                         LogObject.class,

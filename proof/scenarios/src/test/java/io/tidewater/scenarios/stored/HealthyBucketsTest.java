@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.client.TableWriter;
+import io.tidewater.core.layout.ClusterBuckets;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.scenarios.rig.Rig;
 import io.tidewater.scenarios.rig.StoreGate;
@@ -87,7 +88,7 @@ class HealthyBucketsTest {
 
     private static void checkOrder(Rig rig, String stripes) {
         try (S3Store store = rig.openStore(stripes)) {
-            store.checkOrder();
+            new ClusterBuckets(store.stripes(), store::beside).open();
         }
     }
 

@@ -1,0 +1,243 @@
+package io.tidewater.core.layout;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
+import io.tidewater.store.BlockingBucket;
+import io.tidewater.store.Bucket;
+import io.tidewater.store.GuardedBucket;
+import io.tidewater.store.StoreProbe;
+import io.tidewater.store.StripedBucket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import java.util.function.IntConsumer;
+import java.util.stream.IntStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Opens a cluster's buckets, each only once it has shown that it is this cluster's, under this name. A wrong one would
+ * look like shards without tables, and another cluster's files like garbage. Methods block, and a refusal has written nothing.
+ *
+ * <p>A cluster is made in this order, by any number of nodes at once: each bucket's place, the first bucket's {@link
+ * Identity}, the others', and then {@link ClusterFile}. Only after that is there any data.
+ */
+public final class ClusterBuckets {
+    private static final Logger LOG = LoggerFactory.getLogger(ClusterBuckets.class);
+
+    /** How long a starting node waits for a bucket other than the first. A refusal takes about three seconds. */
+    private static final Duration PATIENCE = Duration.ofSeconds(10);
+
+    private final List<BlockingBucket> given;
+    private final List<String> urls;
+    private final Function<String, Bucket> opener;
+
+    /**
+     * @param given the buckets that the cluster began with, or is to
+     * @param opener opens an added bucket by its URL, without waiting
+     */
+    public ClusterBuckets(List<? extends Bucket> given, Function<String, Bucket> opener) {
+        this.given = given.stream().map(BlockingBucket::new).toList();
+        this.urls = this.given.stream().map(BlockingBucket::url).toList();
+        this.opener = opener;
+    }
+
+    /** For a node, which makes a cluster of {@code roots} shards if every bucket is empty. */
+    public Bucket openOrCreate(int roots) {
+        Optional<ClusterFile> cluster = findCluster();
+        Optional<Identity> known = findIdentity(cluster);
+        Identity identity = cluster.isPresent() && known.isPresent() ? known.get() : identify(cluster, roots);
+        enlist(given.getFirst(), placeOf(0), identity);
+        List<GuardedBucket> later = IntStream.range(1, given.size())
+                .mapToObj(i -> guarded(given.get(i).bucket(), placeOf(i), Optional.of(identity), true))
+                .toList();
+        Futures.await(
+                Futures.all(later.stream().map(ClusterBuckets::checkUnlessDown).toList()));
+        List<Bucket> stripes = IntStream.range(0, given.size())
+                .mapToObj(i -> i == 0 ? given.getFirst().bucket() : later.get(i - 1))
+                .toList();
+        return striped(stripes, Optional.of(identity), true);
+    }
+
+    /** For a command, which needs an answer from every bucket that the cluster began with. The checks write nothing. */
+    public Bucket open() {
+        Optional<ClusterFile> cluster = findCluster();
+        Optional<Identity> identity = findIdentity(cluster);
+        if (cluster.isEmpty()) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "there is no Tidewater cluster at " + urls.getFirst());
+        }
+        if (identity.isPresent()) {
+            forEachBucket(i -> requireOurs(given.get(i), placeOf(i), identity));
+        } else {
+            checkUnidentified();
+        }
+        return striped(given.stream().map(BlockingBucket::bucket).toList(), identity, false);
+    }
+
+    /** Tests a bucket that is to be added, and marks it so that no other cluster takes it. Gives its URL in full. */
+    public String admit(String url) {
+        var added = new BlockingBucket(opener.apply(url));
+        Optional<Identity> identity = Identity.in(given.getFirst());
+        if (!isMarked(added, placeOfAdded(), identity)) {
+            BucketContents.anyData(added).ifPresent(key -> {
+                throw added.unfit("is in use already: it holds " + key);
+            });
+        }
+        StoreProbe.check(added, placeOfAdded());
+        identity.ifPresent(ours -> ours.requireSame(ours.offerTo(added), added));
+        return added.url();
+    }
+
+    /** Nothing only if no bucket holds data. */
+    private Optional<ClusterFile> findCluster() {
+        BlockingBucket first = given.getFirst();
+        StoreProbe.isPlaced(first, placeOf(0));
+        Optional<ClusterFile> cluster = first.get(Keys.CLUSTER).map(ClusterFile::read);
+        if (cluster.isPresent()) {
+            return cluster;
+        }
+        forEachBucket(i -> {
+            BlockingBucket bucket = given.get(i);
+            StoreProbe.isPlaced(bucket, placeOf(i));
+            Optional<Identity> marked = Identity.in(bucket);
+            marked.ifPresent(identity -> identity.requireNamed(urls, bucket));
+            // The first bucket is read last, since a rival node may be making the cluster meanwhile.
+            Optional<String> trace = BucketContents.anyData(bucket)
+                    .or(() -> marked.filter(_ -> Identity.in(first).isEmpty()).map(_ -> Identity.KEY));
+            if (trace.isPresent() && first.get(Keys.CLUSTER).isEmpty()) {
+                throw new TidewaterException(
+                        ErrorCode.CORRUPT,
+                        ("object %s%s is missing, though %s%s shows that a cluster has run here. If a restore is under way,"
+                                        + " let it end. If only that object is lost, put it back, or copy \"%s\" to its name")
+                                .formatted(first.url(), Keys.CLUSTER, bucket.url(), trace.get(), Identity.KEY));
+            }
+        });
+        return first.get(Keys.CLUSTER).map(ClusterFile::read);
+    }
+
+    private Optional<Identity> findIdentity(Optional<ClusterFile> cluster) {
+        BlockingBucket first = given.getFirst();
+        Optional<Identity> found = Identity.in(first);
+        found.ifPresent(identity -> {
+            identity.requireNamed(urls, first);
+            if (cluster.isPresent()
+                    && (cluster.get().roots() != identity.roots()
+                            || cluster.get().childrenApart() != identity.childrenApart())) {
+                throw first.unfit(
+                        "has an object \"%s\" that is not the one that its cluster began with: put that back, or copy \"%s\" over it"
+                                .formatted(Keys.CLUSTER, Identity.KEY));
+            }
+        });
+        return found;
+    }
+
+    /** Marks every bucket of a new cluster, or of one that an earlier release made. All must answer. */
+    private Identity identify(Optional<ClusterFile> cluster, int roots) {
+        Optional<Identity> earlier = cluster.isPresent() ? checkUnidentified() : Optional.empty();
+        // The first goes alone, so that a rival with a list of another length marks no other bucket.
+        StoreProbe.check(given.getFirst(), placeOf(0));
+        forEachBucket(i -> StoreProbe.check(given.get(i), placeOf(i)));
+        Identity identity = earlier.orElseGet(() -> Identity.of(
+                        UUID.randomUUID().toString(), urls, cluster.orElseGet(() -> ClusterFile.fresh(roots))))
+                .offerTo(given.getFirst());
+        identity.requireNamed(urls, given.getFirst());
+        forEachBucket(i -> identity.requireSame(identity.offerTo(given.get(i)), given.get(i)));
+        if (cluster.isEmpty()) {
+            given.getFirst().putIfAbsent(Keys.CLUSTER, Envelope.CLUSTER.write(identity.cluster()));
+        }
+        return identity;
+    }
+
+    /** Checks a cluster whose first bucket has no identity, and gives the one that another bucket has kept. */
+    private Optional<Identity> checkUnidentified() {
+        forEachBucket(i -> {
+            BlockingBucket bucket = given.get(i);
+            if (given.size() > 1) {
+                requireOurs(bucket, placeOf(i), Optional.empty());
+            }
+            Identity.in(bucket)
+                    .ifPresentOrElse(
+                            identity -> identity.requireNamed(urls, bucket),
+                            () -> BucketContents.requireWrittenUnder(urls, bucket));
+        });
+        return given.stream().flatMap(bucket -> Identity.in(bucket).stream()).findFirst();
+    }
+
+    private Bucket striped(List<Bucket> stripes, Optional<Identity> identity, boolean writes) {
+        var striped = new StripedBucket(
+                stripes, ShardStriping.INSTANCE, url -> guarded(opener.apply(url), placeOfAdded(), identity, writes));
+        identity.ifPresent(ours -> striped.buckets().identify(ours.id()));
+        return striped;
+    }
+
+    private static GuardedBucket guarded(Bucket bucket, String place, Optional<Identity> identity, boolean writes) {
+        var blocking = new BlockingBucket(bucket);
+        return new GuardedBucket(bucket, () -> {
+            requireOurs(blocking, place, identity);
+            identity.filter(_ -> writes).ifPresent(ours -> enlist(blocking, place, ours));
+        });
+    }
+
+    private static CompletableFuture<Void> checkUnlessDown(GuardedBucket bucket) {
+        return bucket.checked()
+                .exceptionally(failure -> {
+                    if (!BlockingBucket.isOutage(TidewaterException.from(failure))) {
+                        throw TidewaterException.from(failure);
+                    }
+                    return null;
+                })
+                .completeOnTimeout(null, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
+                .thenRun(() -> {
+                    if (!bucket.hasPassed()) {
+                        LOG.warn(
+                                "Starting without {}, which is down. Its shards and tables wait for it",
+                                bucket.locationOf(""));
+                    }
+                });
+    }
+
+    /** Tests a bucket that has shown itself to be ours, and gives it whichever of its two marks it lacks. */
+    private static void enlist(BlockingBucket bucket, String place, Identity identity) {
+        StoreProbe.check(bucket, place);
+        identity.requireSame(identity.offerTo(bucket), bucket);
+    }
+
+    private static void requireOurs(BlockingBucket bucket, String place, Optional<Identity> identity) {
+        if (!isMarked(bucket, place, identity)) {
+            throw bucket.unfit("has no object \"stripe\", so it is not one of a cluster's buckets."
+                    + " Check its URL and its endpoint, and that it has been restored");
+        }
+    }
+
+    /** Throws if the bucket is marked as another's. A bucket of an earlier release has only its place. */
+    private static boolean isMarked(BlockingBucket bucket, String place, Optional<Identity> identity) {
+        boolean placed = StoreProbe.isPlaced(bucket, place);
+        Optional<Identity> held = Identity.in(bucket);
+        if (held.isPresent() && identity.isPresent()) {
+            identity.get().requireSame(held.get(), bucket);
+            return true;
+        }
+        return placed;
+    }
+
+    private String placeOf(int index) {
+        return StoreProbe.placeOf(index, given.size());
+    }
+
+    private String placeOfAdded() {
+        return StoreProbe.placeBeside(urls.getFirst());
+    }
+
+    /** Side by side. The failure that is thrown is the earliest bucket's. */
+    private void forEachBucket(IntConsumer action) {
+        IntStream.range(0, given.size())
+                .mapToObj(i -> CompletableFuture.runAsync(() -> action.accept(i), Thread::startVirtualThread))
+                .toList()
+                .forEach(Futures::await);
+    }
+}

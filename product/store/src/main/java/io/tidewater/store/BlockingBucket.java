@@ -1,0 +1,89 @@
+package io.tidewater.store;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
+
+/**
+ * One bucket, for the checks that come before its use. Each request is tried a few times, and then throws a {@link
+ * TidewaterException} whose cause is the last failure.
+ */
+public record BlockingBucket(Bucket bucket) {
+    private static final int ATTEMPTS = 8;
+    private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    /** Its {@code s3://BUCKET/PREFIX/}. */
+    public String url() {
+        return bucket.locationOf("");
+    }
+
+    public Optional<byte[]> get(String key) {
+        return ask(
+                "read it, which needs s3:GetObject, and s3:ListBucket to learn that a key is missing",
+                () -> bucket.get(key));
+    }
+
+    public boolean putIfAbsent(String key, byte[] bytes) {
+        return ask("write to it, which needs s3:PutObject", () -> bucket.putIfAbsent(key, bytes));
+    }
+
+    /** The first page that is not empty. */
+    public List<String> firstKeys(String prefix) {
+        Supplier<CompletableFuture<Bucket.Page>> request = () -> bucket.list(prefix, "");
+        while (request != null) {
+            Bucket.Page page = ask("list it, which needs s3:ListBucket", request);
+            if (!page.keys().isEmpty()) {
+                return page.keys();
+            }
+            request = page.next();
+        }
+        return List.of();
+    }
+
+    public void delete(String key) {
+        ask("delete from it, which needs s3:DeleteObject", () -> bucket.delete(List.of(key)));
+    }
+
+    /** The refusal of a bucket that answers, and must not be used. */
+    public TidewaterException unfit(String fault) {
+        return new TidewaterException(ErrorCode.BAD_REQUEST, "the store " + url() + " " + fault);
+    }
+
+    /** Whether a check failed only because its bucket was down. */
+    public static boolean isOutage(TidewaterException failure) {
+        return failure.code() == ErrorCode.UNAVAILABLE && !(failure.getCause() instanceof RefusedException);
+    }
+
+    private <T> T ask(String aim, Supplier<CompletableFuture<T>> request) {
+        try {
+            for (int attempt = 1; ; attempt++) {
+                CompletableFuture<T> reply = request.get();
+                try {
+                    return reply.get(TIMEOUT.toMillis(), TimeUnit.MILLISECONDS);
+                } catch (ExecutionException | TimeoutException e) {
+                    reply.cancel(true);
+                    if (attempt == ATTEMPTS) {
+                        throw unusable(aim, e.getCause() == null ? new TimeoutException("no answer") : e.getCause());
+                    }
+                    Thread.sleep(10L << attempt);
+                }
+            }
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "interrupted while testing the store", e);
+        }
+    }
+
+    private TidewaterException unusable(String aim, Throwable cause) {
+        String refused = cause instanceof RefusedException ? "cannot " + aim + ": " : "";
+        return new TidewaterException(
+                ErrorCode.UNAVAILABLE, "cannot use the store " + url() + ": " + refused + cause.getMessage(), cause);
+    }
+}
