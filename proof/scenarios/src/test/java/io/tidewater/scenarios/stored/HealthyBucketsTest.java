@@ -80,9 +80,9 @@ class HealthyBucketsTest {
             checkOrder(rig, stripes);
             assertThatThrownBy(() -> checkOrder(rig, "s3://one/lake")).hasMessageContaining("bucket 1 of 3");
             assertThatThrownBy(() -> checkOrder(rig, "s3://one/lake,s3://three/lake,s3://two/lake"))
-                    .hasMessageContaining("first used as bucket 3 of 3");
+                    .hasMessageContaining("but is given as s3://one/lake/,s3://three/lake/,s3://two/lake/");
             assertThatThrownBy(() -> checkOrder(rig, "s3://one/lake,s3://two/lake,s3://four/lake"))
-                    .hasMessageContaining("not one of a cluster's buckets");
+                    .hasMessageContaining("but is given as s3://one/lake/,s3://two/lake/,s3://four/lake/");
         }
     }
 
