@@ -3,6 +3,7 @@
 from collections.abc import Iterator
 
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from ._errors import ErrorCode, TidewaterError
 
@@ -12,23 +13,55 @@ PART_BYTES = 4 << 20
 # A boolean or a null is a bit here, and far more in a node's memory.
 _LEAST_BYTES_OF_A_VALUE = 4
 
+# What a node counts for each value that it decodes, and what it allows one batch.
+_DECODED_BYTES_OF_A_VALUE = 9
+_MOST_DECODED_BYTES = 128 << 20
+
+_VARIABLE = (pa.string(), pa.binary())
+
 
 def encode(rows: pa.Table, *, divisible: bool) -> Iterator[tuple[memoryview, int]]:
     """Arrow IPC streams, each with its count of rows. All are known to be within the limit before the first is given.
 
     There is one stream, unless the rows are divisible and too many for a batch.
     """
-    if not divisible or _is_small(rows):
+    small = _is_small(rows)
+    if small or not divisible:
         whole = stream_of(rows)
-        check_size(len(whole), rows.num_rows)
+        check_size(len(whole) if small else _size_at_a_node(rows, whole), rows.num_rows)
         return iter([(whole, rows.num_rows)])
-    if rows.nbytes <= MAX_BATCH_BYTES and len(whole := stream_of(rows)) <= MAX_BATCH_BYTES:
+    if rows.nbytes <= MAX_BATCH_BYTES and _size_at_a_node(rows, whole := stream_of(rows)) <= MAX_BATCH_BYTES:
         return iter([(whole, rows.num_rows)])
     parts = list(divide(rows))
     for part in parts:
         if part.num_rows == 1:
-            check_size(len(stream_of(part)), 1)
+            check_size(_size_at_a_node(part, stream_of(part)), 1)
     return ((stream_of(part), part.num_rows) for part in parts)
+
+
+def _size_at_a_node(rows: pa.Table, encoded: memoryview) -> int:
+    """A node stores a boolean as a byte. Its limit on memory is scaled here to that on a batch's bytes."""
+    arrays = [part for column in rows.columns for chunk in column.chunks for part in _with_parts(chunk)]
+    stored = len(encoded) + sum(len(array) * 7 // 8 for array in arrays if pa.types.is_boolean(array.type))
+    text = sum(pc.sum(pc.binary_length(array)).as_py() or 0 for array in arrays if array.type in _VARIABLE)
+    decoded = len(encoded) + text + _DECODED_BYTES_OF_A_VALUE * sum(map(len, arrays))
+    return int(max(stored, decoded * MAX_BATCH_BYTES // _MOST_DECODED_BYTES))
+
+
+def _with_parts(array: pa.Array) -> Iterator[pa.Array]:
+    """The array, and every array of values inside it."""
+    yield array
+    if isinstance(array, pa.StructArray):
+        parts = [array.field(at) for at in range(array.type.num_fields)]
+    elif isinstance(array, pa.MapArray) and len(array):
+        start, end = array.offsets[0].as_py(), array.offsets[-1].as_py()
+        parts = [array.keys[start:end], array.items[start:end]]
+    elif isinstance(array, pa.ListArray | pa.LargeListArray | pa.FixedSizeListArray) and len(array):
+        parts = [array.flatten()]
+    else:
+        parts = []
+    for part in parts:
+        yield from _with_parts(part)
 
 
 def check_size(size: int, rows: int) -> None:
@@ -53,7 +86,10 @@ def _is_small(rows: pa.Table) -> bool:
 
 
 def _has_few_values(rows: pa.Table) -> bool:
-    return bool(rows.num_rows * rows.num_columns * _LEAST_BYTES_OF_A_VALUE <= PART_BYTES)
+    nested = [rows.column(at) for at, arrow in enumerate(rows.schema.types) if arrow.num_fields]
+    values = rows.num_rows * (rows.num_columns - len(nested))
+    values += sum(len(part) for column in nested for chunk in column.chunks for part in _with_parts(chunk))
+    return bool(values * _LEAST_BYTES_OF_A_VALUE <= PART_BYTES)
 
 
 def stream_of(rows: pa.Table) -> memoryview:
