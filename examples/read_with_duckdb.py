@@ -10,7 +10,9 @@ import tidewater
 
 
 def pinned(receipt: tidewater.Receipt) -> duckdb.DuckDBPyRelation:
-    # DuckDB's filters stay in DuckDB. To have the node read less, use receipt.scan(columns, where=...).
+    # DuckDB would hand its filters to pyarrow, which judges NaN and -0.0 otherwise and leaves their rows out.
+    duckdb.execute("set disabled_optimizers = 'filter_pushdown,join_filter_pushdown,top_n'")
+    # To have the node read less, use receipt.scan(columns, where=...).
     return duckdb.from_arrow(receipt)
 
 
