@@ -7,6 +7,7 @@ from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
 
+from ._errors import ErrorCode, TidewaterError
 from ._protocol import Message
 from ._scan import count_rows, read_rows
 from ._session import Session
@@ -23,6 +24,7 @@ class Scan:
     table: str
     request: Message
     _session: Callable[[], Session] = field(repr=False, compare=False)
+    _exported: list[pa.Field] = field(default_factory=list, repr=False, compare=False)
 
     @classmethod
     def of(
@@ -75,7 +77,14 @@ class Scan:
         return iter(self.to_reader())
 
     def __arrow_c_stream__(self, requested_schema: Any = None) -> Any:
-        return self.to_reader().__arrow_c_stream__(requested_schema)
+        """DuckDB takes the types from one export and the rows from another, and would misread rows of other types."""
+        reader = self.to_reader()
+        columns = list(reader.schema)
+        if columns[: len(self._exported)] != self._exported:
+            message = f"a column of {self.table} has changed since this scan was last exported: make another"
+            raise TidewaterError(ErrorCode.SCHEMA_CONFLICT, message)
+        self._exported[:] = columns
+        return reader.__arrow_c_stream__(requested_schema)
 
 
 @dataclass(frozen=True)

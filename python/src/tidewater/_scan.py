@@ -3,10 +3,12 @@
 import asyncio
 import io
 import json
+import time
 from collections import deque
 from collections.abc import Coroutine, Iterator
 from contextlib import suppress
 from functools import partial
+from random import Random
 from typing import Any, Self, TypeVar
 from urllib.parse import quote
 
@@ -18,6 +20,7 @@ from ._errors import ErrorCode, TidewaterError
 from ._http import READ_BYTES, connection_faults
 from ._protocol import ROUTES, Message, position_of
 from ._session import Session
+from ._tables import Tables
 from ._timing import RETRY
 
 T = TypeVar("T")
@@ -35,6 +38,8 @@ class _Download(io.RawIOBase):
         self._address = address
         self._response = response
         self.token = response.headers.get("Tidewater-Resume", "")
+        # A node of an earlier release does not say.
+        self.table_id = response.headers.get("Tidewater-Table-Id")
 
     @classmethod
     async def begin(cls, session: Session, table: str, request: Message, query: str = "", failures: int = 0) -> Self:
@@ -118,6 +123,7 @@ class _Reading:
         self._may_start_afresh = True
         self._open()
         self.schema = self._reader.schema
+        self._table_id = self._download.table_id
 
     def __iter__(self) -> Iterator[pa.RecordBatch]:
         held: deque[pa.RecordBatch] = deque()
@@ -133,6 +139,8 @@ class _Reading:
                     if self._token is None:
                         held, held_bytes = deque(), 0
                     continue
+                if batch.schema != self.schema:
+                    batch = batch.select(range(len(self.schema))).cast(self.schema)
                 if self._token is not None:
                     self._base_rows += batch.num_rows
                     self._fruitless_breaks = 0
@@ -153,7 +161,12 @@ class _Reading:
     def _open(self) -> None:
         query = "?resume=start" if self._token is None else f"?resume={self._token}&skip={self._base_rows}"
         begin = partial(_Download.begin, self._session, self._table, self._request, query, self._breaks)
-        self._download = self._session.run(begin)
+        try:
+            self._download = self._session.run(begin)
+        except TidewaterError as refusal:
+            if refusal.code is ErrorCode.NO_SUCH_TABLE and self._token is not None and "@" not in self._table:
+                raise self._why_the_version_is_gone() from None
+            raise
         try:
             # Kept, because a reader that is dropped closes its download.
             self._source = _UntilEndMarker(self._download, READ_BYTES)
@@ -162,11 +175,24 @@ class _Reading:
             self._note_break(fault)
             self._open()
 
+    def _why_the_version_is_gone(self) -> TidewaterError:
+        """A node cannot tell a version that has expired from one of a dropped table, but the table's id can."""
+        now = self._session.run(lambda: Tables(self._session.router).describe(self._table))
+        if self._table_id not in (None, now.id):
+            return self._dropped()
+        return TidewaterError(ErrorCode.UNAVAILABLE, f"the scan outlived its version of {self._table}: run it again")
+
+    def _dropped(self) -> TidewaterError:
+        return TidewaterError(ErrorCode.NO_SUCH_TABLE, f'table "{self._table}" was dropped during the scan')
+
     def _reopen(self, fault: TidewaterError) -> None:
         self._note_break(fault)
         self._open()
-        if self._reader.schema != self.schema:
-            raise fault
+        if self._table_id is not None and self._download.table_id not in (None, self._table_id):
+            raise self._dropped()
+        if not _are_among(list(self.schema), list(self._reader.schema)):
+            message = f"the scan broke, and a column of {self._table} has changed: run it again"
+            raise TidewaterError(ErrorCode.UNAVAILABLE, message) from fault
 
     def _note_break(self, fault: TidewaterError) -> None:
         self._download.close()
@@ -175,6 +201,43 @@ class _Reading:
         can_carry_on = self._token is not None or self._may_start_afresh
         if not (fault.code.retryable and can_carry_on) or self._fruitless_breaks > _MOST_FRUITLESS_BREAKS:
             raise fault
+        if self._fruitless_breaks > 1:
+            time.sleep(RETRY.after(self._fruitless_breaks - 1, Random()))
+
+
+def _are_among(first: list[pa.Field], now: list[pa.Field]) -> bool:
+    """Whether columns and fields have at most been added."""
+
+    def parts(field: pa.Field) -> list[pa.Field]:
+        return [field.type.field(at) for at in range(field.type.num_fields)]
+
+    def has_only_grown(was: pa.Field, new: pa.Field) -> bool:
+        alike = was.name == new.name and was.type.id == new.type.id
+        return bool(was == new or (alike and was.type.num_fields and _are_among(parts(was), parts(new))))
+
+    return len(first) <= len(now) and all(map(has_only_grown, first, now))
+
+
+class _AllOrFailure(Iterator[pa.RecordBatch]):
+    """A generator that has raised, or was interrupted, would end cleanly when it is read on."""
+
+    def __init__(self, batches: Iterator[pa.RecordBatch]) -> None:
+        self._batches = batches
+        self._failure: TidewaterError | None = None
+
+    def __next__(self) -> pa.RecordBatch:
+        if self._failure is not None:
+            raise TidewaterError(self._failure.code, self._failure.message)
+        self._failure = TidewaterError(ErrorCode.UNAVAILABLE, "the scan was interrupted: run it again")
+        try:
+            batch = next(self._batches, None)
+        except TidewaterError as failure:
+            self._failure = failure
+            raise
+        self._failure = None
+        if batch is None:
+            raise StopIteration
+        return batch
 
 
 def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchReader:
@@ -188,9 +251,18 @@ def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchR
                 return
 
     limit = request["limit"]
-    return pa.RecordBatchReader.from_batches(reading.schema, iter(reading) if limit is None else up_to_the_limit(limit))
+    batches = iter(reading) if limit is None else up_to_the_limit(limit)
+    return pa.RecordBatchReader.from_batches(reading.schema, _AllOrFailure(batches))
 
 
 def count_rows(session: Session, table: str, request: Message) -> int:
-    with session.run(lambda: _Download.begin(session, table, request | {"count": True})) as download:
-        return int(json.loads(download.readall())["count"])
+    breaks = 0
+    while True:
+        begin = partial(_Download.begin, session, table, request | {"count": True}, "", breaks)
+        with session.run(begin) as download:
+            try:
+                return int(json.loads(download.readall())["count"])
+            except TidewaterError as fault:
+                breaks += 1
+                if not fault.code.retryable or breaks > _MOST_FRUITLESS_BREAKS:
+                    raise

@@ -30,6 +30,9 @@ public final class ScanStream {
     /** The response header that holds the token with which another node carries a scan on. */
     public static final String RESUME_HEADER = "Tidewater-Resume";
 
+    /** The response header that tells the scanned table from a later one of the same name. */
+    public static final String TABLE_ID_HEADER = "Tidewater-Table-Id";
+
     /** Iceberg's schema JSON. */
     private static final byte SCHEMA = 'S';
 

@@ -57,9 +57,14 @@ public final class Download extends InputStream {
         return headers.get(name);
     }
 
-    /** Whether nothing more will come from the node. */
-    public boolean arrived() {
-        return arrived.isDone();
+    /** Completes when nothing more will come from the node. */
+    public CompletableFuture<Void> arrived() {
+        return arrived;
+    }
+
+    /** Whether the response was cut short, and not ended by its node. */
+    public boolean broken() {
+        return failure != null;
     }
 
     @Override

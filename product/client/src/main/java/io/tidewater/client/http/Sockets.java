@@ -9,6 +9,7 @@ import io.netty.channel.EventLoop;
 import io.netty.channel.socket.nio.NioChannelOption;
 import io.netty.channel.socket.nio.NioSocketChannel;
 import io.netty.util.NetUtil;
+import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.net.InetSocketAddress;
@@ -17,6 +18,8 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
 import jdk.net.ExtendedSocketOptions;
 import org.jspecify.annotations.Nullable;
 
@@ -24,6 +27,10 @@ import org.jspecify.annotations.Nullable;
 final class Sockets {
     /** Load balancers commonly forget an idle connection after a minute, without telling either end. */
     private static final int PROBE_AFTER_SECONDS = 30;
+
+    /** The common pool is the application's, which may keep it busy for as long as it likes. */
+    private static final Executor LOOK_UPS =
+            Executors.newCachedThreadPool(new DefaultThreadFactory("tidewater-look-up", true));
 
     private final EventLoop loop;
     private final @Nullable Path caFile;
@@ -51,7 +58,7 @@ final class Sockets {
             connect(address, endpoint, resolve(endpoint), connected);
         } else {
             // A name look-up blocks, and this thread serves other clients too.
-            CompletableFuture.supplyAsync(() -> resolve(endpoint))
+            CompletableFuture.supplyAsync(() -> resolve(endpoint), LOOK_UPS)
                     .thenAcceptAsync(resolved -> connect(address, endpoint, resolved, connected), loop);
         }
         return connected;

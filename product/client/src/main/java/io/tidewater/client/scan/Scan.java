@@ -1,24 +1,29 @@
 package io.tidewater.client.scan;
 
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.scan.ScanStream;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableName;
 import io.tidewater.client.http.Download;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
+import java.util.NoSuchElementException;
 import java.util.Objects;
 import java.util.Queue;
-import java.util.function.Function;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
  * A scan's batches, which one thread reads once, while they arrive. Iteration ends only when every row has come, and
- * throws otherwise. Closing it early stops the scan.
+ * throws otherwise. Every iterator goes on where the last one stopped, and a scan that has thrown throws again. Closing
+ * it early stops the scan.
  *
  * <p>If its node stops, it carries on at another. Only the base table keeps its order there, so the node sends the other
  * rows first, and they are held here and given out last.
@@ -27,10 +32,14 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     /** Past this, rows outside the base table are given out as they come, and a break among them is a failure. */
     private static final long HELD_BYTES = 64 << 20;
 
-    private static final int MOST_BREAKS_WITHOUT_ROWS = 5;
+    /** A file that cannot be read ends every response at the same place. A broken connection is always tried again. */
+    private static final int MOST_FAILURES_WITHOUT_ROWS = 5;
 
+    private final TableName table;
     private final ScanRequest request;
-    private final Function<String, Download> open;
+    private final Source source;
+    private final Schema schema;
+    private final @Nullable String tableId;
     private final Queue<RowBatch> held = new ArrayDeque<>();
     private volatile Response response;
     private Part part = Part.UNMERGED;
@@ -38,6 +47,19 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     private long baseRows;
     private long given;
     private int breaks;
+    private int failures;
+    private @Nullable RowBatch ahead;
+    private boolean ended;
+    private @Nullable RuntimeException failure;
+    private volatile boolean closed;
+
+    /** Sends the request with a query string, after so many breaks in a row, and waits for the response to begin. */
+    interface Source {
+        Download open(String query, int breaks);
+
+        /** The same for the rest of a version of the table that has this id. */
+        Download resume(String query, int breaks, @Nullable String tableId);
+    }
 
     private enum Part {
         UNMERGED,
@@ -47,20 +69,74 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
 
     private record Response(Download download, ScanStream.Reader reader) {}
 
-    /** Waits for the schema. {@code open} sends the request with a query string. */
-    Scan(ScanRequest request, Function<String, Download> open) {
+    /** Waits for the schema. */
+    Scan(TableName table, ScanRequest request, Source source) {
+        this.table = table;
         this.request = request;
-        this.open = open;
-        this.response = begin(request.count() ? "" : "?resume=start");
+        this.source = source;
+        this.response = begin(() -> source.open(queryFromStart(request), breaks));
+        this.schema = response.reader.schema();
+        this.tableId = response.download.header(ScanStream.TABLE_ID_HEADER);
+    }
+
+    private static String queryFromStart(ScanRequest request) {
+        return request.count() ? "" : "?resume=start";
+    }
+
+    static TidewaterException dropped(TableName table) {
+        return new TidewaterException(ErrorCode.NO_SUCH_TABLE, "table \"" + table + "\" was dropped during the scan");
     }
 
     public Schema schema() {
-        return response.reader.schema();
+        return schema;
     }
 
+    /**
+     * The remaining batches.
+     *
+     * @throws IllegalStateException if the scan's rows have been read to their end, where none could pass for all
+     */
     @Override
     public Iterator<RowBatch> iterator() {
-        return Stream.generate(this::next).takeWhile(Objects::nonNull).iterator();
+        if (ended && given > 0) {
+            throw new IllegalStateException("the scan has been read to its end: start another");
+        }
+        return new Iterator<>() {
+            @Override
+            public boolean hasNext() {
+                return lookAhead();
+            }
+
+            @Override
+            public RowBatch next() {
+                if (!lookAhead()) {
+                    throw new NoSuchElementException();
+                }
+                RowBatch batch = Objects.requireNonNull(ahead);
+                ahead = null;
+                return batch;
+            }
+        };
+    }
+
+    private boolean lookAhead() {
+        if (failure != null) {
+            throw failure;
+        }
+        if (ahead == null && !ended) {
+            // It stands if an Error is thrown, which may leave a batch half taken.
+            failure = new TidewaterException(ErrorCode.UNAVAILABLE, "the scan has failed: run it again");
+            try {
+                ahead = next();
+            } catch (RuntimeException thrown) {
+                failure = thrown;
+                close();
+                throw thrown;
+            }
+            failure = null;
+            ended = ahead == null;
+        }
+        return !ended;
     }
 
     private @Nullable RowBatch next() {
@@ -85,6 +161,7 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
             } else if (part == Part.BASE) {
                 baseRows += batch.rowCount();
                 breaks = 0;
+                failures = 0;
                 return batch;
             } else {
                 held.add(batch);
@@ -99,50 +176,79 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     private @Nullable RowBatch receive() {
         while (true) {
             try {
-                return response.reader.next();
+                return inFirstSchema(response.reader.next());
             } catch (TidewaterException broken) {
-                if (!(part == Part.BASE || given == 0) || !mayTryAgain(broken)) {
+                if (!(part == Part.BASE || given == 0) || !mayTryAgain(response.download, broken)) {
                     throw broken;
                 }
-                carryOn(broken);
+                carryOn();
             }
         }
     }
 
-    private void carryOn(TidewaterException broken) {
-        Response before = response;
-        before.download.close();
+    /** A response that began afresh has the columns that were added meanwhile too. */
+    private @Nullable RowBatch inFirstSchema(@Nullable RowBatch batch) {
+        return batch == null ? null : batch.project(schema);
+    }
+
+    private void carryOn() {
+        Download before = response.download;
+        before.close();
         if (part == Part.BASE) {
-            response = begin("?resume=" + before.download.header(ScanStream.RESUME_HEADER) + "&skip=" + baseRows);
+            String query = "?resume=" + before.header(ScanStream.RESUME_HEADER) + "&skip=" + baseRows;
+            response = begin(() -> source.resume(query, breaks, tableId));
         } else {
             held.clear();
             heldBytes = 0;
-            response = begin("?resume=start");
+            response = begin(() -> source.open(queryFromStart(request), breaks));
         }
-        if (!schema().equals(before.reader.schema())) {
-            close();
-            throw broken;
+        // A node of an earlier release does not say.
+        String idNow = response.download.header(ScanStream.TABLE_ID_HEADER);
+        if (tableId != null && idNow != null && !idNow.equals(tableId)) {
+            throw dropped(table);
+        }
+        if (!request.count()
+                && !areAmong(schema.fields(), response.reader.schema().fields())) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "the scan broke, and a column of " + table + " has changed: run it again");
         }
     }
 
-    private Response begin(String query) {
+    private static boolean areAmong(List<Field> first, List<Field> now) {
+        return first.size() <= now.size()
+                && IntStream.range(0, first.size()).allMatch(i -> {
+                    Field was = first.get(i);
+                    Field is = now.get(i);
+                    return was.equals(is)
+                            || (was.id() == is.id()
+                                    && was.name().equals(is.name())
+                                    && was.type().isNested()
+                                    && was.type().kind() == is.type().kind()
+                                    && areAmong(was.type().children(), is.type().children()));
+                });
+    }
+
+    private Response begin(Supplier<Download> open) {
         while (true) {
-            Download download = open.apply(query);
+            Download download = open.get();
             try {
                 return new Response(download, new ScanStream.Reader(download));
             } catch (TidewaterException broken) {
+                boolean again = mayTryAgain(download, broken);
                 download.close();
-                if (!mayTryAgain(broken)) {
+                if (!again) {
                     throw broken;
                 }
             }
         }
     }
 
-    private boolean mayTryAgain(TidewaterException broken) {
+    private boolean mayTryAgain(Download download, TidewaterException broken) {
+        breaks++;
         return broken.code().retryable()
+                && !closed
                 && !Thread.currentThread().isInterrupted()
-                && ++breaks <= MOST_BREAKS_WITHOUT_ROWS;
+                && (download.broken() || ++failures <= MOST_FAILURES_WITHOUT_ROWS);
     }
 
     /** Reads the remaining rows into one batch, and closes the scan. */
@@ -157,13 +263,16 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     /** Reads to the end, closes the scan, and gives the number of rows that matched. */
     public long count() {
         try (this) {
-            forEach(batch -> {});
+            while (lookAhead()) {
+                ahead = null;
+            }
             return request.count() ? response.reader.count() : given;
         }
     }
 
     @Override
     public void close() {
+        closed = true;
         response.download.close();
     }
 }

@@ -12,6 +12,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.http.Download;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.client.routing.Backoff;
+import io.tidewater.client.routing.Operation;
 import io.tidewater.client.routing.Router;
 import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
@@ -40,28 +41,78 @@ public final class Scans {
 
     /** Gives the response in the request's format, as soon as it begins. Read it on another thread, and close it. */
     public CompletableFuture<Download> open(TableName table, ScanRequest request) {
-        return open(table, request, "");
+        return open(table, request, "", 0);
     }
 
     /** Blocks until the scan has begun. {@code await} does the waiting, also whenever the scan must move to another node. */
     public Scan read(TableName table, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
         ScanRequest asked = request.withFormat(ScanRequest.Format.NATIVE);
-        return new Scan(asked, query -> await.apply(open(table, asked, query)));
+        return new Scan(table, asked, new Scan.Source() {
+            @Override
+            public Download open(String query, int breaks) {
+                return await.apply(Scans.this.open(table, asked, query, breaks));
+            }
+
+            @Override
+            public Download resume(String query, int breaks, @Nullable String tableId) {
+                return await.apply(Scans.this.resume(table, asked, query, breaks, tableId));
+            }
+        });
     }
 
-    private CompletableFuture<Download> open(TableName table, ScanRequest request, String query) {
+    /** A node cannot tell a version that has expired from one of a dropped table, but the table's id can. */
+    private CompletableFuture<Download> resume(
+            TableName table, ScanRequest request, String query, int breaks, @Nullable String tableId) {
+        return Operation.run(
+                router,
+                operation -> operation
+                        .adopt(open(table, request, query, breaks))
+                        .exceptionallyCompose(thrown -> {
+                            TidewaterException refusal = TidewaterException.from(thrown);
+                            if (refusal.code() != ErrorCode.NO_SUCH_TABLE) {
+                                throw refusal;
+                            }
+                            return operation
+                                    .call(new Call.DescribeTable(table))
+                                    .thenCompose(now -> CompletableFuture.failedFuture(
+                                            tableId == null
+                                                            || tableId.equals(now.definition()
+                                                                    .id())
+                                                    ? new TidewaterException(
+                                                            ErrorCode.UNAVAILABLE,
+                                                            "the scan outlived its version of " + table
+                                                                    + ": run it again")
+                                                    : Scan.dropped(table)));
+                        }));
+    }
+
+    /** One break may be chance, and further ones in a row earn a pause. */
+    private CompletableFuture<Download> open(TableName table, ScanRequest request, String query, int breaks) {
         var opened = new CompletableFuture<Download>();
         String path = "/v1/tables/" + URLEncoder.encode(table.toString(), StandardCharsets.UTF_8) + "/scan" + query;
-        scheduler.execute(() -> attempt(table, path, request, 0, opened));
+        if (breaks <= 1) {
+            scheduler.execute(() -> attempt(table, path, request, 0, opened));
+        } else {
+            attemptLater(table, path, request, breaks - 1, opened);
+        }
         return opened;
+    }
+
+    private void attemptLater(
+            TableName table, String path, ScanRequest request, int failures, CompletableFuture<Download> opened) {
+        Duration pause = Backoff.RETRY.after(failures, scheduler.random());
+        scheduler.schedule(pause, () -> attempt(table, path, request, failures, opened));
     }
 
     private void attempt(
             TableName table, String path, ScanRequest request, int failures, CompletableFuture<Download> opened) {
+        if (opened.isDone()) {
+            return;
+        }
         String known = failures == 0 ? router.knownOwnerOf(HashSpace.positionOf(table, 0)) : null;
         CompletableFuture<@Nullable String> chosen = known != null
                 ? CompletableFuture.completedFuture(known)
-                : router.ask(ROUTES).thenApply(routes -> choose(table, routes, failures));
+                : askForRoutes(opened).thenApply(routes -> choose(table, routes, failures));
         chosen.whenComplete((address, unreachable) -> {
             if (unreachable != null) {
                 opened.completeExceptionally(TidewaterException.from(unreachable));
@@ -70,14 +121,20 @@ public final class Scans {
             start(path, request, address, opened).exceptionally(thrown -> {
                 TidewaterException refusal = TidewaterException.from(thrown);
                 if (refusal.code().retryable() && !opened.isDone()) {
-                    Duration pause = Backoff.RETRY.after(failures + 1, scheduler.random());
-                    scheduler.schedule(pause, () -> attempt(table, path, request, failures + 1, opened));
+                    attemptLater(table, path, request, failures + 1, opened);
                 } else {
                     opened.completeExceptionally(refusal);
                 }
                 return null;
             });
         });
+    }
+
+    /** The call would be retried for as long as no node answers, so it ends when its answer is no longer wanted. */
+    private CompletableFuture<Reply.Routes> askForRoutes(CompletableFuture<?> until) {
+        CompletableFuture<Reply.Routes> routes = router.ask(ROUTES);
+        CompletableFuture.anyOf(routes, until).whenComplete((first, thrown) -> routes.cancel(false));
+        return routes;
     }
 
     /** Any node can serve a scan, but the home's owner has the newest rows at hand. */
@@ -109,11 +166,11 @@ public final class Scans {
 
     private void checkLife(String address, Download download) {
         scheduler.schedule(LIFE_CHECK, () -> {
-            if (download.arrived()) {
+            if (download.arrived().isDone()) {
                 return;
             }
-            router.ask(ROUTES).thenAccept(routes -> {
-                if (routes.nodes().contains(address)) {
+            askForRoutes(download.arrived()).whenComplete((routes, unanswered) -> {
+                if (unanswered != null || routes.nodes().contains(address)) {
                     checkLife(address, download);
                 } else {
                     download.fail(new TidewaterException(ErrorCode.UNAVAILABLE, address + " stopped during the scan"));

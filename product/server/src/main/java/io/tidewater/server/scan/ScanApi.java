@@ -92,6 +92,7 @@ public final class ScanApi {
                 ResponseStream out = exchange.stream(contentTypeOf(format));
                 if (resume != null) {
                     out.setHeader(ScanStream.RESUME_HEADER, sources.table().schemaId() + "." + sources.pin());
+                    out.setHeader(ScanStream.TABLE_ID_HEADER, sources.table().id());
                 }
                 return format == ScanRequest.Format.NATIVE
                         ? writeNative(exchange, scan, request.count(), out)
@@ -141,9 +142,9 @@ public final class ScanApi {
         Matcher parts = TOKEN.matcher(token);
         TableName table = nameIn(exchange).table();
         if (parts.matches()) {
-            var version = pinned.fetch(exchange, table, parts.group(2));
             TableDefinition now =
                     exchange.await(client.tables(exchange).describe(table)).definition();
+            var version = fetchAgain(exchange, parts.group(2));
             int schemaId = Integer.parseInt(parts.group(1));
             if (now.id().equals(version.definition().id()) && schemaId <= now.schemaId()) {
                 TableDefinition then = now.withSchemas(now.schemas().subList(0, schemaId + 1));
@@ -152,6 +153,20 @@ public final class ScanApi {
         }
         throw new TidewaterException(
                 ErrorCode.BAD_REQUEST, "resume must be \"start\", or a scan's " + ScanStream.RESUME_HEADER + " header");
+    }
+
+    /** The code is a final one, because clients send a refused request again for as long as its code allows. */
+    private PinnedVersions.Version fetchAgain(Exchange exchange, String pin) {
+        Name name = nameIn(exchange);
+        try {
+            return pinned.fetch(exchange, name.table(), pin);
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.NO_SUCH_TABLE || name.pin() != null) {
+                throw e;
+            }
+            String why = " that the scan began on is gone: the scan outlived it, or the table was replaced";
+            throw new TidewaterException(e.code(), "the version of " + name.table() + why, e);
+        }
     }
 
     private CompletableFuture<ScanPlan> plan(Exchange exchange, boolean baseOnly) {

@@ -11,13 +11,11 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.lake.IcebergLake;
-import io.tidewater.lake.scan.TableScan.Rows;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.ResponseStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -144,31 +142,13 @@ final class TableScan {
         }
         var files = node.lake.scan(plan.table(), base, merged, columns, filter);
         long kept = lease.held();
-        var cursor = new Object() {
-            long position = start;
-            Iterator<Iterator<Rows>> groups = files.from(start, lease);
-            Iterator<Rows> group = Collections.emptyIterator();
-
-            boolean step() {
-                if (!group.hasNext()) {
-                    return false;
-                }
-                Rows rows = group.next();
-                deliver(rows.batch());
-                position = rows.end();
-                return true;
-            }
-
-            long letGo() {
-                groups = files.from(position, lease);
-                group = Collections.emptyIterator();
-                return kept;
-            }
-        };
-        while (delivered < limit && cursor.groups.hasNext()) {
-            cursor.group = cursor.groups.next();
-            while (delivered < limit && work(cursor::step)) {
-                send(cursor::letGo);
+        var cursor = new FileCursor(position -> files.from(position, lease), start);
+        while (delivered < limit && cursor.nextGroup()) {
+            while (delivered < limit && work(() -> cursor.step(this::deliver))) {
+                send(() -> {
+                    cursor.letGo();
+                    return kept;
+                });
             }
         }
         lease.give(lease.held() - kept);
