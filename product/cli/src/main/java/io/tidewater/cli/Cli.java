@@ -45,15 +45,13 @@ public final class Cli {
         } catch (ParameterException e) {
             terminal.note("error: " + explain(e));
             return Exit.BAD_USAGE;
-        } catch (Terminal.Closed _) {
-            return Exit.DONE;
         }
     }
 
     private static Exit perform(Action action, Terminal terminal) {
         try {
             return action.run(terminal);
-        } catch (ParameterException | Terminal.Closed e) {
+        } catch (ParameterException e) {
             throw e;
         } catch (IOException | RuntimeException e) {
             TidewaterException cause = causeOf(e);

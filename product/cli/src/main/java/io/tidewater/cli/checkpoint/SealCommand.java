@@ -1,5 +1,7 @@
 package io.tidewater.cli.checkpoint;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.cli.command.ClientAction;
 import io.tidewater.cli.command.Exit;
@@ -22,6 +24,11 @@ public final class SealCommand extends ClientAction {
         session.awaitEach(tables, session.checkpoints()::seal)
                 .values()
                 .forEach(ticket -> terminal.print(Terminal.toJson(ticket)));
+        if (terminal.readerHasGone()) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "the output was closed before every ticket was read. Sealing again is safe.");
+        }
         return Exit.DONE;
     }
 }

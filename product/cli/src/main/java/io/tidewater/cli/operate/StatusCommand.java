@@ -54,7 +54,7 @@ public final class StatusCommand extends ClientAction {
     protected Exit run(Session session, Terminal terminal) {
         Look look = look(session);
         report(terminal, json(look), look.verdict() + details(look, terminal));
-        while (watch) {
+        while (watch && !terminal.readerHasGone()) {
             LockSupport.parkNanos(BETWEEN_LOOKS.toNanos());
             Verdict last = look.verdict();
             look = look(session);

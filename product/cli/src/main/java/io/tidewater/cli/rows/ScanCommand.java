@@ -95,6 +95,8 @@ public final class ScanCommand extends ClientAction {
             } else {
                 write(scan, chosen, terminal);
             }
+        } catch (Terminal.Closed _) {
+            // The reader has all the rows that it wants.
         }
         return Exit.DONE;
     }
@@ -120,6 +122,9 @@ public final class ScanCommand extends ClientAction {
         };
         for (RowBatch batch : scan) {
             writer.write(batch);
+            if (terminal.readerHasGone()) {
+                return;
+            }
         }
         writer.finish();
         out.flush();

@@ -7,7 +7,6 @@ import io.tidewater.api.wire.Wire;
 import java.io.BufferedReader;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
-import java.io.FilterOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.InputStreamReader;
@@ -31,7 +30,7 @@ public final class Terminal {
     }
 
     private final InputStream in;
-    private final OutputStream out;
+    private final Output out;
     private final PrintStream err;
     private final Map<String, String> environment;
     private final Clock clock;
@@ -46,7 +45,7 @@ public final class Terminal {
             Clock clock,
             Watched watched) {
         this.in = in;
-        this.out = new Pipe(out);
+        this.out = new Output(out);
         this.err = new PrintStream(err, true, UTF_8);
         this.environment = environment;
         this.clock = clock;
@@ -78,9 +77,14 @@ public final class Terminal {
         return in;
     }
 
-    /** Unbuffered. A write throws {@link Closed} once nobody reads. */
+    /** For a command whose whole work is its output. Unbuffered. A write throws {@link Closed} once nobody reads. */
     public OutputStream out() {
         return out;
+    }
+
+    /** Whether something that was printed found nobody to read it. */
+    public boolean readerHasGone() {
+        return out.readerHasGone();
     }
 
     public Map<String, String> environment() {
@@ -103,11 +107,15 @@ public final class Terminal {
         return watched.out() && variable("NO_COLOR").isEmpty();
     }
 
-    /** One or more lines of the result. */
-    public synchronized void print(String text) {
+    /** One or more lines of the result. They are dropped if nobody reads, so that the command still reaches its verdict. */
+    public void print(String text) {
+        // The write is outside the lock: it blocks while a reader is slow, and a signal's last note must not wait for
+        // it.
         eraseProgress();
         try {
             out.write((text + "\n").getBytes(UTF_8));
+        } catch (Closed _) {
+            // A command to which this matters asks readerHasGone().
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
@@ -138,39 +146,10 @@ public final class Terminal {
         return answer != null && answer.strip().matches("(?i)y|yes");
     }
 
-    private void eraseProgress() {
+    private synchronized void eraseProgress() {
         if (showingProgress) {
             err.print(ERASE_LINE);
             showingProgress = false;
-        }
-    }
-
-    /** Tells a reader that has gone, which is no error, from a full disk, which is. */
-    private static final class Pipe extends FilterOutputStream {
-        Pipe(OutputStream out) {
-            super(out);
-        }
-
-        @Override
-        public void write(int value) throws IOException {
-            write(new byte[] {(byte) value}, 0, 1);
-        }
-
-        @Override
-        public void write(byte[] bytes, int offset, int length) throws IOException {
-            try {
-                out.write(bytes, offset, length);
-            } catch (IOException e) {
-                if ("Broken pipe".equals(e.getMessage())) {
-                    throw new Closed();
-                }
-                throw e;
-            }
-        }
-
-        @Override
-        public void close() throws IOException {
-            flush();
         }
     }
 }
