@@ -60,6 +60,7 @@ public final class JsonInference {
             switch (parser.currentToken()) {
                 case VALUE_NULL -> {}
                 case VALUE_STRING -> scalar.seeQuoted(parser.getText());
+                case VALUE_NUMBER_FLOAT -> scalar.seeNumber(parser.getText());
                 case START_OBJECT -> seeObject(parser);
                 case START_ARRAY -> {
                     element = element == null ? new Shape("element") : element;

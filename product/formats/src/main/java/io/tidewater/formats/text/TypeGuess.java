@@ -16,9 +16,10 @@ public final class TypeGuess {
     private static final Pattern NUMBER = Pattern.compile(
             "-?(?:0|[1-9]\\d{0,400})(?<fraction>\\.\\d{1,400}(?:[eE][-+]?\\d{1,3})?|[eE][-+]\\d{1,3})?");
 
+    private static final Pattern UNSIGNED_EXPONENT = Pattern.compile("[eE](?=\\d)");
     private static final Pattern NOT_FINITE = Pattern.compile("NaN|nan|-?(?:Infinity|[iI]nf)");
     private static final Pattern TIME =
-            Pattern.compile("\\d{4}(?:-\\d\\d-|/\\d\\d/)\\d\\d(?<time>[T ][\\d:.]+(?<zone>.+)?)?");
+            Pattern.compile("\\d{4}(?:-\\d\\d-|/\\d\\d/)\\d\\d(?<time>[T ][\\d:.,]++ ?+(?<zone>.+)?)?");
     private static final Pattern MONTH_BY_NAME =
             Pattern.compile("(?:\\d\\d?[ -]\\p{Alpha}+[ -]|\\p{Alpha}+ \\d\\d?, )[1-9]\\d{3}");
 
@@ -45,6 +46,11 @@ public final class TypeGuess {
     public void seeQuoted(String text) {
         possible.removeAll(EnumSet.range(Kind.BOOLEAN, Kind.DECIMAL));
         see(text);
+    }
+
+    /** Takes in a value that was written as a number on purpose, so that 12E3 is no code. */
+    public void seeNumber(String text) {
+        see(UNSIGNED_EXPONENT.matcher(text).replaceFirst("e+"));
     }
 
     public boolean isEmpty() {
