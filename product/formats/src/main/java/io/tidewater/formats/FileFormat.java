@@ -1,7 +1,5 @@
 package io.tidewater.formats;
 
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.arrow.ArrowWriter;
@@ -14,8 +12,6 @@ import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.json.JsonInference;
 import io.tidewater.formats.json.JsonLinesReader;
 import io.tidewater.formats.json.JsonLinesWriter;
-import java.io.BufferedInputStream;
-import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -24,16 +20,12 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.ZipException;
 
 /** The formats that rows are streamed from and to. Input may be gzipped, and the caller closes every stream. */
 public enum FileFormat {
     CSV("csv", "tsv", "psv", "txt"),
     JSONL("jsonl", "ndjson", "json"),
     ARROW("arrow", "arrows", "feather", "ipc");
-
-    private static final int BUFFER_BYTES = 64 << 10;
 
     @SuppressWarnings("ImmutableEnumChecker") // List.of is immutable.
     private final List<String> extensions;
@@ -58,9 +50,9 @@ public enum FileFormat {
 
     public BatchReader reader(InputStream in, Schema target, CsvOptions csv) throws IOException {
         return switch (this) {
-            case CSV -> new CsvBatchReader(unzipped(in), target, csv);
-            case JSONL -> new JsonLinesReader(unzipped(in), target);
-            case ARROW -> BatchReader.converting(new ArrowReader(unzipped(in)).withPandasIndex(), target);
+            case CSV -> new CsvBatchReader(Gunzip.ifGzipped(in), target, csv);
+            case JSONL -> new JsonLinesReader(Gunzip.ifGzipped(in), target);
+            case ARROW -> BatchReader.converting(new ArrowReader(Gunzip.ifGzipped(in)).withPandasIndex(), target);
         };
     }
 
@@ -70,11 +62,13 @@ public enum FileFormat {
      */
     public Schema inferSchema(InputStream in, CsvOptions csv, Consumer<String> notes) throws IOException {
         return switch (this) {
-            case CSV -> CsvInference.infer(unzipped(in), csv, notes);
-            case JSONL -> JsonInference.infer(unzipped(in));
+            case CSV -> CsvInference.infer(Gunzip.ifGzipped(in), csv, notes);
+            case JSONL -> JsonInference.infer(Gunzip.ifGzipped(in));
             case ARROW ->
-                Schema.of(
-                        new ArrowReader(unzipped(in)).withPandasIndex().schema().fields());
+                Schema.of(new ArrowReader(Gunzip.ifGzipped(in))
+                        .withPandasIndex()
+                        .schema()
+                        .fields());
         };
     }
 
@@ -84,29 +78,5 @@ public enum FileFormat {
             case JSONL -> new JsonLinesWriter(out, schema);
             case ARROW -> new ArrowWriter(out, schema);
         };
-    }
-
-    /** The input, decompressed if it is gzipped. */
-    public static InputStream unzipped(InputStream in) throws IOException {
-        InputStream buffered = new BufferedInputStream(in, BUFFER_BYTES);
-        buffered.mark(2);
-        boolean gzipped = (buffered.read() | buffered.read() << 8) == GZIPInputStream.GZIP_MAGIC;
-        buffered.reset();
-        return gzipped ? new Gunzip(buffered) : buffered;
-    }
-
-    private static final class Gunzip extends GZIPInputStream {
-        Gunzip(InputStream in) throws IOException {
-            super(in, BUFFER_BYTES);
-        }
-
-        @Override
-        public int read(byte[] bytes, int offset, int length) throws IOException {
-            try {
-                return super.read(bytes, offset, length);
-            } catch (EOFException | ZipException e) {
-                throw new TidewaterException(ErrorCode.BAD_ROWS, "the gzipped input is cut short or damaged", e);
-            }
-        }
     }
 }

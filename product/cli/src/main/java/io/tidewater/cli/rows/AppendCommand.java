@@ -2,6 +2,7 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.bench.report.Words;
@@ -10,13 +11,18 @@ import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.cli.terminal.Units;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -34,6 +40,9 @@ import picocli.CommandLine.Parameters;
             "echo '{\"id\": 2, \"url\": \"/cart\"}' | tidewater append web.clicks - --format jsonl"
         })
 public final class AppendCommand extends ClientAction {
+    /** How long a load that is stopped waits to hear of the batches that it has sent. */
+    private static final Duration LAST_WAIT = Duration.ofSeconds(3);
+
     private record Result(TableName table, long rows, long rowsAlreadyStored) {}
 
     @Parameters(index = "0", paramLabel = "TABLE", description = "The table.")
@@ -58,85 +67,143 @@ public final class AppendCommand extends ClientAction {
 
     @Override
     protected Exit run(Session session, Terminal terminal) throws IOException {
-        var inputs = new ArrayList<Input>();
-        for (Path file : FileList.expand(files)) {
-            inputs.add(new Input(file.toString(), inputFlags, terminal));
-        }
-        TableDefinition definition =
-                session.await(table, session.tables().describe(table)).definition();
-        inputs.stream()
-                .flatMap(input -> input.folders().unusedBy(definition.schema()).stream())
-                .distinct()
-                .forEach(key ->
-                        terminal.note("note: folders named " + key + "=... are ignored: the table has no such column"));
         String name = stream != null ? stream : "append-" + UUID.randomUUID();
-        Result result =
-                stream == null && inputs.size() == 1 && inputs.getFirst().isPipe()
-                        ? appendPipe(inputs.getFirst(), definition, name, session, terminal)
-                        : appendFiles(inputs, definition, name, session, terminal);
-        if (stream == null) {
-            session.await(session.streams().delete(table, name));
+        try (var lastWord = new LastWord(terminal, "Stopped before any row was sent.")) {
+            var inputs = new ArrayList<Input>();
+            for (Path file : FileList.expand(files, note -> terminal.note("note: " + note))) {
+                inputs.add(new Input(file.toString(), inputFlags, terminal));
+            }
+            TableDefinition definition =
+                    session.await(table, session.tables().describe(table)).definition();
+            inputs.stream()
+                    .flatMap(input -> input.folders().unusedBy(definition.schema()).stream())
+                    .distinct()
+                    .forEach(key -> terminal.note(
+                            "note: folders named " + key + "=... are ignored: the table has no such column"));
+            var run = new Run(definition, name, session, terminal, lastWord);
+            Result result =
+                    stream == null && inputs.size() == 1 && inputs.getFirst().isPipe()
+                            ? run.appendPipe(inputs.getFirst())
+                            : run.appendFiles(inputs);
+            // The stream is all that knows what is stored, so it stays until that has been said.
+            report(terminal, result, describe(result, inputs.size()));
+            lastWord.set(() -> allStored(result.rows() + result.rowsAlreadyStored()));
+            run.deleteOwnStream();
+            lastWord.withdraw();
+            return Exit.DONE;
         }
+    }
+
+    private String describe(Result result, int fileCount) {
         String earlier = result.rowsAlreadyStored() == 0
                 ? ""
                 : " An earlier run had stored " + Words.counted(result.rowsAlreadyStored(), "row")
-                        + (inputs.size() == 1 ? " of this file." : " of these files.");
-        return report(
-                terminal, result, "Appended " + Words.counted(result.rows(), "row") + " to " + table + "." + earlier);
+                        + (fileCount == 1 ? " of this file." : " of these files.");
+        return "Appended " + Words.counted(result.rows(), "row") + " to " + table + "." + earlier;
     }
 
-    private Result appendFiles(
-            List<Input> inputs, TableDefinition definition, String name, Session session, Terminal terminal)
-            throws IOException {
-        var load = new Load(inputs, definition.schema(), terminal);
-        String fingerprint = (load.fingerprint() + " " + String.join(" ", inputFlags.csvWords())).strip();
-        if (stream == null && inputs.size() > 1) {
-            terminal.note("If this is killed, add --stream " + name + " to resume.");
+    private static String allStored(long rows) {
+        return "The whole input is stored: " + Words.counted(rows, "row") + ". There is nothing to send again.";
+    }
+
+    /** Sends the rows through one stream, and keeps the last word true as it goes. */
+    private final class Run {
+        private final TableDefinition definition;
+        private final String name;
+        private final Session session;
+        private final Terminal terminal;
+        private final LastWord lastWord;
+        private final AtomicLong acknowledged = new AtomicLong();
+
+        Run(TableDefinition definition, String name, Session session, Terminal terminal, LastWord lastWord) {
+            this.definition = definition;
+            this.name = name;
+            this.session = session;
+            this.terminal = terminal;
+            this.lastWord = lastWord;
         }
-        StreamWriter writer = session.await(session.streams().open(definition, name, StreamOptions.defaults()));
-        long stored = rowsStored(writer, fingerprint);
-        var bar = new ProgressBar(terminal, "Appending", load.rowCount());
-        try (var unfinished = new LastWord(terminal, "To resume: " + resumeCommand(name))) {
-            load.read(writer.schema(), stored, batch -> {
-                session.await(writer.whenReady());
-                writer.append(batch, fingerprint).thenAccept(bar::show);
-            });
+
+        Result appendFiles(List<Input> inputs) throws IOException {
+            var load = new Load(inputs, inputFlags.csvWords(), definition.schema(), terminal);
+            if (stream == null && load.hasSeveralBatches()) {
+                terminal.note("If this is killed, add --stream " + name + " to resume.");
+            }
+            StreamWriter writer = open();
+            long stored = load.rowsStoredBy(writer);
+            acknowledged.set(stored);
+            lastWord.set(() -> "Stored: " + (settles(writer) ? "" : "at least ") + Units.number(acknowledged.get())
+                    + " of " + Words.counted(load.rowCount(), "row") + ".\nTo resume: " + resumeCommand(name));
+            load.read(writer.schema(), stored, sender(writer, load.fingerprint(), load.rowCount()));
             long end = session.await(writer.close());
-            unfinished.withdraw();
+            if (end != load.rowCount()) {
+                throw new TidewaterException(
+                        ErrorCode.INTERNAL,
+                        "the stream ends at " + end + ", but " + load.rowCount() + " rows were checked");
+            }
             return new Result(table, end - stored, stored);
         }
-    }
 
-    private Result appendPipe(Input input, TableDefinition definition, String name, Session session, Terminal terminal)
-            throws IOException {
-        StreamWriter writer = session.await(session.streams().open(definition, name, StreamOptions.defaults()));
-        var bar = new ProgressBar(terminal, "Appending", 0);
-        try {
-            input.read(writer.schema(), 0, batch -> {
-                session.await(writer.whenReady());
-                writer.append(batch).thenAccept(bar::show);
-            });
-        } catch (IOException | RuntimeException e) {
-            long sent = session.await(writer.close());
-            session.await(session.streams().delete(table, name));
-            if (sent > 0) {
-                terminal.note("Only the first " + Words.counted(sent, "row") + " went in.");
+        Result appendPipe(Input input) throws IOException {
+            StreamWriter writer = open();
+            lastWord.set(() -> endOfPipe(writer));
+            try {
+                input.read(writer.schema(), 0, sender(writer, null, 0));
+            } finally {
+                // Whatever stopped the input, the batches before it are seen through.
+                session.await(writer.close().exceptionally(_ -> null));
             }
-            throw e;
+            long end = session.await(writer.close());
+            lastWord.set(() -> allStored(end));
+            input.noteSkippedRows();
+            return new Result(table, end, 0);
         }
-        return new Result(table, session.await(writer.close()), 0);
-    }
 
-    /** A stream holds one load, so its offset counts that load's rows. */
-    private static long rowsStored(StreamWriter writer, String fingerprint) {
-        boolean unused = writer.cursor() == null && writer.nextOffset() == 0;
-        if (!unused && !fingerprint.equals(writer.cursor())) {
-            throw new TidewaterException(
-                    ErrorCode.BAD_REQUEST,
-                    "stream \"" + writer.name() + "\" holds " + Words.counted(writer.nextOffset(), "row")
-                            + " of a different file or list of files, or of this one under other flags, so nothing was appended. Give this load a --stream name of its own.");
+        /** The rows are stored, so a failure here must not look like the load's. */
+        void deleteOwnStream() {
+            try {
+                if (stream == null) {
+                    session.await(session.streams().delete(table, name));
+                }
+            } catch (TidewaterException e) {
+                terminal.note("note: the load's stream, " + name + ", could not be deleted: " + e.getMessage());
+            }
         }
-        return writer.nextOffset();
+
+        private StreamWriter open() {
+            return session.await(session.streams().open(definition, name, StreamOptions.defaults()));
+        }
+
+        private Consumer<RowBatch> sender(StreamWriter writer, @Nullable String cursor, long total) {
+            var bar = new ProgressBar(terminal, "Appending", total);
+            return batch -> {
+                session.await(writer.whenReady());
+                writer.append(batch, cursor).thenAccept(end -> bar.show(acknowledged.accumulateAndGet(end, Math::max)));
+            };
+        }
+
+        /** Sends no more, and says whether every batch that was sent is known to be stored. */
+        private boolean settles(StreamWriter writer) {
+            CompletableFuture<Long> end = writer.close();
+            if (!Session.endsWithin(end, LAST_WAIT) || end.isCompletedExceptionally()) {
+                return false;
+            }
+            acknowledged.set(end.join());
+            return true;
+        }
+
+        private String endOfPipe(StreamWriter writer) {
+            if (!settles(writer)) {
+                return "At least the first " + Words.counted(acknowledged.get(), "row") + " went in, and at most "
+                        + Units.number(writer.nextOffset()) + ". The offset of stream " + name + " in `"
+                        + cluster.commandLine("stream", "list", table)
+                        + "` is the exact number. To finish, send the rows after those.";
+            }
+            Session.endsWithin(session.streams().delete(table, name), LAST_WAIT);
+            return acknowledged.get() == 0
+                    ? "No rows went in."
+                    : "Only the first " + Words.counted(acknowledged.get(), "row")
+                            + " went in. To finish, send the rows after those.";
+        }
     }
 
     private String resumeCommand(String name) {

@@ -3,102 +3,200 @@ package io.tidewater.cli.rows;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.io.IOException;
+import java.nio.file.FileSystemLoopException;
 import java.nio.file.FileVisitOption;
+import java.nio.file.FileVisitResult;
 import java.nio.file.Files;
+import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.PathMatcher;
-import java.util.LinkedHashMap;
+import java.nio.file.SimpleFileVisitor;
+import java.nio.file.attribute.BasicFileAttributes;
+import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
-import java.util.function.Predicate;
+import java.util.Set;
+import java.util.SortedSet;
+import java.util.TreeSet;
+import java.util.function.Consumer;
 import java.util.regex.Pattern;
-import java.util.regex.PatternSyntaxException;
-import java.util.stream.Stream;
-import java.util.stream.StreamSupport;
+import java.util.stream.Collectors;
 
 /** Turns the files, folders and globs of a command line into files, in an order that is the same on every run. */
 final class FileList {
-    private static final Pattern WILDCARD = Pattern.compile("[*?\\[{]");
-    private static final Pattern MARKER = Pattern.compile("_(SUCCESS|(common_)?metadata|(started|committed)_\\d+)");
+    /** What writers leave beside their files, and is known to hold no rows. */
+    private static final Pattern MARKER =
+            Pattern.compile("_(SUCCESS|(common_)?metadata|(started|committed)_\\d+)|\\..*\\.crc");
 
-    private FileList() {}
+    /** Where Hadoop and Spark keep the output of attempts that have not been committed. */
+    private static final String UNFINISHED = "_temporary";
 
-    /** A file that is named twice is listed once. */
-    static List<Path> expand(List<Path> arguments) throws IOException {
-        var files = new LinkedHashMap<Path, Path>();
+    private static final int MOST_NAMED = 5;
+
+    /** One of the names in a path that has so many. */
+    private record Place(int depth, int nameCount) {}
+
+    private final List<Path> arguments;
+    private final Set<Place> placesOfVisibleNames = new HashSet<>();
+    private final SortedSet<Path> leftOut = new TreeSet<>();
+
+    private FileList(List<Path> arguments) {
+        this.arguments = arguments;
         for (Path argument : arguments) {
-            // A shell's folder/* also names markers such as _SUCCESS.
-            boolean marker = arguments.size() > 1
-                    && MARKER.matcher(String.valueOf(argument.getFileName())).matches();
-            for (Path file : marker ? List.<Path>of() : expand(argument)) {
-                files.putIfAbsent(Files.isRegularFile(file) ? file.toRealPath() : file, file);
+            for (int i = 0; i < argument.getNameCount(); i++) {
+                if (!isHidden(argument.getName(i))) {
+                    placesOfVisibleNames.add(new Place(i, argument.getNameCount()));
+                }
             }
         }
-        return List.copyOf(files.values());
     }
 
-    private static List<Path> expand(Path argument) throws IOException {
-        if (Files.isDirectory(argument)) {
-            return walk(argument, argument, Integer.MAX_VALUE, _ -> true);
+    /** A file that is named twice is listed once. {@code notes} hears what was left out for its name. */
+    static List<Path> expand(List<Path> arguments, Consumer<String> notes) throws IOException {
+        var list = new FileList(arguments);
+        var files = new ArrayList<Path>();
+        for (Path argument : arguments) {
+            if (!list.isByProduct(argument)) {
+                files.addAll(list.expand(argument));
+            }
         }
-        if (Files.exists(argument) || !WILDCARD.matcher(argument.toString()).find()) {
+        if (files.isEmpty()) {
+            throw refusal("there are no files to load in " + named(arguments));
+        }
+        LakeTables.refuseFilesOf(files);
+        arguments.forEach(list::refuseIfMatchedByChance);
+        if (!list.leftOut.isEmpty()) {
+            notes.accept("names that start with . or _ are left out: " + named(List.copyOf(list.leftOut)));
+        }
+        return Links.withoutAliases(files);
+    }
+
+    /** A shell's {@code folder/*} names these too. */
+    private boolean isByProduct(Path argument) {
+        if (arguments.size() > 1 && isMarker(argument)) {
+            return true;
+        }
+        for (int i = 0; i < argument.getNameCount(); i++) {
+            if (argument.getName(i).toString().equals(UNFINISHED)
+                    && (i == argument.getNameCount() - 1 || hasVisibleFellow(argument, i))) {
+                leftOut.add(argument);
+                return true;
+            }
+        }
+        return false;
+    }
+
+    /** A shell's wildcard matches {@code _staging} as it does any name, and by now nobody can tell if it was typed. */
+    private void refuseIfMatchedByChance(Path argument) {
+        if (isByProduct(argument)) {
+            return;
+        }
+        for (int i = 0; i < argument.getNameCount(); i++) {
+            Path name = argument.getName(i);
+            if (name.toString().startsWith("_") && isHidden(name) && hasVisibleFellow(argument, i)) {
+                throw refusal(argument + " may be unfinished output, since " + name + " starts with _. To leave it out,"
+                        + " name the folder above it or quote the glob. To load it, give it a command of its own.");
+            }
+        }
+    }
+
+    /** Whether one wildcard could have given both this argument and another, whose name at that depth is not hidden. */
+    private boolean hasVisibleFellow(Path argument, int depth) {
+        return placesOfVisibleNames.contains(new Place(depth, argument.getNameCount()));
+    }
+
+    private List<Path> expand(Path argument) throws IOException {
+        if (Files.isDirectory(argument)) {
+            return walk(argument, Glob.ofAllIn(argument));
+        }
+        if (Files.exists(argument)) {
             return List.of(argument);
         }
-        Path folder = argument.isAbsolute() ? argument.getRoot() : Path.of("");
-        int plain = 0;
-        while (!WILDCARD.matcher(argument.getName(plain).toString()).find()) {
-            folder = folder.resolve(argument.getName(plain++));
+        if (Files.exists(argument, LinkOption.NOFOLLOW_LINKS)) {
+            throw brokenLink(argument);
         }
-        Path root = folder;
-        String glob = argument.subpath(plain, argument.getNameCount()).toString();
-        PathMatcher matcher = matcherOf(argument, glob);
-        int depth = glob.contains("**") ? Integer.MAX_VALUE : argument.getNameCount() - plain;
-        return walk(argument, root, depth, file -> matcher.matches(root.relativize(file)));
+        return Glob.hasWildcard(argument) ? walk(argument, Glob.of(argument)) : List.of(argument);
     }
 
-    private static PathMatcher matcherOf(Path argument, String glob) {
-        try {
-            // As in a shell, **/ also stands for no folder at all.
-            return argument.getFileSystem().getPathMatcher("glob:" + glob.replace("**/", "{**/,}"));
-        } catch (PatternSyntaxException e) {
-            throw new TidewaterException(
-                    ErrorCode.BAD_REQUEST, argument + " is no file or glob: " + e.getDescription());
+    private List<Path> walk(Path argument, Glob glob) throws IOException {
+        var walk = new Walk(glob);
+        Files.walkFileTree(glob.root(), Set.of(FileVisitOption.FOLLOW_LINKS), Integer.MAX_VALUE, walk);
+        if (walk.files.isEmpty()) {
+            throw refusal("there are no files in " + argument);
         }
+        return List.copyOf(walk.files);
     }
 
-    private static List<Path> walk(Path argument, Path folder, int depth, Predicate<Path> wanted) throws IOException {
-        for (String log : List.of("_delta_log", ".hoodie", "metadata")) {
-            if (isTableLog(folder.resolve(log))) {
-                throw new TidewaterException(
-                        ErrorCode.BAD_REQUEST,
-                        folder
-                                + " is a Delta, Hudi or Iceberg table, whose files also hold deleted rows: export it first");
+    private final class Walk extends SimpleFileVisitor<Path> {
+        private final Glob glob;
+        private final SortedSet<Path> files = new TreeSet<>();
+
+        Walk(Glob glob) {
+            this.glob = glob;
+        }
+
+        @Override
+        public FileVisitResult preVisitDirectory(Path folder, BasicFileAttributes attributes) {
+            return wantsAsFolder(folder) ? FileVisitResult.CONTINUE : FileVisitResult.SKIP_SUBTREE;
+        }
+
+        @Override
+        public FileVisitResult visitFile(Path file, BasicFileAttributes attributes) {
+            // Links are followed, so this one leads nowhere, and may have been a folder.
+            if (attributes.isSymbolicLink() && wantsAsFolder(file)) {
+                throw brokenLink(file);
             }
-        }
-        try (Stream<Path> paths = Files.walk(folder, depth, FileVisitOption.FOLLOW_LINKS)) {
-            List<Path> files = paths.filter(path -> Files.isRegularFile(path) && !isHidden(folder.relativize(path)))
-                    .filter(wanted)
-                    .sorted()
-                    .toList();
-            if (files.isEmpty()) {
-                throw new TidewaterException(ErrorCode.BAD_REQUEST, "there are no files in " + argument);
+            if (!attributes.isSymbolicLink() && glob.covers(file) && isVisible(file)) {
+                if (!attributes.isRegularFile()) {
+                    throw refusal(file + " is neither a file nor a folder");
+                }
+                files.add(file);
             }
-            return files;
+            return FileVisitResult.CONTINUE;
+        }
+
+        @Override
+        public FileVisitResult visitFileFailed(Path file, IOException failure) throws IOException {
+            if (!wantsAsFolder(file)) {
+                return FileVisitResult.CONTINUE;
+            }
+            if (failure instanceof FileSystemLoopException) {
+                throw refusal(file + " is a link to a folder that it lies in");
+            }
+            throw failure;
+        }
+
+        private boolean wantsAsFolder(Path path) {
+            return path.equals(glob.root()) || (glob.leadsInto(path) && isVisible(path));
+        }
+
+        private boolean isVisible(Path path) {
+            if (isHidden(path) && !isMarker(path)) {
+                leftOut.add(path);
+            }
+            return !isHidden(path);
         }
     }
 
-    private static boolean isTableLog(Path folder) throws IOException {
-        if (!Files.isDirectory(folder) || !folder.endsWith("metadata")) {
-            return Files.isDirectory(folder);
-        }
-        try (Stream<Path> files = Files.list(folder)) {
-            return files.anyMatch(file -> file.toString().endsWith(".metadata.json"));
-        }
+    private static boolean isMarker(Path path) {
+        return MARKER.matcher(String.valueOf(path.getFileName())).matches();
     }
 
     /** Markers, checksums and unfinished output, such as {@code _SUCCESS} and {@code _temporary}. */
-    private static boolean isHidden(Path relative) {
-        return StreamSupport.stream(relative.spliterator(), false)
-                .map(Path::toString)
-                .anyMatch(name -> name.startsWith(".") || (name.startsWith("_") && !name.contains("=")));
+    private static boolean isHidden(Path path) {
+        String name = String.valueOf(path.getFileName());
+        return name.startsWith(".") || (name.startsWith("_") && !name.contains("="));
+    }
+
+    private static String named(List<Path> paths) {
+        return paths.stream().limit(MOST_NAMED).map(Path::toString).collect(Collectors.joining(", "))
+                + (paths.size() > MOST_NAMED ? " and " + (paths.size() - MOST_NAMED) + " more" : "");
+    }
+
+    private static TidewaterException brokenLink(Path link) {
+        return refusal(link + " is a link to something that is missing or out of reach");
+    }
+
+    private static TidewaterException refusal(String message) {
+        return new TidewaterException(ErrorCode.BAD_REQUEST, message);
     }
 }

@@ -4,8 +4,11 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.bench.report.Words;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.formats.FileFormat;
+import io.tidewater.formats.Gunzip;
+import io.tidewater.formats.Spool;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.context.FolderValues;
 import io.tidewater.formats.context.FooterTypes;
@@ -15,16 +18,14 @@ import io.tidewater.lake.parquet.LocalParquetFile;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
+import java.nio.channels.Channels;
+import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.security.DigestInputStream;
-import java.security.MessageDigest;
-import java.security.NoSuchAlgorithmException;
-import java.util.HexFormat;
 import java.util.Iterator;
+import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
 import org.jspecify.annotations.Nullable;
 
 /** A file of rows named on the command line. A pipe is copied to disk only if it must be read twice or out of order. */
@@ -37,6 +38,9 @@ public final class Input {
     private final Terminal terminal;
     private final FolderValues folders;
     private @Nullable Path file;
+    private @Nullable PinnedFile pinned;
+    private long skippedRows;
+    private long firstSkippedLine;
 
     public Input(String name, InputFlags flags, Terminal terminal) throws IOException {
         if (Files.isDirectory(Path.of(name))) {
@@ -45,9 +49,9 @@ public final class Input {
         this.name = name;
         this.terminal = terminal;
         this.file = !name.equals(STDIN) && Files.isRegularFile(Path.of(name)) ? Path.of(name) : null;
-        this.folders = new FolderValues(file == null ? Path.of("/") : file);
+        this.folders = new FolderValues(file == null ? List.of() : Links.waysTo(file));
         this.streamed = flags.streamedFormatOf(name, file);
-        this.csv = flags.csvOptions();
+        this.csv = flags.csvOptions(name, this::skipped);
     }
 
     String name() {
@@ -78,37 +82,41 @@ public final class Input {
         return file == null && streamed.isPresent();
     }
 
-    /** The SHA-256 of its bytes. From then on a pipe can be read any number of times. */
-    String fingerprint() throws IOException {
-        return fingerprint(Files.newInputStream(onDisk()));
-    }
-
-    static String fingerprint(InputStream bytes) throws IOException {
-        try (var in = new DigestInputStream(bytes, MessageDigest.getInstance("SHA-256"))) {
-            in.transferTo(OutputStream.nullOutputStream());
-            return "sha256:" + HexFormat.of().formatHex(in.getMessageDigest().digest());
-        } catch (NoSuchAlgorithmException e) {
-            throw new AssertionError("every JDK has SHA-256", e);
+    /** From now on every read gives the bytes that it has now, or fails. A pipe can be read any number of times. */
+    PinnedFile pin() throws IOException {
+        if (pinned == null) {
+            pinned = new PinnedFile(name, onDisk());
         }
+        return pinned;
     }
 
-    /** Passes on the rows after the first {@code skip}, as valid batches of a table's schema. */
+    /** Passes on the rows after the first {@code skip}, as batches that a stream of the table will take. */
     void read(Schema table, long skip, Consumer<RowBatch> sink) throws IOException {
+        skippedRows = 0;
         Schema own = folders.toRead(table);
         if (streamed.isPresent()) {
             try (InputStream in = open()) {
-                drain(
-                        folders.filling(streamed.get().reader(in, own, csv), table)
-                                .skipping(skip),
-                        sink);
+                drain(streamed.get().reader(in, own, csv), table, skip, sink);
             }
         } else {
             try (LocalParquetFile parquet = openParquet()) {
-                drain(
-                        folders.filling(BatchReader.converting(rowsOf(parquet), own), table)
-                                .skipping(skip),
-                        sink);
+                drain(BatchReader.converting(rowsOf(parquet), own), table, skip, sink);
             }
+        }
+    }
+
+    /** Says which rows the last read left out, if any. */
+    void noteSkippedRows() {
+        if (skippedRows > 0) {
+            terminal.note("note: " + name + ": skipped " + Words.counted(skippedRows, "row")
+                    + " of empty cells, the first on line " + firstSkippedLine
+                    + ". --keep-empty-rows stores such rows as nulls.");
+        }
+    }
+
+    private void skipped(long line) {
+        if (skippedRows++ == 0) {
+            firstSkippedLine = line;
         }
     }
 
@@ -121,7 +129,8 @@ public final class Input {
                 parquet.properties().get("pandas"));
     }
 
-    private static void drain(BatchReader reader, Consumer<RowBatch> sink) throws IOException {
+    private void drain(BatchReader own, Schema table, long skip, Consumer<RowBatch> sink) throws IOException {
+        BatchReader reader = folders.filling(own, table).sendable().skipping(skip);
         for (RowBatch batch = reader.next(); batch != null; batch = reader.next()) {
             sink.accept(batch);
         }
@@ -129,36 +138,33 @@ public final class Input {
 
     private InputStream open() throws IOException {
         if (file != null) {
-            return Files.newInputStream(file);
+            return Channels.newInputStream(openOnDisk());
         }
         return name.equals(STDIN) ? terminal.in() : Files.newInputStream(Path.of(name));
     }
 
     private LocalParquetFile openParquet() throws IOException {
-        try (InputStream in = FileFormat.unzipped(Files.newInputStream(onDisk()))) {
-            if (in instanceof GZIPInputStream) {
-                file = copyToDisk(in);
-            }
+        try (InputStream bytes = Channels.newInputStream(openOnDisk())) {
+            InputStream in = Gunzip.ifGzipped(bytes);
+            return LocalParquetFile.open(name, in instanceof Gunzip ? Spool.of(in) : openOnDisk());
         }
-        return LocalParquetFile.open(onDisk());
+    }
+
+    private SeekableByteChannel openOnDisk() throws IOException {
+        return pinned != null ? pinned.open() : Files.newByteChannel(onDisk());
     }
 
     private Path onDisk() throws IOException {
         if (file == null) {
-            try (InputStream in = open()) {
-                file = copyToDisk(in);
+            Path copy = Files.createTempFile("tidewater-input", "");
+            copy.toFile().deleteOnExit();
+            // Written in place, so that it stays readable by its owner alone.
+            try (InputStream in = open();
+                    OutputStream out = Files.newOutputStream(copy)) {
+                in.transferTo(out);
             }
+            file = copy;
         }
         return file;
-    }
-
-    private static Path copyToDisk(InputStream in) throws IOException {
-        Path copy = Files.createTempFile("tidewater-input", "");
-        copy.toFile().deleteOnExit();
-        // Written in place, so that it stays readable by its owner alone.
-        try (OutputStream out = Files.newOutputStream(copy)) {
-            in.transferTo(out);
-        }
-        return copy;
     }
 }

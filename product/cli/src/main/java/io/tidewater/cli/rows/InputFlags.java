@@ -4,6 +4,8 @@ import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.csv.CsvOptions;
+import io.tidewater.formats.csv.CsvOptions.EmptyRows;
+import io.tidewater.formats.csv.CsvOptions.Quoting;
 import io.tidewater.formats.csv.Notation;
 import io.tidewater.formats.csv.Notation.DateOrder;
 import io.tidewater.formats.csv.Notation.DecimalMark;
@@ -16,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -64,6 +67,15 @@ public final class InputFlags {
             description = "CSV: comma for numbers such as 1.234,5, or point for 1,234.5.")
     private @Nullable DecimalMark decimalMark;
 
+    @Option(
+            names = "--quoting",
+            paramLabel = "RULE",
+            description = "CSV: csv if double quotes enclose values, or none if they are plain text.")
+    private @Nullable Quoting quoting;
+
+    @Option(names = "--keep-empty-rows", description = "CSV: store a row of empty cells as nulls. Default: skip it.")
+    private boolean keepEmptyRows;
+
     /** Nothing for Parquet, which is read from its end and so cannot be streamed. */
     Optional<FileFormat> streamedFormatOf(String fileName, @Nullable Path file) throws IOException {
         Optional<FileFormat> chosen = choose(fileName, file);
@@ -73,14 +85,18 @@ public final class InputFlags {
         return chosen;
     }
 
-    CsvOptions csvOptions() {
+    /** @param skippedRows hears the line of each row of empty cells that is left out */
+    CsvOptions csvOptions(String fileName, LongConsumer skippedRows) {
         if (skipLines != null && skipLines < 0) {
             throw badUsage("--skip-lines cannot be negative");
         }
         return new CsvOptions(
                 requireNonNullElse(encoding, CsvOptions.DEFAULTS.encoding()),
                 requireNonNullElse(skipLines, 0),
-                new Notation(dateOrder, decimalMark));
+                new Notation(dateOrder, decimalMark),
+                quoting,
+                CsvOptions.separatorNamedBy(fileName),
+                keepEmptyRows ? new EmptyRows.Kept() : new EmptyRows.Skipped(skippedRows));
     }
 
     /** The flags that were given, as they would be typed again. */
@@ -94,7 +110,9 @@ public final class InputFlags {
                         wordsOf("--skip-lines", skipLines),
                         wordsOf("--encoding", encoding),
                         wordsOf("--date-order", dateOrder),
-                        wordsOf("--decimal-mark", decimalMark))
+                        wordsOf("--decimal-mark", decimalMark),
+                        wordsOf("--quoting", quoting),
+                        keepEmptyRows ? Stream.of("--keep-empty-rows") : Stream.<String>of())
                 .flatMap(words -> words)
                 .toList();
     }

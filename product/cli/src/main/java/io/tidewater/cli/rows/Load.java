@@ -1,16 +1,16 @@
 package io.tidewater.cli.rows;
 
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.bench.report.Words;
 import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
-import java.io.ByteArrayInputStream;
+import io.tidewater.client.stream.StreamWriter;
 import java.io.IOException;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 
 /**
@@ -21,34 +21,71 @@ final class Load {
     private final List<Input> inputs;
     private final long[] rowCounts;
     private final String fingerprint;
+    private final String fingerprintOfBytes;
     private long total;
+    private long batches;
 
-    Load(List<Input> inputs, Schema table, Terminal terminal) throws IOException {
+    /** @param flags those that change which rows a file stands for */
+    Load(List<Input> inputs, List<String> flags, Schema table, Terminal terminal) throws IOException {
         this.inputs = inputs;
         this.rowCounts = new long[inputs.size()];
         var bar = new ProgressBar(terminal, "Checking", 0);
-        var rows = new AtomicLong();
-        var fingerprints = new ArrayList<String>();
+        var ofBytes = new ArrayList<String>();
+        var withFolders = new ArrayList<String>();
         for (int i = 0; i < rowCounts.length; i++) {
             Input input = inputs.get(i);
-            fingerprints.add(input.fingerprint());
-            fingerprints.addAll(input.folders().usedBy(table));
-            read(input, table, 0, batch -> bar.show(rows.addAndGet(batch.rowCount())));
-            rowCounts[i] = rows.get() - total;
-            total = rows.get();
+            ofBytes.add(input.pin().fingerprint());
+            withFolders.add(ofBytes.getLast());
+            withFolders.addAll(input.folders().usedBy(table));
+            long before = total;
+            read(input, table, 0, batch -> {
+                batches++;
+                total += batch.rowCount();
+                bar.show(total);
+            });
+            rowCounts[i] = total - before;
+            input.noteSkippedRows();
         }
-        byte[] all = String.join("\n", fingerprints).getBytes(StandardCharsets.UTF_8);
-        this.fingerprint =
-                fingerprints.size() == 1 ? fingerprints.getFirst() : Input.fingerprint(new ByteArrayInputStream(all));
+        // Checking many files takes long, and a change that is found now costs nothing.
+        for (Input input : inputs) {
+            input.pin().checkSize();
+        }
+        this.fingerprint = (Fingerprint.of(withFolders) + " " + String.join(" ", flags)).strip();
+        this.fingerprintOfBytes = (Fingerprint.of(ofBytes) + " " + String.join(" ", flags)).strip();
     }
 
     long rowCount() {
         return total;
     }
 
+    /** Whether it can be stored in part. */
+    boolean hasSeveralBatches() {
+        return batches > 1;
+    }
+
     /** The same for two loads only if they give the same rows in the same order. */
     String fingerprint() {
         return fingerprint;
+    }
+
+    /** How many of these rows a stream has stored. It holds one load, so its offset counts that load's rows. */
+    long rowsStoredBy(StreamWriter writer) {
+        String cursor = writer.cursor();
+        boolean unused = cursor == null && writer.nextOffset() == 0;
+        boolean sameBytes = fingerprintOfBytes.equals(cursor);
+        if (unused
+                || fingerprint.equals(cursor)
+                || (sameBytes
+                        && inputs.stream().noneMatch(input -> input.folders().gaveValues()))) {
+            return writer.nextOffset();
+        }
+        String what = sameBytes
+                ? " of the same contents, but without the values that folders give them now, so nothing was appended. To finish that load as it began, copy the contents out of those folders. Otherwise give this one"
+                : " of a different file or list of files, or of this one under other flags, so nothing was appended. Give this load";
+        throw new TidewaterException(
+                ErrorCode.BAD_REQUEST,
+                "stream \"" + writer.name() + "\" holds " + Words.counted(writer.nextOffset(), "row") + what
+                        + " a --stream name of its own.");
     }
 
     /** Passes on the rows after the first {@code skip}. */

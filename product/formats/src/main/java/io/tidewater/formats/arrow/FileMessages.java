@@ -1,6 +1,8 @@
 package io.tidewater.formats.arrow;
 
+import io.tidewater.formats.Spool;
 import io.tidewater.formats.batch.Budget;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;
 import java.lang.foreign.Arena;
@@ -8,11 +10,8 @@ import java.lang.foreign.MemorySegment;
 import java.lang.foreign.ValueLayout;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
-import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
-import java.nio.file.Files;
-import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import org.apache.arrow.flatbuf.Footer;
 import org.apache.arrow.flatbuf.Schema;
@@ -28,29 +27,37 @@ final class FileMessages extends ArrowMessages {
     private static final byte[] MAGIC = "ARROW1".getBytes(StandardCharsets.US_ASCII);
 
     private final MemorySegment file;
+    private final Closeable release;
+    private boolean ended;
     private Footer footer = new Footer();
     private long position;
     private int dictionariesRead;
     private int batchesRead;
 
     FileMessages(MemorySegment file) {
+        this(file, () -> {});
+    }
+
+    private FileMessages(MemorySegment file, Closeable release) {
         this.file = file;
+        this.release = release;
     }
 
     static boolean startsFile(byte[] bytes) {
         return Arrays.equals(Arrays.copyOf(bytes, MAGIC_LENGTH), MAGIC);
     }
 
-    /** A pipe cannot be read from its end, so the input goes to a temporary file, which lasts as long as its mapping. */
+    /**
+     * A pipe cannot be read from its end, so the input goes to a temporary file. Its mapping lasts until it is collected,
+     * so it is emptied after the last message, or those of a folder's files would fill the disk.
+     */
     static FileMessages spool(InputStream in) throws IOException {
-        try (FileChannel spool = FileChannel.open(
-                Files.createTempFile("tidewater-", ".arrow"),
-                StandardOpenOption.READ,
-                StandardOpenOption.WRITE,
-                StandardOpenOption.DELETE_ON_CLOSE)) {
-            long size = in.transferTo(Channels.newOutputStream(spool));
-            return new FileMessages(spool.map(FileChannel.MapMode.READ_ONLY, 0, size, Arena.ofAuto()));
-        }
+        FileChannel spool = Spool.of(in);
+        return new FileMessages(spool.map(FileChannel.MapMode.READ_ONLY, 0, spool.size(), Arena.ofAuto()), () -> {
+            try (spool) {
+                spool.truncate(0);
+            }
+        });
     }
 
     /** A file ends with its footer, the footer's length and the magic word. */
@@ -70,11 +77,16 @@ final class FileMessages extends ArrowMessages {
     @Override
     @Nullable
     Frame next(Budget budget) throws IOException {
+        if (ended) {
+            return null;
+        }
         if (dictionariesRead < footer.dictionariesLength()) {
             position = footer.dictionaries(dictionariesRead++).offset();
         } else if (batchesRead < footer.recordBatchesLength()) {
             position = footer.recordBatches(batchesRead++).offset();
         } else {
+            ended = true;
+            release.close();
             return null;
         }
         Frame frame = readFrame(budget);

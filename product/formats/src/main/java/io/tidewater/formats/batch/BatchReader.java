@@ -20,6 +20,11 @@ public interface BatchReader {
         return new SkippingReader(this, count);
     }
 
+    /** The same rows in batches that a stream will take. It fails at a row that is too large for any. */
+    default BatchReader sendable() {
+        return new SendableReader(this);
+    }
+
     /** Fits batches of any schema and size to a table, as {@link Conversion} does. */
     static BatchReader converting(BatchReader source, Schema target) {
         return new ConvertingReader(source, target);

@@ -31,7 +31,15 @@ public final class FolderValues {
 
     private final Map<String, String> values = new LinkedHashMap<>();
 
-    public FolderValues(Path file) {
+    private boolean gaveValues;
+
+    /** Takes the ways to one file, as when links are followed one by one. The first to give a value decides. */
+    public FolderValues(List<Path> paths) {
+        paths.forEach(path -> valuesIn(path).forEach(values::putIfAbsent));
+    }
+
+    private static Map<String, String> valuesIn(Path file) {
+        var values = new LinkedHashMap<String, String>();
         Path whole = file.toAbsolutePath().normalize();
         for (int i = 0; i < whole.getNameCount() - 1; i++) {
             String[] parts = whole.getName(i).toString().split("=", 2);
@@ -39,6 +47,17 @@ public final class FolderValues {
                 values.put(unescape(parts[0]), unescape(parts[1]));
             }
         }
+        return values;
+    }
+
+    /** Whether these give every value that the others give. */
+    public boolean include(FolderValues others) {
+        return values.entrySet().containsAll(others.values.entrySet());
+    }
+
+    /** Whether any row so far has lacked a value of its own. */
+    public boolean gaveValues() {
+        return gaveValues;
     }
 
     /** A file's own columns, followed by those that only its folders give. */
@@ -91,6 +110,7 @@ public final class FolderValues {
             for (var folder : values.entrySet()) {
                 int at = table.indexOf(folder.getKey());
                 if (at >= 0 && columns.get(at).nulls() != null) {
+                    gaveValues = true;
                     columns.set(at, fill(table.field(at), columns.get(at), folder.getKey(), folder.getValue()));
                 }
             }

@@ -12,30 +12,54 @@ import io.tidewater.api.wire.Wire;
 import io.tidewater.formats.batch.BatchReader;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
 
-/** A file's rows, with the column that pandas leaves out if a named index is evenly spaced: it notes only its range. */
+/** A file's rows, with the columns that pandas leaves out: of a named, evenly spaced index level it notes only the range. */
 public final class PandasIndex implements BatchReader {
+    private record Range(String name, long start, long stop, long step) {
+        long at(long row) {
+            return start + row * step;
+        }
+
+        boolean fits(long rows) {
+            return step != 0 && rows == Math.max(0, Math.ceilDiv(stop - start, step));
+        }
+    }
+
     private final BatchReader source;
     private final Schema schema;
-    private final @Nullable JsonNode range;
+    private final List<Range> leftOut = new ArrayList<>();
+
+    /** Ranges that have the name of a stored column, as after {@code set_index(drop=False)}. */
+    private final List<Range> namesakes = new ArrayList<>();
+
+    private final Set<Range> unlikeTheirColumn = new HashSet<>();
     private long rowsDone;
 
     /** @param metadata what the file has under the key {@code pandas}, if anything */
     public PandasIndex(BatchReader source, Schema stored, @Nullable String metadata) {
         this.source = source;
-        JsonNode index =
-                metadata == null ? null : parse(metadata).path("index_columns").path(0);
-        // An index without a name is only a row number.
-        boolean leftOut = index != null
-                && index.path("kind").asText().equals("range")
-                && index.hasNonNull("name")
-                && stored.indexOf(index.get("name").asText()) < 0;
-        this.range = leftOut ? index : null;
         var fields = new ArrayList<>(stored.fields());
-        if (range != null) {
-            fields.add(Field.optional(range.get("name").asText(), Type.LONG));
+        for (JsonNode level : parse(metadata == null ? "{}" : metadata).path("index_columns")) {
+            // An index without a name is only a row number.
+            if (level.path("kind").asText().equals("range") && level.hasNonNull("name")) {
+                var range = new Range(
+                        level.get("name").asText(),
+                        level.path("start").asLong(),
+                        level.path("stop").asLong(),
+                        level.path("step").asLong());
+                if (stored.indexOf(range.name()) >= 0) {
+                    namesakes.add(range);
+                } else {
+                    leftOut.add(range);
+                    fields.add(Field.optional(range.name(), Type.LONG));
+                }
+            }
         }
         this.schema = new Schema(fields);
     }
@@ -47,27 +71,44 @@ public final class PandasIndex implements BatchReader {
     @Override
     public @Nullable RowBatch next() throws IOException {
         RowBatch batch = source.next();
-        if (range == null) {
-            return batch;
-        }
-        long start = range.path("start").asLong();
-        long step = range.path("step").asLong();
         if (batch == null) {
-            if (step == 0
-                    || rowsDone != Math.max(0, Math.ceilDiv(range.path("stop").asLong() - start, step))) {
-                throw new BadRowException("pandas noted this index as a range, which does not fit the file's "
-                                + rowsDone + " rows; save the frame with index=True")
-                        .within(range.get("name").asText());
-            }
+            checkRanges();
             return null;
         }
-        long[] values = LongStream.range(rowsDone, rowsDone + batch.rowCount())
-                .map(row -> start + row * step)
-                .toArray();
-        rowsDone += values.length;
+        namesakes.stream().filter(range -> !holds(batch, range)).forEach(unlikeTheirColumn::add);
         var columns = new ArrayList<>(batch.columns());
-        columns.add(new Column.Longs(values, null));
-        return new RowBatch(schema, values.length, columns);
+        for (Range range : leftOut) {
+            long[] values = LongStream.range(rowsDone, rowsDone + batch.rowCount())
+                    .map(range::at)
+                    .toArray();
+            columns.add(new Column.Longs(values, null));
+        }
+        rowsDone += batch.rowCount();
+        return leftOut.isEmpty() ? batch : new RowBatch(schema, batch.rowCount(), columns);
+    }
+
+    private boolean holds(RowBatch batch, Range range) {
+        int column = batch.schema().indexOf(range.name());
+        return IntStream.range(0, batch.rowCount())
+                .allMatch(
+                        row -> String.valueOf(batch.get(row, column)).equals(Long.toString(range.at(rowsDone + row))));
+    }
+
+    private void checkRanges() {
+        for (Range range : leftOut) {
+            if (!range.fits(rowsDone)) {
+                throw new BadRowException("pandas noted this index as a range, which does not fit the file's "
+                                + rowsDone + " rows; save the frame with index=True")
+                        .within(range.name());
+            }
+        }
+        for (Range range : namesakes) {
+            // One that does not fit is left over from before the rows were filtered, and pandas ignores it too.
+            if (range.fits(rowsDone) && unlikeTheirColumn.contains(range)) {
+                throw new BadRowException("the frame's index has this name too, and other values; rename one of them")
+                        .within(range.name());
+            }
+        }
     }
 
     private static JsonNode parse(String metadata) {

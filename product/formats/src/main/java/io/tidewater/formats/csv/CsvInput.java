@@ -7,6 +7,8 @@ import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Lexer;
+import io.tidewater.formats.csv.CsvOptions.EmptyRows;
+import io.tidewater.formats.csv.CsvOptions.Quoting;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -20,16 +22,23 @@ import java.util.ArrayList;
 import java.util.HexFormat;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The header and rows of a CSV input. Rows without a value, and columns without a name or a value, are passed over. */
+/** The header and rows of a CSV input. Columns without a name or a value are passed over. */
 final class CsvInput {
     private static final String HEADER_HINT =
             "the first line must name the columns, so pass over any title with --skip-lines";
 
     private static final String INDEX_HINT = "name that column, or in pandas save with index=False";
+
+    private static final String QUOTING_HINT = "if quotes in this file are plain text, give --quoting none";
+
+    /** The parser needs some quote. No value can start with the second half of a surrogate pair. */
+    private static final char NO_QUOTE = Character.MIN_LOW_SURROGATE;
 
     /** What spreadsheets, R, pandas and databases write for a missing value. In a text column they are text. */
     private static final Set<String> MISSING = Set.of("", "NA", "N/A", "n/a", "#N/A", "NULL", "null", "None", "\\N");
@@ -37,6 +46,8 @@ final class CsvInput {
     private final Charset encoding;
     private final int skippedLines;
     private final Dialect dialect;
+    private final boolean quotingInDoubt;
+    private final EmptyRows emptyRows;
     private final Cells cells = new Cells();
     private final Iterator<Cells> records;
     private final List<String> names = new ArrayList<>();
@@ -56,11 +67,15 @@ final class CsvInput {
             for (int left = skippedLines; left > 0; left--) {
                 text.readLine();
             }
-            dialect = Dialect.of(text);
+            dialect = Dialect.of(text, options);
         } catch (CharacterCodingException e) {
             throw wronglyEncoded();
         }
+        quotingInDoubt = options.quoting() == null && dialect.mayBeUnquoted();
+        emptyRows = options.emptyRows();
         records = CsvReader.builder()
+                .quoteCharacter(options.quoting() == Quoting.NONE ? NO_QUOTE : '"')
+                .skipEmptyLines(false)
                 .fieldSeparator(dialect.separator())
                 .trimWhitespacesAroundQuotes(dialect.spaced())
                 .extraFieldStrategy(FieldMismatchStrategy.IGNORE)
@@ -69,7 +84,7 @@ final class CsvInput {
                 .maxBufferSize(Limits.MAX_BATCH_BYTES)
                 .build(cells, text)
                 .iterator();
-        if (!nextRecord() || (dialect.declared() && !nextRecord())) {
+        if (!nextWithContent() || (dialect.declared() && !nextWithContent())) {
             throw new BadRowException("the input is empty: it has not even a header line");
         }
         named = new boolean[cells.values.size()];
@@ -101,8 +116,14 @@ final class CsvInput {
 
     /** Moves to the next row, and says whether there is one. */
     boolean nextRow() throws IOException {
-        if (!nextRecord()) {
-            return false;
+        do {
+            if (!nextRecord()) {
+                return false;
+            }
+        } while (!cells.hasContent && passesOverEmptyRecord());
+        if (quotingInDoubt && cells.spansLines && linesLookLikeRows()) {
+            throw new BadRowException("a quote on this line takes in later lines that look like rows of their own: give"
+                    + " --quoting none if quotes in this file are plain text, or --quoting csv if they enclose values");
         }
         int count = cells.values.size();
         if (count <= positions[positions.length - 1]) {
@@ -124,15 +145,45 @@ final class CsvInput {
         return cells.values.get(positions[column]);
     }
 
+    /** A blank line is a row only where there is a single column. */
+    private boolean passesOverEmptyRecord() {
+        if (cells.values.size() <= positions[positions.length - 1]) {
+            return true;
+        }
+        if (emptyRows instanceof EmptyRows.Skipped skipped) {
+            skipped.lines().accept(line());
+            return true;
+        }
+        return false;
+    }
+
+    /** Whether the record would be several rows if its quotes were text. */
+    private boolean linesLookLikeRows() {
+        String text = cells.values.stream()
+                .map(value -> Objects.toString(value, ""))
+                .collect(Collectors.joining(String.valueOf(dialect.separator()), "\"", "\""));
+        return text.lines()
+                        .filter(line -> dialect.separatorsIn(line) >= positions[positions.length - 1])
+                        .count()
+                > 1;
+    }
+
+    private boolean nextWithContent() throws IOException {
+        while (nextRecord()) {
+            if (cells.hasContent) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     private boolean nextRecord() throws IOException {
         try {
-            while (records.hasNext()) {
-                records.next();
-                if (cells.hasContent) {
-                    return true;
-                }
+            if (!records.hasNext()) {
+                return false;
             }
-            return false;
+            records.next();
+            return true;
         } catch (UncheckedIOException e) {
             if (e.getCause() instanceof CharacterCodingException) {
                 throw wronglyEncoded();
@@ -140,7 +191,8 @@ final class CsvInput {
             throw e.getCause();
         } catch (CsvParseException e) {
             Throwable cause = e.getCause() == null ? e : e.getCause();
-            throw new BadRowException("not valid CSV: " + cause.getMessage());
+            var invalid = new BadRowException("not valid CSV: " + cause.getMessage());
+            throw quotingInDoubt ? invalid.withHint(QUOTING_HINT) : invalid;
         }
     }
 
@@ -168,6 +220,7 @@ final class CsvInput {
     private final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
         private final List<@Nullable String> values = new ArrayList<>();
         private boolean hasContent;
+        private boolean spansLines;
         private long characters;
 
         long line() {
@@ -178,6 +231,7 @@ final class CsvInput {
         protected void handleBegin(long startingLineNumber) {
             values.clear();
             hasContent = false;
+            spansLines = false;
             characters = 0;
         }
 
@@ -190,8 +244,14 @@ final class CsvInput {
             }
             String value = new String(buffer, offset, length);
             value = dialect.spaced() && !quoted ? value.stripLeading() : value;
+            spansLines |= quotingInDoubt && quoted && (value.contains("\n") || value.contains("\r"));
             hasContent |= quoted || !value.isBlank();
             values.add(value.isEmpty() && !quoted ? null : value);
+        }
+
+        @Override
+        protected void handleEmpty() {
+            values.add(null);
         }
 
         @Override

@@ -2,13 +2,51 @@ package io.tidewater.formats.csv;
 
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.Locale;
+import java.util.function.LongConsumer;
+import org.jspecify.annotations.Nullable;
 
 /**
  * What a CSV file cannot say about itself, and where a wrong guess would go unnoticed.
  *
  * @param encoding a byte-order mark overrides it
  * @param skipLines how many lines stand above the header
+ * @param quoting null if nobody has said
+ * @param namedSeparator the separator that the file's name stands for, if any
  */
-public record CsvOptions(Charset encoding, int skipLines, Notation notation) {
+public record CsvOptions(
+        Charset encoding,
+        int skipLines,
+        Notation notation,
+        @Nullable Quoting quoting,
+        @Nullable Character namedSeparator,
+        EmptyRows emptyRows) {
     public static final CsvOptions DEFAULTS = new CsvOptions(StandardCharsets.UTF_8, 0, new Notation(null, null));
+
+    /** Whether double quotes enclose a value, or are text like any other. */
+    public enum Quoting {
+        CSV,
+        NONE
+    }
+
+    /** A row of empty cells is a spreadsheet's padding, or else a row of nulls. */
+    public sealed interface EmptyRows {
+        record Kept() implements EmptyRows {}
+
+        /** {@code lines} hears the line of each. */
+        record Skipped(LongConsumer lines) implements EmptyRows {}
+    }
+
+    public CsvOptions(Charset encoding, int skipLines, Notation notation) {
+        this(encoding, skipLines, notation, null, null, new EmptyRows.Skipped(_ -> {}));
+    }
+
+    /** The separator that a name such as {@code titles.tsv.gz} stands for. A {@code .csv} may have any. */
+    public static @Nullable Character separatorNamedBy(String fileName) {
+        String name = fileName.toLowerCase(Locale.ROOT).replaceFirst("\\.gz$", "");
+        if (name.endsWith(".tsv")) {
+            return '\t';
+        }
+        return name.endsWith(".psv") ? Character.valueOf('|') : null;
+    }
 }

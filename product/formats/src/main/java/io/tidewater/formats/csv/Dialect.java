@@ -3,6 +3,7 @@ package io.tidewater.formats.csv;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.util.regex.Pattern;
+import org.jspecify.annotations.Nullable;
 
 /**
  * How a file separates its values, judged from its first line.
@@ -16,7 +17,7 @@ record Dialect(char separator, boolean spaced, boolean declared) {
     private static final Pattern QUOTED = Pattern.compile("\"[^\"]*+\"");
 
     /** Leaves the reader at the start of the text, past any byte-order mark. */
-    static Dialect of(BufferedReader text) throws IOException {
+    static Dialect of(BufferedReader text, CsvOptions options) throws IOException {
         text.mark(LOOK_AHEAD);
         StringBuilder start = new StringBuilder();
         for (int c = text.read(); c >= 0; c = start.length() < LOOK_AHEAD - 1 ? text.read() : -1) {
@@ -27,12 +28,10 @@ record Dialect(char separator, boolean spaced, boolean declared) {
             start.deleteCharAt(0);
             text.read();
         }
-        return of(QUOTED.matcher(start)
-                .replaceAll("q")
-                .strip()
-                .lines()
-                .findFirst()
-                .orElse(""));
+        String unquoted = options.quoting() == CsvOptions.Quoting.NONE
+                ? start.toString()
+                : QUOTED.matcher(start).replaceAll("q");
+        return of(unquoted.strip().lines().findFirst().orElse(""), options.namedSeparator());
     }
 
     /** Whether the text holds a separator other than the comma. */
@@ -40,17 +39,35 @@ record Dialect(char separator, boolean spaced, boolean declared) {
         return text.chars().anyMatch(c -> SEPARATORS.indexOf(c) > 0);
     }
 
-    private static Dialect of(String header) {
+    /** Exports that join values with tabs or bars seldom quote them. */
+    boolean mayBeUnquoted() {
+        return separator == '\t' || separator == '|';
+    }
+
+    int separatorsIn(String text) {
+        return count(text, "" + separator);
+    }
+
+    private static Dialect of(String header, @Nullable Character named) {
         if (header.length() == 5 && header.startsWith("sep=") && SEPARATORS.indexOf(header.charAt(4)) >= 0) {
             return new Dialect(header.charAt(4), false, true);
         }
-        char separator = ',';
-        for (int i = 1; i < SEPARATORS.length(); i++) {
-            char candidate = SEPARATORS.charAt(i);
-            separator = count(header, "" + candidate) > count(header, "" + separator) ? candidate : separator;
+        char separator = mostUsedIn(header);
+        if (named != null && (header.indexOf(named) >= 0 || header.indexOf(separator) < 0)) {
+            separator = named;
         }
         int separators = count(header, "" + separator);
         return new Dialect(separator, separators > 0 && count(header, separator + " ") == separators, false);
+    }
+
+    /** A tab wins a tie, since names hold commas far more often than tabs. */
+    private static char mostUsedIn(String header) {
+        char separator = header.indexOf('\t') >= 0 ? '\t' : ',';
+        for (int i = 0; i < SEPARATORS.length(); i++) {
+            char candidate = SEPARATORS.charAt(i);
+            separator = count(header, "" + candidate) > count(header, "" + separator) ? candidate : separator;
+        }
+        return separator;
     }
 
     private static int count(String text, String part) {

@@ -1,0 +1,181 @@
+"""A load takes the files and values that were meant, or names the cause before it sends a row."""
+
+from collections.abc import Iterator
+from datetime import date
+from itertools import count
+from pathlib import Path
+
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+
+from conftest import running
+from harness import Cluster, DevCluster
+
+NUMBERS = count()
+FIRST, SECOND = date(2026, 9, 1), date(2026, 9, 2)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    yield from running(DevCluster(tmp_path_factory.mktemp("cluster")))
+
+
+@pytest.fixture(autouse=True)
+def in_a_folder_of_its_own(tmp_path: Path, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.chdir(tmp_path)
+
+
+def place(name: str) -> Path:
+    Path(name).parent.mkdir(parents=True, exist_ok=True)
+    return Path(name)
+
+
+def save(name: str, number: int) -> None:
+    if name.endswith(".parquet"):
+        pq.write_table(pa.table({"id": [number]}), place(name))
+    else:
+        place(name).write_text(f"id\n{number}\n")
+
+
+def append(cluster: Cluster, arguments: tuple[object, ...], columns: str, expect: int) -> tuple[list[tuple], str]:
+    table = f"choices.t{next(NUMBERS)}"
+    cluster.run("table", "create", table, "--columns", columns)
+    said = cluster.run("append", table, *arguments, expect=expect).stderr.decode()
+    return sorted((tuple(row.values()) for row in cluster.scan(table).to_pylist()), key=str), said
+
+
+def load(cluster: Cluster, *arguments: object, columns: str = "id long, dt date") -> list[tuple]:
+    return append(cluster, arguments, columns, 0)[0]
+
+
+def refusal(cluster: Cluster, *arguments: object, columns: str = "id long, dt date") -> str:
+    rows, said = append(cluster, arguments, columns, 1)
+    assert rows == []
+    return said
+
+
+def as_a_shell_expands(glob: str) -> list[Path]:
+    return sorted(Path().glob(glob))
+
+
+def test_unfinished_output_stays_out_however_the_folder_is_named(cluster: Cluster) -> None:
+    save("out/a/part.csv", 1)
+    save("out/_temporary/part.csv", 1)
+    place("out/_SUCCESS").touch()
+
+    for arguments in (["out"], ["out/*"], as_a_shell_expands("out/*"), as_a_shell_expands("out/*/*.csv")):
+        rows, said = append(cluster, tuple(arguments), "id long", 0)
+        assert rows == [(1,)] and "left out: out/_temporary" in said and "_SUCCESS" not in said
+    assert "no files" in refusal(cluster, "out/_temporary", "out/_SUCCESS")
+
+
+def test_a_hidden_name_that_a_shell_may_have_matched_is_refused(cluster: Cluster) -> None:
+    save("out/done/part.csv", 1)
+    save("out/_staging/part.csv", 2)
+    save("out/_staging/more.csv", 3)
+
+    assert "_staging starts with _" in refusal(cluster, *as_a_shell_expands("out/*/*.csv"))
+    assert load(cluster, *as_a_shell_expands("out/_staging/*")) == [(2, None), (3, None)]
+
+
+@pytest.mark.parametrize("glob", ["days/09-*", "*/09-0[123]*", "days/**/09-*", "{days/09-*,none}"])
+def test_a_folder_that_a_glob_matches_gives_its_files(cluster: Cluster, glob: str) -> None:
+    for number, name in enumerate(["09-01.csv", "09-02/part.csv", "09-03/deep/part.csv", "10-01/part.csv"]):
+        save(f"days/{name}", number)
+
+    assert load(cluster, glob, columns="id long") == [(0,), (1,), (2,)]
+
+
+def test_a_link_to_a_folder_has_that_folders_values(cluster: Cluster) -> None:
+    save("days/dt=2026-09-01/part.csv", 1)
+    save("volume/part.csv", 2)
+    place("days/dt=2026-09-02").symlink_to("../volume")
+    place("days/current").symlink_to("dt=2026-09-02")
+    place("days/first.csv").symlink_to("dt=2026-09-01/part.csv")
+
+    assert load(cluster, "days") == [(1, FIRST), (2, SECOND)]
+    assert load(cluster, "volume", "days") == [(1, FIRST), (2, SECOND)]
+    assert load(cluster, "days/current") == [(2, SECOND)]
+
+
+def test_links_to_equal_contents_are_not_taken_for_one_file(cluster: Cluster) -> None:
+    save("blobs/same", 7)
+    for day in (FIRST, SECOND):
+        place(f"days/dt={day}/part.csv").symlink_to("../../blobs/same")
+    assert load(cluster, "days") == [(7, FIRST), (7, SECOND)]
+
+    place(f"days/dt={FIRST}/twin.csv").symlink_to("../../blobs/same")
+    assert "once or twice" in refusal(cluster, "days")
+
+
+def test_a_link_that_leads_nowhere_is_refused_where_it_could_hold_rows(cluster: Cluster) -> None:
+    save("days/dt=2026-09-01/part.csv", 1)
+    place("days/dt=2026-09-02").symlink_to("../unmounted")
+
+    for argument in ("days", "days/dt=*/*.csv", "days/**/*.csv"):
+        assert "dt=2026-09-02 is a link to something that is missing" in refusal(cluster, argument)
+    assert load(cluster, "days/*-01/*.csv") == [(1, FIRST)]
+
+
+@pytest.mark.parametrize("log", ["_delta_log/0.json", ".hoodie/0.commit", "metadata/v2.metadata.json"])
+def test_the_files_of_a_lake_table_are_refused_however_they_are_named(cluster: Cluster, log: str) -> None:
+    part = "lake/orders/data/dt=2026-09-01/part.parquet"
+    save(part, 1)
+    place(f"lake/orders/{log}").touch()
+    place("elsewhere").symlink_to("lake/orders/data")
+
+    for argument in ("lake", "lake/orders/data", "lake/**/*.parquet", part, "elsewhere"):
+        assert "Delta, Hudi or Iceberg table" in refusal(cluster, argument)
+
+
+def test_so_are_those_of_a_spark_stream(cluster: Cluster) -> None:
+    save("out/dt=2026-09-01/part.csv", 1)
+    place("out/_spark_metadata/0").touch()
+
+    assert "Spark stream" in refusal(cluster, "out")
+
+
+@pytest.mark.parametrize("form", ["parquet", "feather"])
+def test_every_level_that_pandas_keeps_as_a_range(cluster: Cluster, form: str) -> None:
+    levels = [["north", "south"], pd.RangeIndex(101, 103), pd.RangeIndex(9, 0, -5)]
+    index = pd.MultiIndex(levels, [[0, 1]] * 3, names=["shop", "id", "rank"])
+    getattr(pd.DataFrame({"qty": [5, 6]}, index), f"to_{form}")(f"rows.{form}")
+
+    rows = load(cluster, f"rows.{form}", columns="shop string, id long, rank long, qty long")
+
+    assert rows == [("north", 101, 9, 5), ("south", 102, 4, 6)]
+
+
+def test_a_range_with_the_name_of_a_column_must_have_its_values(cluster: Cluster) -> None:
+    pd.DataFrame({"id": [1, 2]}, pd.RangeIndex(1, 3, name="id")).to_parquet("same.parquet")
+    pd.DataFrame({"id": [7, 8]}, pd.RangeIndex(1, 3, name="ID")).to_parquet("other.parquet")
+
+    assert load(cluster, "same.parquet", columns="id long") == [(1,), (2,)]
+    assert "rename one of them" in refusal(cluster, "other.parquet", columns="id long")
+
+
+def test_stray_quotes_in_a_tsv_file_do_not_swallow_rows(cluster: Cluster) -> None:
+    place("titles.tsv").write_text('id\ttitle\n1\t"Cut sho\n2\tPlain\n3\tBlue 12"\n')
+    columns = "id long, title string"
+
+    assert "line 2: a quote" in refusal(cluster, "titles.tsv", columns=columns)
+    rows = load(cluster, "titles.tsv", "--quoting", "none", columns=columns)
+    assert rows == [(1, '"Cut sho'), (2, "Plain"), (3, 'Blue 12"')]
+
+
+def test_a_tsv_file_is_separated_by_tabs_whatever_its_names_hold(cluster: Cluster) -> None:
+    place("towns.tsv").write_text("id\ttown, state, country\n1\tAustin, TX, US\n")
+
+    assert load(cluster, "towns.tsv", columns='id long, "town, state, country" string') == [(1, "Austin, TX, US")]
+
+
+@pytest.mark.parametrize(("columns", "text"), [("id long, dt date", "id,dt\n1,\n,\n"), ("id long", "id\n1\n\n")])
+def test_rows_of_empty_cells_are_counted_or_kept(cluster: Cluster, columns: str, text: str) -> None:
+    place("rows.csv").write_text(text)
+
+    rows, said = append(cluster, ("rows.csv",), columns, 0)
+
+    assert len(rows) == 1 and "skipped 1 row of empty cells, the first on line 3" in said
+    assert [row[0] for row in load(cluster, "rows.csv", "--keep-empty-rows", columns=columns)] == [1, None]
