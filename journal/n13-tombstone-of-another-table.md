@@ -18,6 +18,7 @@ owner applied it, and an older node beside a newer one would silently drop a tab
 have no names, so it would not mend a table that was hit.
 
 **Tests.** Two cases of `SharedIdTest`, which failed with the two errors above.
+The script that showed it now ends right.
 
 **Cost.** A new kind of log record, written only for a table that shares its id with a dropped one. A node of the previous
 release cannot read a log that holds one. A call for another tablet of a dropped table asks the home before it is refused.

@@ -18,6 +18,7 @@ cache, stream handles and folders all use the name with the id. A client compare
 asked for that receipt by name and id.
 
 **Tests.** `SharedIdTest.aReceiptOpensNoTableButItsOwn` got 200 before the fix. `OldReceiptTest` covers format 1.
+The script that showed it now ends right.
 
 **Cost.** A pinned read of a format 1 version that is no longer current lists the table's manifests. Such a receipt ends
 when its snapshot leaves the table's history, which can be before its files are deleted.

@@ -1,36 +1,96 @@
 package io.tidewater.core;
 
+import io.tidewater.api.Limits;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.stream.IntStream;
 
-/** Carries rows to a later schema within bounded memory. Each added column takes a slot a row, though it is all null. */
+/**
+ * Carries stored rows to a schema within bounded memory. A null costs next to nothing where it is stored, and an added
+ * column nothing at all, yet each takes a slot in memory, and its name in a line of JSON.
+ */
 public final class Projections {
-    private static final long MOST_ADDED_SLOTS = 1 << 20;
+    /** What a slice may weigh, unless it is one row. Encoded, it takes up to about twice that. */
+    public static final long SLICE_BYTES = 8 << 20;
+
+    private static final long SLOT_BYTES = 9;
 
     private Projections() {}
 
     /** The rows in the target schema, a slice at a time. */
     public static Iterator<RowBatch> inSlices(RowBatch batch, Schema target) {
-        int added = leaves(target.fields()) - leaves(batch.schema().fields());
-        // A column added inside a list takes a slot for each element, and no element takes under five bytes.
-        long slots = batch.sizeBytes() / 5 / batch.schema().size() * Math.max(0, added);
-        int slices = Math.clamp(Math.ceilDiv(slots, MOST_ADDED_SLOTS), 1, Math.max(1, batch.rowCount()));
         long rows = batch.rowCount();
-        return Iterators.map(
-                IntStream.range(0, slices).iterator(),
-                slice -> batch.slice((int) (rows * slice / slices), (int) (rows * (slice + 1) / slices))
-                        .project(target));
+        var weight = new Weight();
+        weight.add(batch.schema().fields(), batch.columns(), target.fields(), batch.rowCount());
+        if (rows > 1 && weight.bytes > SLICE_BYTES) {
+            // Rows may be uneven, so each slice is weighed again.
+            int slices = (int) Math.min(rows, Math.ceilDiv(weight.bytes, SLICE_BYTES));
+            return Iterators.flatMap(
+                    IntStream.range(0, slices).iterator(),
+                    slice -> inSlices(
+                            batch.slice((int) (rows * slice / slices), (int) (rows * (slice + 1) / slices)), target));
+        }
+        if (weight.addedSlots * SLOT_BYTES > Limits.MAX_DECOMPRESSED_BYTES) {
+            throw new TidewaterException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "with the fields that were added inside its lists, one row would take over "
+                            + (Limits.MAX_DECOMPRESSED_BYTES >> 20) + " MiB in memory");
+        }
+        return List.of(batch.project(target)).iterator();
     }
 
-    private static int leaves(List<Field> fields) {
-        int count = 0;
+    /** What a row of nulls weighs, with one element in each of its lists. */
+    public static long rowBytes(List<Field> fields) {
+        long bytes = 0;
         for (Field field : fields) {
-            count += field.type().isNested() ? leaves(field.type().children()) : 1;
+            bytes += slotBytes(field) + rowBytes(field.type().children());
         }
-        return count;
+        return bytes;
+    }
+
+    private static long slotBytes(Field field) {
+        return SLOT_BYTES + field.name().length() / 2;
+    }
+
+    private static final class Weight {
+        long bytes;
+        long addedSlots;
+
+        void add(List<Field> source, List<Column> columns, List<Field> target, long slots) {
+            var positions = HashMap.<Integer, Integer>newHashMap(source.size());
+            for (int i = 0; i < source.size(); i++) {
+                positions.put(source.get(i).id(), i);
+            }
+            for (Field field : target) {
+                bytes += slots * slotBytes(field);
+                Integer at = positions.get(field.id());
+                if (at != null) {
+                    addContents(source.get(at).type(), columns.get(at), field.type());
+                    continue;
+                }
+                addedSlots += slots;
+                if (field.type() instanceof Type.Struct) {
+                    add(List.of(), List.of(), field.type().children(), slots);
+                }
+            }
+        }
+
+        private void addContents(Type from, Column column, Type to) {
+            if (column instanceof Column.Bytes values) {
+                bytes += values.offsets()[values.size()];
+            } else if (column instanceof Column.Structs structs) {
+                add(from.children(), structs.children(), to.children(), column.size());
+            } else if (column instanceof Column.Repeated repeated) {
+                add(from.children(), repeated.children(), to.children(), repeated.offsets()[repeated.size()]);
+            }
+        }
     }
 }

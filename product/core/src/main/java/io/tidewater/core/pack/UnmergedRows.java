@@ -44,6 +44,9 @@ public final class UnmergedRows {
                 try {
                     more = batches.hasNext();
                 } catch (RuntimeException e) {
+                    if (TidewaterException.from(e).code() == ErrorCode.LIMIT_EXCEEDED) {
+                        throw e;
+                    }
                     throw Envelope.unreadable(String.join(" or ", packsOf(List.of(generation))), e);
                 }
                 if (!more) {

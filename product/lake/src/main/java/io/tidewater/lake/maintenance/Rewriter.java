@@ -26,12 +26,15 @@ import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.ParquetReader;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
@@ -61,19 +64,19 @@ public final class Rewriter {
         }
         List<Manifest> folded = Policy.manifestsToFold(base.manifests());
         int specId = folded.isEmpty() ? spec.specId() : folded.getFirst().partitionSpecId();
-        var round = new Round(table.schema(), DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix);
+        var round = new Round(table, DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix);
         return manifests.fetchFiles(round.folded, spec).thenComposeAsync(round::run, executor);
     }
 
     private final class Round {
-        private final Schema schema;
+        private final TableDefinition table;
         private final PartitionSpec spec;
         private final Metadata metadata;
         private final List<Manifest> folded;
         private final String keyPrefix;
 
-        Round(Schema schema, PartitionSpec spec, Metadata metadata, List<Manifest> folded, String keyPrefix) {
-            this.schema = schema;
+        Round(TableDefinition table, PartitionSpec spec, Metadata metadata, List<Manifest> folded, String keyPrefix) {
+            this.table = table;
             this.spec = spec;
             this.metadata = metadata;
             this.folded = folded;
@@ -86,24 +89,41 @@ public final class Rewriter {
             return store.fetchAll(keysOf(plan.inputs()))
                     .thenCombineAsync(
                             history.tidy(metadata, keyPrefix),
-                            (contents, tidied) ->
-                                    fold(entries, files, plan, compact(plan, contents.iterator()), tidied),
+                            (contents, tidied) -> {
+                                var encoder = new DataFileEncoder(spec, keyPrefix + "c");
+                                Plan done = compact(plan, contents, encoder);
+                                return fold(entries, files, done, encoder.finish(), tidied);
+                            },
                             executor);
         }
 
-        private Encoded compact(Plan plan, Iterator<byte[]> contents) {
-            var encoder = new DataFileEncoder(schema, spec, keyPrefix + "c");
-            for (List<DataFile> group : plan.groups()) {
-                encoder.addPartition(
-                        Policy.partitionOf(group.getFirst()),
-                        Iterators.flatMap(group.iterator(), file -> rowsOf(file, contents.next())));
+        /** Gives the part of the plan that was carried out. */
+        private Plan compact(Plan plan, List<byte[]> fetched, DataFileEncoder encoder) {
+            var contents = new HashMap<String, byte[]>();
+            plan.inputs().forEach(file -> contents.put(file.location(), fetched.get(contents.size())));
+            Function<DataFile, byte[]> bytesOf = file -> Objects.requireNonNull(contents.get(file.location()));
+            var widths =
+                    new Widths(table, file -> open(file, bytesOf.apply(file)).highestId());
+            var joined = new ArrayList<List<DataFile>>();
+            for (List<DataFile> planned : plan.groups()) {
+                for (Widths.Group group : widths.divide(planned)) {
+                    Iterator<RowBatch> rows = Iterators.flatMap(
+                            group.files().iterator(), file -> rowsOf(file, bytesOf.apply(file), group.schema()));
+                    if (encoder.addPartition(Policy.partitionOf(planned.getFirst()), group.schema(), rows)) {
+                        joined.add(group.files());
+                    }
+                }
             }
-            return encoder.finish();
+            return new Plan(joined, plan.more() && !joined.isEmpty());
         }
 
-        private Iterator<RowBatch> rowsOf(DataFile file, byte[] bytes) {
-            var reader = ParquetReader.ofDataFile(store.keyOf(file.location()), file.recordCount(), bytes);
-            return Iterators.flatMap(reader.batches(schema, bytes), batch -> Projections.inSlices(batch, schema));
+        private ParquetReader open(DataFile file, byte[] bytes) {
+            return ParquetReader.ofDataFile(store.keyOf(file.location()), file.recordCount(), bytes);
+        }
+
+        private Iterator<RowBatch> rowsOf(DataFile file, byte[] bytes, Schema schema) {
+            return Iterators.flatMap(
+                    open(file, bytes).batches(schema, bytes), batch -> Projections.inSlices(batch, schema));
         }
 
         private Rewrite fold(

@@ -54,7 +54,7 @@ public final class BlockJoiner implements Iterator<Encoded> {
     private final String stem;
     private final int mostFiles;
     private final Iterator<List<Block>> runs;
-    private final SequencedMap<Target, List<Supplier<List<ByteBuffer>>>> sorted = new LinkedHashMap<>();
+    private final SequencedMap<Target, List<Supplier<Iterator<ByteBuffer>>>> sorted = new LinkedHashMap<>();
     private Iterator<RowBatch> decoding = Collections.emptyIterator();
     private int decodingSchemaId;
     private long detailBytesLeft;
@@ -85,13 +85,11 @@ public final class BlockJoiner implements Iterator<Encoded> {
         for (long bytes = 0; !sorted.isEmpty() && bytes < STEP_BYTES && files.size() < STEP_FILES; ) {
             var next = sorted.pollFirstEntry();
             Schema schema = PartitionedBlocks.writtenSchema(table.schemas().get(next.getKey().schemaId));
-            PageBlocks.Joined file = PageBlocks.join(
-                    schema,
-                    Iterators.map(
-                            Iterators.flatMap(
-                                    next.getValue().iterator(),
-                                    blocks -> blocks.get().iterator()),
-                            PartitionedBlocks::withoutLabel));
+            Iterator<ByteBuffer> blocks = Iterators.flatMap(next.getValue().iterator(), Supplier::get);
+            PageBlocks.Joined file = PageBlocks.join(schema, Iterators.map(blocks, PartitionedBlocks::withoutLabel));
+            if (blocks.hasNext()) {
+                sorted.putFirst(next.getKey(), List.of(() -> blocks));
+            }
             FileSummary summary =
                     detailBytesLeft > 0 ? file.summary() : file.summary().lean(schema);
             Upload upload = CheckedKeys.name(stem + written++, ".parquet", file.bytes());
@@ -146,6 +144,7 @@ public final class BlockJoiner implements Iterator<Encoded> {
                     schemaId,
                     ByteBuffer.wrap(codec.partitionerOf(table, schemaId).labelOfNone()));
         }
-        sorted.computeIfAbsent(target, _ -> new ArrayList<>()).add(blocks);
+        sorted.computeIfAbsent(target, _ -> new ArrayList<>())
+                .add(() -> blocks.get().iterator());
     }
 }

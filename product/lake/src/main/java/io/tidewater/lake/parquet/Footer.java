@@ -33,12 +33,17 @@ final class Footer {
 
     /** How many of the file's last bytes {@link #read} needs, given at least {@link #TRAILER_BYTES} of them. */
     static int length(byte[] tail, long fileBytes) throws IOException {
+        return length(tail, fileBytes, Integer.MAX_VALUE / 8);
+    }
+
+    /** The same, for a reader that can take a footer of up to {@code mostBytes}. */
+    static int length(byte[] tail, long fileBytes, int mostBytes) throws IOException {
         if (tail.length < TRAILER_BYTES
                 || !Arrays.equals(tail, tail.length - MAGIC.length, tail.length, MAGIC, 0, MAGIC.length)) {
             throw new IOException("it does not end like a Parquet file: it is cut short, encrypted or something else");
         }
         long length = Integer.toUnsignedLong(metadataLength(tail)) + Integer.BYTES + TRAILER_BYTES;
-        if (length > Math.min(fileBytes, Integer.MAX_VALUE / 8)) {
+        if (length > Math.min(fileBytes, mostBytes)) {
             throw new IOException("its footer claims to be " + length + " bytes long");
         }
         return (int) length;

@@ -1,6 +1,5 @@
 package io.tidewater.lake.parquet;
 
-import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
@@ -8,6 +7,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 
@@ -73,12 +73,12 @@ public final class PageBlocks {
     /** A file and what its manifest entry will say. */
     public record Joined(byte[] bytes, FileSummary summary) {}
 
-    /** Makes a file of the blocks, which have no label. */
+    /** Makes a file of the next blocks, which have no label, and leaves those that it has no room for. */
     public static Joined join(Schema schema, Iterator<ByteBuffer> blocks) {
         try (var work = Workspace.borrow()) {
             work.block.truncate(0);
             var writer = new ParquetWriter(schema, work.block);
-            while (blocks.hasNext()) {
+            while (!writer.isFull() && blocks.hasNext()) {
                 writer.writeBlock(blocks.next());
             }
             FileSummary summary = writer.finish();
@@ -97,8 +97,16 @@ public final class PageBlocks {
             for (ByteBuffer block : blocks) {
                 writer.writeBlock(block);
             }
-            var origin = new ParquetReader.Origin("a pack's blocks", ErrorCode.CORRUPT);
-            return new ParquetReader(origin, writer.finishRowGroups()).batches(schema, file.array());
+            long rows = writer.finish().rows();
+            byte[] bytes = file.array();
+            return ParquetReader.ofDataFile(
+                            "a pack's blocks",
+                            rows,
+                            file.size(),
+                            Arrays.copyOfRange(
+                                    bytes, Math.max(0, file.size() - ParquetReader.SHORT_FOOTER_BYTES), file.size()),
+                            range -> ByteBuffer.wrap(bytes, (int) range.offset(), range.length()))
+                    .batches(schema, bytes);
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -25,6 +25,12 @@ public final class ParquetWriter {
     private static final long ROW_GROUP_BYTES = 32 << 20;
     private static final int ROW_GROUP_ROWS = 1 << 20;
 
+    /**
+     * Wide, sparse rows make a footer far larger than their pages. Some readers refuse one of 100 MB, and a file that ends
+     * here is too large for maintenance to join again.
+     */
+    private static final long FOOTER_BYTES = 16 << 20;
+
     /** Iceberg's default. It keeps the manifests of very wide tables small. */
     private static final int SUMMARIZED_COLUMNS = 100;
 
@@ -36,6 +42,8 @@ public final class ParquetWriter {
     private final OutputStream out;
     private final List<Bounds> fileBounds;
     private final List<RowGroup> rowGroups = new ArrayList<>();
+    private final long[] columnBytes;
+    private final long[] columnNulls;
     private final List<PageBlocks.Rows> pending = new ArrayList<>();
     private final List<ByteBuffer> blocks = new ArrayList<>();
     private int pendingRows;
@@ -43,6 +51,7 @@ public final class ParquetWriter {
     private long rowsInBlocks;
     private long bytesInBlocks;
     private long position;
+    private long footerBytes;
 
     /** The stream stays the caller's to close. */
     public ParquetWriter(Schema schema, OutputStream out) {
@@ -50,6 +59,13 @@ public final class ParquetWriter {
         this.written = WrittenSchema.of(schema);
         this.out = out;
         this.fileBounds = written.leaves().stream().map(Bounds::of).toList();
+        this.columnBytes = new long[fileBounds.size()];
+        this.columnNulls = new long[fileBounds.size()];
+    }
+
+    /** Whether the footer has grown so long that further rows belong in another file. */
+    public boolean isFull() {
+        return footerBytes >= FOOTER_BYTES;
     }
 
     public void write(RowBatch batch) throws IOException {
@@ -95,7 +111,7 @@ public final class ParquetWriter {
     }
 
     /** Writes the remaining rows, and gives what the footer would say. */
-    FileMetaData finishRowGroups() throws IOException {
+    private FileMetaData finishRowGroups() throws IOException {
         if (pendingRows > 0) {
             writePending();
         }
@@ -139,6 +155,8 @@ public final class ParquetWriter {
                 }
                 ColumnMetaData chunk = writer.finish(out, position);
                 fileBounds.get(chunks.size()).add(writer.bounds());
+                columnBytes[chunks.size()] += chunk.total_compressed_size;
+                columnNulls[chunks.size()] += chunk.statistics.null_count;
                 chunks.add(new ColumnChunk(0).setMeta_data(chunk));
                 position += chunk.total_compressed_size;
                 uncompressedBytes += chunk.total_uncompressed_size;
@@ -147,9 +165,11 @@ public final class ParquetWriter {
         if (blocks.stream().anyMatch(ByteBuffer::hasRemaining)) {
             throw new IOException("a block has more columns than its schema");
         }
-        rowGroups.add(new RowGroup(chunks, uncompressedBytes, rowsInBlocks)
+        var group = new EncodedRowGroup(new RowGroup(chunks, uncompressedBytes, rowsInBlocks)
                 .setFile_offset(start)
                 .setTotal_compressed_size(position - start));
+        rowGroups.add(group);
+        footerBytes += group.sizeBytes();
         blocks.clear();
         rowsInBlocks = 0;
         bytesInBlocks = 0;
@@ -162,19 +182,12 @@ public final class ParquetWriter {
             if (leaf.maxRepetition() > 0) {
                 continue;
             }
-            long sizeBytes = 0;
-            long nulls = 0;
-            for (RowGroup group : rowGroups) {
-                ColumnMetaData chunk = group.columns.get(i).meta_data;
-                sizeBytes += chunk.total_compressed_size;
-                nulls += chunk.statistics.null_count;
-            }
             Bounds bounds = fileBounds.get(i);
             summaries.add(new ColumnSummary(
                     leaf.fields().getLast().id(),
-                    sizeBytes,
+                    columnBytes[i],
                     rows,
-                    nulls,
+                    columnNulls[i],
                     bounds.nans(),
                     Bounds.toIceberg(leaf.type(), bounds.lower()),
                     // Spark and Polars put NaN above every number, yet would skip the file by a bound that omits it.

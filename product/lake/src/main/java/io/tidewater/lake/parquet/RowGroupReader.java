@@ -29,6 +29,8 @@ public final class RowGroupReader {
     static final int BATCH_ROWS = 8192;
     static final long BATCH_BYTES = 2 << 20;
 
+    private static final int PARSED_CHUNK_BYTES = 512;
+
     private final Origin origin;
     private final RowGroup group;
     private final List<StoredField> fields;
@@ -51,6 +53,18 @@ public final class RowGroupReader {
 
     public long rowCount() {
         return group.num_rows;
+    }
+
+    /** About what its part of the footer takes in memory, which has all the file's columns. */
+    public long footerBytes() {
+        return (long) PARSED_CHUNK_BYTES * group.columns.size();
+    }
+
+    /** The slots of its longest column, which is its rows unless it has lists. */
+    public long mostSlots() {
+        return Math.max(
+                group.num_rows,
+                leaves.stream().mapToLong(leaf -> chunk(leaf).num_values).max().orElse(0));
     }
 
     /** The column chunks that {@link #batches} will ask for, in the file's order. */

@@ -3,6 +3,7 @@ package io.tidewater.lake.scan;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.time.Futures;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.ParquetReader;
 import io.tidewater.lake.parquet.RowGroupReader;
@@ -19,12 +20,13 @@ import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 
-/** A data file whose last bytes have been fetched: all of a small one, or at least the footer of a large one. */
+/** A data file whose last bytes have been fetched: all of a small one, or the end of a large one. */
 record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
     /** Bytes that take about as long to transfer as a second request takes to start. */
     private static final int CHEAP_BYTES = 1 << 20;
 
-    private static final int FOOTER_GUESS_BYTES = 64 << 10;
+    private static final int FOOTER_GUESS_BYTES = ParquetReader.SHORT_FOOTER_BYTES;
+
     /** A store sends one request's bytes no faster than a scan decodes them, so longer ranges are fetched side by side. */
     private static final int MAX_RANGE_BYTES = 2 << 20;
 
@@ -41,18 +43,26 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
         long size = file.fileSizeInBytes();
         CompletableFuture<byte[]> tail = size <= CHEAP_BYTES
                 ? store.fetch(key)
-                : store.fetchRange(key, size - FOOTER_GUESS_BYTES, FOOTER_GUESS_BYTES)
-                        .thenCompose(guess -> {
-                            int needed = ParquetReader.footerLength(key, guess, size);
-                            return needed <= guess.length
-                                    ? CompletableFuture.completedFuture(guess)
-                                    : store.fetchRange(key, size - needed, needed);
-                        });
+                : store.fetchRange(key, size - FOOTER_GUESS_BYTES, FOOTER_GUESS_BYTES);
         return tail.thenApply(bytes -> new OpenFile(store, key, file, bytes));
     }
 
+    int footerLength() {
+        return ParquetReader.footerLength(key, tail, size());
+    }
+
+    /** For a long footer this blocks, and so do its row groups. */
     ParquetReader parseFooter() {
-        return ParquetReader.ofDataFile(key, file.recordCount(), tail);
+        return ParquetReader.ofDataFile(key, file.recordCount(), size(), tail, range -> {
+            long inTail = range.offset() - (size() - tail.length);
+            return inTail >= 0
+                    ? ByteBuffer.wrap(tail, (int) inTail, range.length())
+                    : ByteBuffer.wrap(Futures.await(store.fetchRange(key, range.offset(), range.length())));
+        });
+    }
+
+    private long size() {
+        return file.fileSizeInBytes();
     }
 
     /** Fetches the group's columns. Decoding begins only when the result is taken. */

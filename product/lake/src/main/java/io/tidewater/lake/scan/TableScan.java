@@ -4,12 +4,15 @@ import io.tidewater.api.filter.Filter;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.core.Iterators;
+import io.tidewater.core.Projections;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.parquet.ParquetReader;
 import io.tidewater.lake.parquet.RowGroupReader;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
 import java.util.List;
@@ -34,6 +37,9 @@ public final class TableScan {
     /** A value lies in its page, its decoder and its batch, and then in the response. */
     private static final int COPIES_WHILE_DECODING = 4;
 
+    /** The slice, and its text. */
+    private static final int COPIES_OF_A_SLICE = 3;
+
     private final LakeStore store;
     private final Executor decoding;
     private final PartitionSpec spec;
@@ -42,6 +48,7 @@ public final class TableScan {
     private final Schema projection;
     private final @Nullable Filter filter;
     private final Schema needed;
+    private final long neededRowBytes;
     private final Pruner pruner;
 
     /** The rows that passed, which may be none, of those before the position {@code end}. */
@@ -52,9 +59,10 @@ public final class TableScan {
 
     private record Group(OpenFile file, RowGroupReader reader) {
         long sizeBytes() {
-            return reader.ranges().stream()
-                    .mapToLong(RowGroupReader.Range::length)
-                    .sum();
+            return reader.footerBytes()
+                    + reader.ranges().stream()
+                            .mapToLong(RowGroupReader.Range::length)
+                            .sum();
         }
     }
 
@@ -79,6 +87,7 @@ public final class TableScan {
             fields.addAll(filter.fields());
         }
         this.needed = new Schema(List.copyOf(fields));
+        this.neededRowBytes = Projections.rowBytes(needed.fields());
         this.pruner = new Pruner(spec, filter);
     }
 
@@ -106,6 +115,7 @@ public final class TableScan {
         private final long from;
         private final Allowance memory;
         private long decodingBytes;
+        private long footerBytes;
 
         Reading(long from, Allowance memory) {
             this.from = from;
@@ -125,11 +135,10 @@ public final class TableScan {
             var opened = new ReadAhead<>(
                     files,
                     file -> OpenFile.bytesToOpen(file.part),
-                    file -> OpenFile.open(store, file.part)
-                            .thenApplyAsync(open -> groupsOf(open, file.start), decoding),
+                    file -> OpenFile.open(store, file.part).thenApplyAsync(open -> prepare(open, file.start), decoding),
                     memory);
             var fetched = new ReadAhead<Placed<Group>, Supplier<Iterator<Rows>>>(
-                    Iterators.flatMap(opened, some -> some),
+                    Iterators.flatMap(opened, Supplier::get),
                     group -> group.part.sizeBytes(),
                     group -> group.part
                             .file
@@ -154,13 +163,31 @@ public final class TableScan {
             return wanted(files, start, DataFile::recordCount, pruner::mayMatch, DataFile::copyWithoutStats);
         }
 
+        /** A long footer is left for the scan's own thread, which may wait for memory and for the store. */
+        private Supplier<Iterator<Placed<Group>>> prepare(OpenFile file, long start) {
+            int length = file.footerLength();
+            if (length <= ParquetReader.SHORT_FOOTER_BYTES) {
+                Iterator<Placed<Group>> groups = groupsOf(file, start);
+                return () -> groups;
+            }
+            return () -> {
+                memory.give(footerBytes);
+                footerBytes = 2L * Math.min(length, ParquetReader.FOOTER_WINDOW_BYTES);
+                memory.take(footerBytes);
+                return groupsOf(file, start);
+            };
+        }
+
         private Iterator<Placed<Group>> groupsOf(OpenFile file, long start) {
-            return wanted(
+            var at = new AtomicLong(start);
+            return Iterators.flatMap(
                     file.parseFooter().rowGroups(needed),
-                    start,
-                    RowGroupReader::rowCount,
-                    pruner::mayMatch,
-                    reader -> new Group(file, reader));
+                    group -> wanted(
+                            List.of(group),
+                            at.getAndAdd(group.rowCount()),
+                            RowGroupReader::rowCount,
+                            pruner::mayMatch,
+                            reader -> new Group(file, reader)));
         }
 
         /** What to keep of the parts that may hold a passing row at or after {@link #from}. */
@@ -179,20 +206,30 @@ public final class TableScan {
         }
 
         private Iterator<Rows> decode(Placed<Group> group, Supplier<Iterator<RowBatch>> batches) {
+            RowGroupReader reader = group.part.reader;
+            // The columns that the file lacks take memory too, but only a slice at a time.
+            long sliceBytes = Math.min(Projections.SLICE_BYTES, reader.mostSlots() * neededRowBytes);
             memory.give(decodingBytes);
-            decodingBytes = COPIES_WHILE_DECODING * group.part.reader.decodedBytes();
+            decodingBytes = Math.max(COPIES_WHILE_DECODING * reader.decodedBytes(), COPIES_OF_A_SLICE * sliceBytes);
             memory.take(decodingBytes);
             var end = new AtomicLong(group.start);
-            return Iterators.map(
-                    Iterators.flatMap(List.of(batches).iterator(), Supplier::get),
-                    stored -> select(stored, end.addAndGet(stored.rowCount())));
+            return Iterators.flatMap(
+                    Iterators.flatMap(List.of(batches).iterator(), Supplier::get), stored -> select(stored, end));
         }
 
-        private Rows select(RowBatch stored, long end) {
+        private Iterator<Rows> select(RowBatch stored, AtomicLong end) {
             int count = stored.rowCount();
-            RowBatch batch = stored.slice(Math.clamp(from - (end - count), 0, count), count)
-                    .project(needed);
-            return new Rows((filter == null ? batch : filter.apply(batch)).project(projection), end);
+            int skipped = Math.clamp(from - end.get(), 0, count);
+            end.addAndGet(skipped);
+            if (skipped == count) {
+                // Its end may lie before the position that the scan began at, and must not become the scan's own.
+                return Collections.emptyIterator();
+            }
+            return Iterators.map(
+                    Projections.inSlices(stored.slice(skipped, count), needed),
+                    slice -> new Rows(
+                            (filter == null ? slice : filter.apply(slice)).project(projection),
+                            end.addAndGet(slice.rowCount())));
         }
     }
 }
