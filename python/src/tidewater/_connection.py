@@ -34,6 +34,12 @@ class Socket(Protocol):
 
 
 class Listener(Protocol):
+    async def admit(self, connection: "Connection", node: str, routes: Message) -> None:
+        """Raises if the node that has said hello is not to be used. Nothing is sent to it meanwhile."""
+        ...
+
+    def answered(self, reply: Message) -> None: ...
+
     def greeted(self, connection: "Connection", node: str, routes: Message) -> None: ...
 
     def pushed(self, routes: Message) -> None: ...
@@ -149,16 +155,21 @@ class Connection:
                 self._silent = False
                 self._listener.changed(self, Health.UP)
             for kind, number, body in frames:
-                self._received(kind, number, body)
+                if kind == Kind.HELLO:
+                    await self._greet(_wire.reply_in(kind, body))
+                else:
+                    self._received(kind, number, body)
+
+    async def _greet(self, hello: Message) -> None:
+        await self._listener.admit(self, hello["node"], hello["routes"])
+        self._allowance, self._pinged_at, self._silent = hello["allowance"], None, False
+        self._heard_at = self._ticks
+        for waiting in list(self._calls.values()):
+            self._begin(waiting)
+        self._listener.greeted(self, hello["node"], hello["routes"])
 
     def _received(self, kind: int, number: int, body: bytes) -> None:
-        if kind == Kind.HELLO:
-            hello = _wire.reply_in(kind, body)
-            self._allowance, self._pinged_at, self._silent = hello["allowance"], None, False
-            for waiting in list(self._calls.values()):
-                self._begin(waiting)
-            self._listener.greeted(self, hello["node"], hello["routes"])
-        elif kind == Kind.ROUTES:
+        if kind == Kind.ROUTES:
             self._listener.pushed(_wire.reply_in(kind, body))
         elif kind == Kind.ALIVE:
             if number == _PING_ID and self._pinged_at is not None:
@@ -173,6 +184,7 @@ class Connection:
             reply = _wire.reply_in(kind, body)
             self._stored_since_ping |= kind == Kind.APPENDED
             self._forget(call)
+            self._listener.answered(reply)
             if not call.reply.done():
                 call.reply.set_result(reply)
 

@@ -4,7 +4,7 @@ import io
 import json
 import socket
 import ssl
-from collections.abc import Iterator
+from collections.abc import Iterator, Mapping
 from contextlib import contextmanager, suppress
 from urllib.parse import urlsplit
 
@@ -83,6 +83,7 @@ class WebSocket:
 
 class Http:
     def __init__(self, token: str | None, ca_file: str | None) -> None:
+        self.runs: Mapping[str, str] = {}
         headers = {"Content-Type": "application/json"}
         if token:
             headers["Authorization"] = f"Bearer {token}"
@@ -107,8 +108,12 @@ class Http:
 
     async def post(self, address: str, path: str, body: bytes) -> aiohttp.ClientResponse:
         """Returns a successful response as soon as it begins. The caller closes it."""
+        # A plain request gets no hello, so it names the process that it is meant for, and any other refuses it.
+        headers = {"Tidewater-Run": self.runs[address]} if address in self.runs else {}
         with connection_faults(address):
-            response = await self._session.post(address + path, data=io.BytesIO(body), allow_redirects=False)
+            response = await self._session.post(
+                address + path, data=io.BytesIO(body), headers=headers, allow_redirects=False
+            )
             if response.status == 200:
                 return response
             async with response:

@@ -6,6 +6,7 @@ from functools import partial
 
 from ._connection import PING_LIMIT, Connection, Socket
 from ._errors import TidewaterError
+from ._lineage import Lineage
 from ._protocol import Health, Message, Watcher
 
 
@@ -18,6 +19,7 @@ class Links:
         self._dial = dial
         self._closed = False
         self._by_address: dict[str, Connection] = {}
+        self.lineage = Lineage(self.send, self._is_admitted)
 
     def send(self, address: str, call: Message) -> asyncio.Future[Message]:
         if self._closed:
@@ -34,6 +36,12 @@ class Links:
         for connection in self._by_address.values():
             connection.close(cause)
 
+    def _is_admitted(self, address: str) -> bool:
+        return address in self._by_address and self._by_address[address].greeted
+
+    async def admit(self, connection: Connection, node: str, routes: Message) -> None:
+        await self.lineage.admit(connection.address, node, routes)
+
     def greeted(self, connection: Connection, node: str, routes: Message) -> None:
         """A seed is often another name for a node, which should not get a second connection under its own."""
         if node not in self._by_address or self._by_address[node].closed:
@@ -42,7 +50,12 @@ class Links:
         self.changed(connection, Health.UP)
 
     def pushed(self, routes: Message) -> None:
+        self.lineage.learned(routes)
         self.watcher.learned(None, routes)
+
+    def answered(self, reply: Message) -> None:
+        if reply.get("result") == "routes":
+            self.lineage.learned(reply)
 
     def changed(self, connection: Connection, health: Health) -> None:
         for address in [address for address, each in self._by_address.items() if each is connection]:

@@ -93,6 +93,7 @@ class Session:
         except OSError as unusable:
             raise TidewaterError(ErrorCode.BAD_REQUEST, f"cannot read {settings.ca_file}: {unusable}") from None
         links = Links(self.http.dial)
+        self.http.runs = links.lineage.runs
         self.router = Router(settings.seeds, links, Random(), settings.connect_timeout)
         started.set_result(None)
         try:

@@ -171,7 +171,7 @@ public final class NodeServer implements AutoCloseable {
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.
         node.recovered().join();
         listener.queues().forEach(node::watchForLag);
-        listener.serve(new Dispatch(endpoints, exposure.gate(address), budget));
+        listener.serve(new Dispatch(endpoints, exposure.gate(address).onlyForRun(node.run()), budget));
 
         // The port closes before what its last requests need, and after the drain, during which it still redirects.
         opened.remove(listener);

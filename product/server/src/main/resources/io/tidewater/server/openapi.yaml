@@ -590,6 +590,8 @@ components:
         result: {const: routes}
         routes: {type: array, items: {$ref: '#/components/schemas/Route'}}
         nodes: {type: array, items: {type: string}}
+        runs: {type: array, items: {type: string}, description: 'The run of each node, in the same order.'}
+        cluster: {type: string, description: The id of the cluster.}
     StatusReply:
       type: object
       required: [result, nodes, silent, routes, settled]

@@ -194,6 +194,10 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("uses_packs")
     record UsesPacks(long position, List<String> packs) implements Routed<Reply.PackUse>, BetweenNodes {}
 
+    /** The sender has read the receiver's run from a heartbeat in its own store, and asks the receiver to do the same. */
+    @JsonTypeName("introduce")
+    record Introduce(String address, String run) implements Call<Reply.Recognition>, BetweenNodes {}
+
     /** Two nodes exchange their statuses. */
     @JsonTypeName("ping")
     record Ping(NodeStatus sender) implements Call<Reply.Pong>, BetweenNodes {}

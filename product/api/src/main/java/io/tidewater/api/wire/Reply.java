@@ -144,9 +144,27 @@ public sealed interface Reply {
             @Nullable Progress progress)
             implements Reply {}
 
-    /** Routes that cover the hash space in order, and the addresses of the live nodes. */
+    /**
+     * Routes that cover the hash space in order, and the addresses of the live nodes.
+     *
+     * @param runs the run of each of those nodes, in the same order; absent from earlier releases
+     * @param cluster the cluster's id, which a copy of its store shares; absent from earlier releases
+     */
     @JsonTypeName("routes")
-    record Routes(List<Route> routes, List<String> nodes) implements Reply {}
+    record Routes(
+            List<Route> routes,
+            List<String> nodes,
+            @Nullable List<String> runs,
+            @Nullable String cluster) implements Reply {
+        public Routes(List<Route> routes, List<String> nodes) {
+            this(routes, nodes, null, null);
+        }
+
+        public @Nullable String runOf(String node) {
+            int index = nodes.indexOf(node);
+            return runs == null || index < 0 ? null : runs.get(index);
+        }
+    }
 
     /**
      * The cluster as one node sees it.
@@ -160,6 +178,10 @@ public sealed interface Reply {
     /** One shard's answer. The next shard starts at {@code end}. */
     @JsonTypeName("pack_use")
     record PackUse(boolean used, long end) implements Reply {}
+
+    /** Whether the answering node's store holds a heartbeat of the run that was introduced. */
+    @JsonTypeName("recognition")
+    record Recognition(boolean known) implements Reply {}
 
     @JsonTypeName("pong")
     record Pong(NodeStatus status) implements Reply {}

@@ -16,6 +16,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.client.link.Links;
+import io.tidewater.client.routing.Admission;
 import io.tidewater.client.routing.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -25,6 +26,8 @@ import java.util.concurrent.CompletableFuture;
  * process can hold thousands. Thread-safe.
  */
 public final class HttpTransport implements Transport, AutoCloseable {
+    /** A plain request gets no hello, so it names the process that it is meant for, and any other refuses it. */
+    public static final String RUN_HEADER = "Tidewater-Run";
 
     private final LoopScheduler scheduler = LoopScheduler.shared();
 
@@ -76,6 +79,11 @@ public final class HttpTransport implements Transport, AutoCloseable {
         links.watch(watcher);
     }
 
+    @Override
+    public void admitBy(Admission admission) {
+        links.admitBy(admission);
+    }
+
     /** Posts {@code body} as JSON, once, and streams the response. */
     public Download download(String address, String path, Object body) {
         var download = new Download(address, scheduler);
@@ -94,6 +102,10 @@ public final class HttpTransport implements Transport, AutoCloseable {
                     .set(HttpHeaderNames.HOST, endpoint.authority())
                     .set(HttpHeaderNames.CONTENT_TYPE, HttpHeaderValues.APPLICATION_JSON)
                     .setInt(HttpHeaderNames.CONTENT_LENGTH, bytes.length);
+            String run = links.runAt(address);
+            if (run != null) {
+                request.headers().set(RUN_HEADER, run);
+            }
             requests.begin(address, endpoint, request, exchange);
         } catch (JsonProcessingException unencodable) {
             exchange.onFailure(

@@ -29,13 +29,18 @@ final class Link implements Dialer.Receiver {
     private final Pipe pipe;
     private final Map<Integer, Outgoing> unanswered = new LinkedHashMap<>();
 
-    /** Absent until the node has said hello. */
+    /** What was asked, and what the node told unasked, between its hello and its admission. */
+    private final Map<Integer, CompletableFuture<Reply>> questions = new LinkedHashMap<>();
+
+    private final List<Frame> earlyNews = new ArrayList<>();
+
+    /** Absent until the node has said hello and has been admitted. */
     private @Nullable Credits credits;
 
     private int lastId;
     private long heardNanos;
 
-    /** When the ping under way was sent, or the last was answered. Until hello, dialling counts as a ping. */
+    /** When the ping under way was sent, or the last was answered. Until admission, dialling counts as a ping. */
     private long pingNanos;
 
     private boolean pinging = true;
@@ -60,10 +65,7 @@ final class Link implements Dialer.Receiver {
         if (!isOwed()) {
             heardNanos = now;
         }
-        do {
-            lastId++;
-        } while (lastId == 0 || unanswered.containsKey(lastId));
-        var outgoing = new Outgoing(lastId, call, reply, now);
+        var outgoing = new Outgoing(nextId(), call, reply, now);
         unanswered.put(outgoing.id, outgoing);
         reply.whenComplete((value, thrown) -> {
             if (thrown != null) {
@@ -71,6 +73,17 @@ final class Link implements Dialer.Receiver {
             }
         });
         transmit(outgoing);
+    }
+
+    boolean isAdmitted() {
+        return credits != null;
+    }
+
+    private int nextId() {
+        do {
+            lastId++;
+        } while (lastId == 0 || unanswered.containsKey(lastId));
+        return lastId;
     }
 
     @Override
@@ -92,16 +105,21 @@ final class Link implements Dialer.Receiver {
         if (closed) {
             return;
         }
-        if (frame instanceof Frame.Answer answer) {
+        if (credits == null) {
+            receiveEarly(frame);
+        } else if (frame instanceof Frame.Answer answer) {
             Outgoing outgoing = unanswered.remove(answer.id());
-            if (outgoing != null && credits != null) {
+            if (outgoing != null) {
+                if (answer.reply() instanceof Reply.Routes routes) {
+                    links.admission().learned(routes);
+                }
                 carriedSincePing |= answer.reply() instanceof Reply.Appended;
                 credits.ended(outgoing);
                 outgoing.reply.complete(answer.reply());
             }
         } else if (frame instanceof Frame.Go go) {
             Outgoing outgoing = unanswered.get(go.id());
-            if (outgoing != null && credits != null) {
+            if (outgoing != null) {
                 credits.granted(outgoing);
             }
         } else if (frame instanceof Frame.Alive alive && alive.id() != 0) {
@@ -111,10 +129,40 @@ final class Link implements Dialer.Receiver {
             pinging = false;
             pingNanos = heardNanos;
         } else if (frame instanceof Frame.News news) {
+            links.admission().learned(news.routes());
             links.tell(watcher -> watcher.learned(null, news.routes()));
-        } else if (frame instanceof Frame.Hello hello && credits == null) {
-            greeted(hello);
         }
+    }
+
+    private void receiveEarly(Frame frame) {
+        if (frame instanceof Frame.Hello hello) {
+            CompletableFuture<Void> admitted = links.admission().admit(address, hello, this::ask);
+            (admitted.isDone() ? admitted : links.loop.resume(admitted)).whenComplete((done, thrown) -> {
+                if (thrown != null) {
+                    closed(TidewaterException.from(thrown));
+                } else if (!closed && credits == null) {
+                    greeted(hello);
+                }
+            });
+        } else if (frame instanceof Frame.Answer answer && questions.containsKey(answer.id())) {
+            questions.remove(answer.id()).complete(answer.reply());
+        } else if (frame instanceof Frame.News) {
+            earlyNews.add(frame);
+        }
+    }
+
+    private CompletableFuture<Reply> ask(Call<?> call) {
+        var reply = new CompletableFuture<Reply>();
+        links.loop.execute(() -> {
+            if (closed) {
+                reply.completeExceptionally(new TidewaterException(ErrorCode.UNAVAILABLE, address + " has gone"));
+            } else {
+                int id = nextId();
+                questions.put(id, reply);
+                write(new Frame.Request(id, call));
+            }
+        });
+        return reply;
     }
 
     @Override
@@ -127,6 +175,7 @@ final class Link implements Dialer.Receiver {
             List<Outgoing> lost = List.copyOf(unanswered.values());
             unanswered.clear();
             lost.forEach(outgoing -> outgoing.reply.completeExceptionally(why));
+            questions.values().forEach(reply -> reply.completeExceptionally(why));
         }
     }
 
@@ -172,12 +221,16 @@ final class Link implements Dialer.Receiver {
 
     private void greeted(Frame.Hello hello) {
         credits = new Credits(hello.allowance(), this::write);
+        heardNanos = links.loop.nanoTime();
         pinging = false;
         silent = false;
         if (links.alias(hello.node(), this)) {
             names.add(hello.node());
         }
+        links.admission().learned(hello.routes());
         links.tell(watcher -> watcher.learned(address, hello.routes()));
+        earlyNews.forEach(this::receive);
+        earlyNews.clear();
         report(Health.UP);
         List.copyOf(unanswered.values()).forEach(this::transmit);
     }

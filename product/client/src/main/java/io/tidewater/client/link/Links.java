@@ -6,6 +6,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.client.routing.Admission;
 import io.tidewater.client.routing.Transport;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -17,6 +18,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** One connection to each node that is used, however late it answers. It has no I/O of its own. Thread-safe. */
 public final class Links implements Transport, AutoCloseable {
@@ -30,6 +32,8 @@ public final class Links implements Transport, AutoCloseable {
     private final Dialer dialer;
     private final Map<String, Link> byAddress = new LinkedHashMap<>();
     private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
+    private final Lineage lineage = new Lineage(this);
+    private volatile Admission admission = lineage;
     private long tickDueNanos;
     private boolean ticking;
     private boolean closed;
@@ -62,6 +66,16 @@ public final class Links implements Transport, AutoCloseable {
         watchers.add(watcher);
     }
 
+    @Override
+    public void admitBy(Admission other) {
+        admission = other;
+    }
+
+    /** The run of the process that the cluster last named at the address. Call it on the loop. */
+    public @Nullable String runAt(String address) {
+        return lineage.runAt(address);
+    }
+
     /** Drops every connection. Calls under way fail, with their outcome unknown, and so do later ones. */
     @Override
     public void close() {
@@ -89,6 +103,15 @@ public final class Links implements Transport, AutoCloseable {
     /** A seed is often another name for a node, which should not get a second connection under its own. */
     boolean alias(String address, Link link) {
         return byAddress.putIfAbsent(address, link) == null;
+    }
+
+    Admission admission() {
+        return admission;
+    }
+
+    boolean isAdmitted(String address) {
+        Link link = byAddress.get(address);
+        return link != null && link.isAdmitted();
     }
 
     void forget(String address) {

@@ -19,6 +19,9 @@ public interface Transport {
     /** Tells the watcher, on any one thread, what comes unasked. A transport without connections has nothing to tell. */
     default void watch(Watcher watcher) {}
 
+    /** Replaces a client's way of telling its cluster's nodes from others. To be called before the first call. */
+    default void admitBy(Admission admission) {}
+
     /** The state of the connection to one node. */
     enum Health {
         UP,

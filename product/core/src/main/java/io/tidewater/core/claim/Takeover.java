@@ -2,7 +2,10 @@ package io.tidewater.core.claim;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.Environment;
+import io.tidewater.core.layout.Copies;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Manifest;
@@ -21,6 +24,9 @@ public final class Takeover {
             "Put the missing objects back, or stop every node and run `tidewater accept-loss`";
 
     private static final Duration SECOND_THOUGHT = Duration.ofMillis(100);
+
+    /** A replay that takes longer may be waiting for a bucket that is down. */
+    private static final Duration STUCK = Duration.ofSeconds(2);
 
     /** What to do about the claim that a shard already has. It decides who tries, never who owns. */
     public enum Verdict {
@@ -90,9 +96,67 @@ public final class Takeover {
 
     /** Goes on from a replay that was begun elsewhere. */
     public CompletableFuture<Outcome> runFrom(CompletableFuture<Replay.Result> loaded) {
+        CompletableFuture<Replay.Result> replayed = marksRead.thenCompose(_ -> loaded);
+        var outcome = new CompletableFuture<Outcome>();
+        Scheduler.Timer stuck = env.loop().schedule(STUCK, () -> {
+            if (!replayed.isDone()) {
+                hasDescendant().thenAccept(split -> {
+                    if (split && !replayed.isDone()) {
+                        outcome.complete(new FoundSplit());
+                    }
+                });
+            }
+        });
+        env.loop().resume(replayed).whenComplete((result, failure) -> {
+            stuck.cancel();
+            if (!outcome.isDone()) {
+                (failure == null ? goOnFrom(result) : unlessSplit(failure)).whenComplete((value, thrown) -> {
+                    if (thrown == null) {
+                        outcome.complete(value);
+                    } else {
+                        outcome.completeExceptionally(thrown);
+                    }
+                });
+            }
+        });
+        return outcome;
+    }
+
+    private CompletableFuture<Outcome> goOnFrom(Replay.Result replayed) {
+        Manifest manifest = replayed.manifest();
+        boolean seemsNew = manifest.position() == replayed.snapshotPosition()
+                && (manifest.position() == 0 || replayed.inherited() != null);
+        CompletableFuture<Void> tracesRead =
+                seemsNew ? witness.readTraces(shard, manifest.position(), manifest.epoch()) : Futures.done();
         return env.loop()
-                .resume(marksRead.thenCompose(_ -> loaded).thenCompose(this::saveInherited))
+                .resume(tracesRead.thenCompose(_ -> saveInherited(replayed)))
                 .thenCompose(this::decide);
+    }
+
+    private CompletableFuture<Outcome> unlessSplit(Throwable failure) {
+        CompletableFuture<Boolean> split =
+                TidewaterException.from(failure).code().retryable()
+                        ? hasDescendant()
+                        : CompletableFuture.completedFuture(false);
+        return split.thenCompose(found ->
+                found ? CompletableFuture.completedFuture(new FoundSplit()) : CompletableFuture.failedFuture(failure));
+    }
+
+    /**
+     * A shard whose bucket is down may have split long ago, into shards that lie in other buckets. A descendant's snapshot
+     * proves it. Completes on the loop, and never fails.
+     */
+    private CompletableFuture<Boolean> hasDescendant() {
+        List<CompletableFuture<Void>> found = witness.descendantsOf(shard).stream()
+                .map(name -> env.store().list(Keys.snapshotsOf(name), "", 1).thenAccept(keys -> {
+                    if (keys.isEmpty()) {
+                        throw new TidewaterException(ErrorCode.UNAVAILABLE, "shard " + name + " has no snapshot");
+                    }
+                }))
+                .toList();
+        return found.isEmpty()
+                ? CompletableFuture.completedFuture(false)
+                : Copies.any(found).handleAsync((_, failure) -> failure == null, env.loop());
     }
 
     /** A child's log is meaningless without its first state, so that is stored before any claim. */
@@ -121,8 +185,10 @@ public final class Takeover {
             return unlessOvertaken(replayed, () -> refuse(manifest));
         }
         if (mine.equals(last) && manifest.epoch() > servedEpoch) {
-            return unlessOvertaken(
-                    replayed, () -> CompletableFuture.completedFuture(new Won(manifest, replayed.snapshotPosition())));
+            return unlessOvertaken(replayed, () -> {
+                witness.vouchFor(shard, manifest.position());
+                return CompletableFuture.completedFuture(new Won(manifest, replayed.snapshotPosition()));
+            });
         }
         if (manifest.epoch() != judgedEpoch) {
             judgedEpoch = manifest.epoch();

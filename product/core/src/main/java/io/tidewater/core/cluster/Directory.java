@@ -43,6 +43,7 @@ public final class Directory {
             .thenComparing(holder -> holder.shard().serving())
             .thenComparingLong(holder -> holder.shard().epoch());
 
+    private final @Nullable String cluster;
     private final ShardMap map;
     private final Scheduler loop;
     private final Timing timing;
@@ -57,7 +58,8 @@ public final class Directory {
     private long patientUntilNanos;
     private long changedNanos;
 
-    public Directory(ShardMap map, Scheduler loop, Timing timing) {
+    public Directory(@Nullable String cluster, ShardMap map, Scheduler loop, Timing timing) {
+        this.cluster = cluster;
         this.map = map;
         this.loop = loop;
         this.timing = timing;
@@ -163,7 +165,9 @@ public final class Directory {
         }
         var next = new Reply.Routes(
                 List.copyOf(fresh.values()),
-                live.stream().map(NodeStatus::address).toList());
+                live.stream().map(NodeStatus::address).toList(),
+                live.stream().map(NodeStatus::run).toList(),
+                cluster);
         if (!next.equals(routes)) {
             routes = next;
             changedNanos = loop.nanoTime();

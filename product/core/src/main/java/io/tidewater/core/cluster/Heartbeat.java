@@ -11,15 +11,20 @@ import java.util.concurrent.CompletableFuture;
  * A node's object in the bucket, by which others find it, and tell a node that is cut off from one that is dead.
  *
  * @param restarts how many times in a row the node has come back soon after its last start
+ * @param introduces whether the node takes part in {@link Trust}'s proof, which those of earlier releases do not
  */
-public record Heartbeat(NodeStatus status, int restarts) {
+public record Heartbeat(NodeStatus status, int restarts, boolean introduces) {
     byte[] encode() {
         return Envelope.HEARTBEAT.write(this);
     }
 
+    static Heartbeat decode(String key, byte[] bytes) {
+        return Envelope.HEARTBEAT.read(key, bytes, Heartbeat.class);
+    }
+
+    /** The copy in the first bucket. */
     public static CompletableFuture<Optional<Heartbeat>> fetch(ObjectStore store, String address) {
         String key = Keys.heartbeat(address);
-        return store.find(key)
-                .thenApply(found -> found.map(bytes -> Envelope.HEARTBEAT.read(key, bytes, Heartbeat.class)));
+        return store.find(key).thenApply(found -> found.map(bytes -> decode(key, bytes)));
     }
 }

@@ -12,27 +12,27 @@ import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Environment;
 import io.tidewater.core.claim.Witness;
 import io.tidewater.core.layout.Envelope;
-import io.tidewater.core.layout.Keys;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.Future;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
  * Which nodes are alive, and what they say. A node watches its neighbours on the {@link Ring} closely, and pings
- * the others in turn, so its work does not grow with the cluster. A peer is dead when nothing listens at its address,
+ * the others in turn, so its work does not grow with the cluster. A peer is dead when nothing, or a stranger, listens at its address,
  * or when it is silent and its heartbeat is seen not to move; so a cut between peers starts no duel. Runs on the loop.
  */
 public final class Membership {
@@ -45,8 +45,11 @@ public final class Membership {
     private final Supplier<NodeStatus> ownStatus;
     private final Runnable onChange;
     private final Witness witness;
+    private final Heartbeats heartbeats;
+    private final Trust trust;
     private final Lag lag;
     private final TreeMap<String, Peer> peers = new TreeMap<>();
+    private @Nullable CompletableFuture<?> inherited;
     private int restarts;
     private List<String> formerShards = List.of();
     private boolean ringChanged;
@@ -71,7 +74,9 @@ public final class Membership {
         this.timing = timing;
         this.ownStatus = ownStatus;
         this.onChange = onChange;
-        this.witness = new Witness(env.store());
+        this.witness = new Witness(env.store(), () -> loop.sleep(timing.suspicion()));
+        this.heartbeats = new Heartbeats(env.store(), loop, timing.tick());
+        this.trust = new Trust(loop, timing, heartbeats, ownStatus, this::beat);
         this.lag = new Lag(loop, timing);
     }
 
@@ -79,22 +84,8 @@ public final class Membership {
     public CompletableFuture<Integer> join() {
         return Upgrade.ifNeeded(env, timing)
                 .thenRun(() -> NewBuckets.watch(env))
-                .thenCompose(
-                        _ -> loop.resume(Heartbeat.fetch(env.store(), address).exceptionally(_ -> Optional.empty())))
-                .thenCompose(last -> {
-                    restarts = last.filter(
-                                    beat -> loop.wallMillis() - beat.status().startedAtMillis()
-                                            < timing.oblivion().toMillis())
-                            .map(beat -> beat.restarts() + 1)
-                            .orElse(0);
-                    last.ifPresent(beat -> formerShards = beat.status().shards().stream()
-                            .filter(ShardStatus::serving)
-                            .map(ShardStatus::id)
-                            .toList());
-                    return last.map(beat -> keepEvidence(beat.status())).orElseGet(Futures::done);
-                })
                 .thenCompose(_ -> beat().exceptionally(_ -> null))
-                .thenCompose(_ -> discover())
+                .thenComposeAsync(_ -> discover(), loop)
                 .thenApply(_ -> {
                     lastTickNanos = loop.nanoTime();
                     joined = true;
@@ -104,14 +95,55 @@ public final class Membership {
 
     public CompletableFuture<Void> leave() {
         left = true;
+        // A store that is down must not keep the node from stopping. Its heartbeat then stays, as the evidence.
         return Futures.done()
-                .thenComposeAsync(_ -> joined ? keepEvidence(ownStatus.get()) : Futures.done(), loop)
-                .thenCompose(_ -> env.store().delete(List.of(Keys.heartbeat(address))));
+                .thenComposeAsync(
+                        _ -> joined
+                                ? loop.cancelAfter(timing.failureTimeout(), witness.keep(ownStatus.get()))
+                                : Futures.done(),
+                        loop)
+                .handleAsync(
+                        (_, failure) ->
+                                failure == null && inherited != null && inherited.state() == Future.State.SUCCESS,
+                        loop)
+                .thenCompose(kept -> kept ? heartbeats.delete(address) : Futures.done());
     }
 
-    /** A bucket that is down must not keep the node from starting or stopping. */
-    private CompletableFuture<Void> keepEvidence(NodeStatus status) {
-        return loop.cancelAfter(timing.failureTimeout(), witness.keep(status)).handleAsync((_, _) -> null, loop);
+    /** Learns what the last run of this node left, and stores the positions in its heartbeat as marks. */
+    private CompletableFuture<?> inherit() {
+        return heartbeats
+                .newest(address)
+                .exceptionallyCompose(
+                        failure -> TidewaterException.from(failure).code() == ErrorCode.CORRUPT
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : CompletableFuture.failedFuture(failure))
+                .thenComposeAsync(last -> last.isEmpty() ? Futures.done() : inherit(last.get()), loop);
+    }
+
+    private CompletableFuture<Void> inherit(Heartbeat last) {
+        boolean recent = loop.wallMillis() - last.status().startedAtMillis()
+                < timing.oblivion().toMillis();
+        restarts = recent ? last.restarts() + 1 : 0;
+        formerShards = last.status().shards().stream()
+                .filter(ShardStatus::serving)
+                .map(ShardStatus::id)
+                .toList();
+        return witness.keep(last.status());
+    }
+
+    public Trust trust() {
+        return trust;
+    }
+
+    /** Whether a node of an earlier release may be running, or may wake. */
+    public boolean hasOldPeers() {
+        return !joined || peers.values().stream().anyMatch(this::mayBeOld);
+    }
+
+    private boolean mayBeOld(Peer peer) {
+        return peer.status == null
+                ? peer.currentRun == null && (!peer.dead || !peer.everRead || !peer.isUnseen())
+                : !peer.status.run().equals(peer.currentRun) && !trust.wasIntroduced(peer.status);
     }
 
     public Witness witness() {
@@ -277,11 +309,12 @@ public final class Membership {
         return peerAt(peerAddress).dead;
     }
 
-    /** A peer has spoken directly. */
+    /** A peer that is trusted has spoken directly. */
     public void heard(NodeStatus status) {
         if (!status.address().equals(address) && status.format() >= Envelope.FORMAT_VERSION) {
             Peer peer = peerAt(status.address());
             peer.movedHeartbeats = 0;
+            peer.foreignRun = null;
             peer.ticksUnanswered = 0;
             hear(peer, status);
         }
@@ -404,15 +437,29 @@ public final class Membership {
                             && peer.movedHeartbeats < 2) {
                         // A firewall can refuse too, which shows when the heartbeat goes on moving.
                         declareDead(peer, "nothing is listening there");
+                    } else if (failure != null && TidewaterException.from(failure) instanceof Trust.Stranger stranger) {
+                        metStranger(peer, stranger);
                     } else if (failure != null
                             && !peer.dead
                             && loop.nanoTime() - peer.reachedNanos
                                     < timing.failureTimeout().toNanos()) {
                         // A dying process closes its connections one by one, and its port may be the last.
-                        loop.schedule(timing.tick().dividedBy(8), () -> pingUnlessPinging(peer));
+                        boolean due = loop.nanoTime() - peer.nextPingNanos >= 0;
+                        loop.schedule(due ? Duration.ZERO : timing.tick().dividedBy(8), () -> pingUnlessPinging(peer));
                     }
                 },
                 loop);
+    }
+
+    private void metStranger(Peer peer, Trust.Stranger stranger) {
+        if (stranger.copiedRun != null) {
+            peer.foreignRun = stranger.copiedRun;
+            peer.movedHeartbeats = 0;
+        }
+        // A member whose heartbeat goes on moving is alive, though its address leads elsewhere from here.
+        if (peer.movedHeartbeats < 2) {
+            declareDead(peer, String.valueOf(stranger.getMessage()));
+        }
     }
 
     /** Only a read that began after the timeout, and succeeded, shows that a heartbeat has stopped. */
@@ -426,7 +473,8 @@ public final class Membership {
                                 timing.slowHeartbeat().toNanos(),
                                 timing.heartbeatReadSpacing(peers.size(), farSuspects)
                                         .toNanos()));
-        Heartbeat.fetch(env.store(), peer.address)
+        heartbeats
+                .newest(peer.address)
                 .whenCompleteAsync(
                         (found, failure) -> {
                             peer.reading = false;
@@ -438,7 +486,7 @@ public final class Membership {
                             if (failure == null
                                     && found.isPresent()
                                     && isNews(peer, found.get().status())) {
-                                heartbeatMoved(peer, found.get().status());
+                                heartbeatMoved(peer, found.get());
                             } else if (began - peer.aliveNanos > silenceNanos(peer)) {
                                 declareDead(peer, "it is silent and its heartbeat has stopped");
                             }
@@ -446,10 +494,20 @@ public final class Membership {
                         loop);
     }
 
-    /** The first movement after a death may be the last thing that the peer wrote, so it revives nobody. */
-    private void heartbeatMoved(Peer peer, NodeStatus status) {
-        if (++peer.movedHeartbeats < 2 && peer.dead) {
+    /**
+     * The first movement after a death may be the last thing that the peer wrote, so it revives nobody. The first sight of
+     * a heartbeat is no movement at all: it may have been copied here from the store that its node writes to.
+     */
+    private void heartbeatMoved(Peer peer, Heartbeat beat) {
+        NodeStatus status = beat.status();
+        peer.currentRun = beat.introduces() ? status.run() : null;
+        if (status.run().equals(peer.foreignRun) || (++peer.movedHeartbeats < 2 && peer.dead)) {
+            declareDead(peer, "it runs on another copy of this store");
             peer.note(status);
+            witness.saw(status);
+        } else if (peer.isUnseen()) {
+            peer.see(status);
+            peer.aliveNanos = loop.nanoTime();
             witness.saw(status);
         } else {
             hear(peer, status);
@@ -465,29 +523,32 @@ public final class Membership {
         }
     }
 
+    /** The last run's heartbeat may be all that shows how long its logs are, so it is not overwritten until that is kept. */
     private CompletableFuture<Void> beat() {
         lastHeartbeatNanos = loop.nanoTime();
-        return env.store().overwrite(Keys.heartbeat(address), new Heartbeat(ownStatus.get(), restarts).encode());
+        if (inherited == null || inherited.isCompletedExceptionally()) {
+            inherited = loop.resume(inherit());
+        }
+        return inherited.thenCompose(_ -> left
+                ? CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "this node is stopping"))
+                : heartbeats.write(new Heartbeat(ownStatus.get(), restarts, true)));
     }
 
     private CompletableFuture<Void> discover() {
         nextDiscoveryNanos = loop.nanoTime() + timing.discovery().toNanos();
-        return env.store()
-                .list(Keys.NODES)
+        return heartbeats
+                .addresses()
                 .thenAcceptAsync(
-                        keys -> {
-                            Set<String> listed =
-                                    keys.stream().map(Keys::addressOf).collect(Collectors.toCollection(TreeSet::new));
-                            listed.remove(address);
-                            listed.forEach(this::peerAt);
+                        listed -> {
+                            listed.stream()
+                                    .filter(other -> !other.equals(address))
+                                    .forEach(this::peerAt);
                             ringChanged |= peers.values().removeIf(peer -> peer.dead && !listed.contains(peer.address));
-                            List<String> forgotten = peers.values().stream()
+                            peers.values().stream()
                                     .filter(peer -> peer.dead
                                             && loop.nanoTime() - peer.aliveNanos
                                                     > timing.oblivion().toNanos())
-                                    .map(peer -> Keys.heartbeat(peer.address))
-                                    .toList();
-                            env.store().delete(forgotten);
+                                    .forEach(peer -> heartbeats.delete(peer.address));
                         },
                         loop);
     }

@@ -13,6 +13,14 @@ final class Peer {
     @Nullable
     NodeStatus status;
 
+    /** The run in the last heartbeat that showed a node of this release. */
+    @Nullable
+    String currentRun;
+
+    /** A run that writes to another store, whatever is copied from there to this one. */
+    @Nullable
+    String foreignRun;
+
     boolean dead;
     boolean everReached;
 
@@ -60,11 +68,21 @@ final class Peer {
         return heard.beat() > beatByRun.getOrDefault(heard.run(), -1L);
     }
 
+    /** Whether no status of it has been seen, so that the next cannot show that anything has moved. */
+    boolean isUnseen() {
+        return beatByRun.isEmpty();
+    }
+
     void note(NodeStatus heard) {
+        see(heard);
+        status = heard;
+    }
+
+    /** Makes the status old news, without believing it. */
+    void see(NodeStatus heard) {
         beatByRun.putLast(heard.run(), heard.beat());
         if (beatByRun.size() > RUNS_REMEMBERED) {
             beatByRun.pollFirstEntry();
         }
-        status = heard;
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.core.connection;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.client.routing.Admission;
 import io.tidewater.client.routing.Transport;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -17,6 +18,12 @@ public record PeerLinks(Transport control, Transport data) implements Transport 
     public void watch(Watcher watcher) {
         control.watch(watcher);
         data.watch(watcher);
+    }
+
+    @Override
+    public void admitBy(Admission admission) {
+        control.admitBy(admission);
+        data.admitBy(admission);
     }
 
     /** The calls between nodes that are not about any one shard's tables. */

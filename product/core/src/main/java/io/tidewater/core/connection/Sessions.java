@@ -154,7 +154,7 @@ public final class Sessions {
             session.told = routes;
             List<Route> changed = changesSince(told);
             if (!changed.isEmpty()) {
-                pipe.write(new Frame.News(new Reply.Routes(changed, routes.nodes())));
+                pipe.write(new Frame.News(new Reply.Routes(changed, routes.nodes(), routes.runs(), routes.cluster())));
             }
         }
     }

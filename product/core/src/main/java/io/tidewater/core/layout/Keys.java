@@ -2,6 +2,7 @@ package io.tidewater.core.layout;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.store.Striping;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 
@@ -9,6 +10,9 @@ import java.util.Base64;
 public final class Keys {
     public static final String CLUSTER = "cluster";
     public static final String NODES = "nodes/";
+    /** The second copy of each heartbeat, in the second bucket. */
+    public static final String SPARE_NODES = Striping.PROBES + "1/" + NODES;
+
     public static final String SHARDS = "shards/";
     public static final String UPLOADS = "objects/";
     public static final String TRASH = "trash/";
@@ -20,12 +24,22 @@ public final class Keys {
     private Keys() {}
 
     public static String heartbeat(String address) {
-        return NODES + Base64.getUrlEncoder().withoutPadding().encodeToString(address.getBytes(StandardCharsets.UTF_8));
+        return heartbeat(NODES, address);
+    }
+
+    public static String heartbeat(String folder, String address) {
+        return folder
+                + Base64.getUrlEncoder().withoutPadding().encodeToString(address.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static boolean isHeartbeat(String key) {
+        return key.startsWith(NODES) || key.startsWith(SPARE_NODES);
     }
 
     public static String addressOf(String heartbeatKey) {
         return new String(
-                Base64.getUrlDecoder().decode(heartbeatKey.substring(NODES.length())), StandardCharsets.UTF_8);
+                Base64.getUrlDecoder().decode(heartbeatKey.substring(heartbeatKey.lastIndexOf('/') + 1)),
+                StandardCharsets.UTF_8);
     }
 
     public static String logOf(ShardId shard) {
@@ -41,13 +55,23 @@ public final class Keys {
         return SHARDS + ShardId.rootOf(shard) + MARKS;
     }
 
-    public static String marksOf(String shard) {
-        return marksOfRoot(shard) + shard + "/";
+    /** Where one bucket keeps copies of those marks, apart from the logs that they vouch for. */
+    public static String spareMarksOfRoot(int bucket, String shard) {
+        return Striping.PROBES + bucket + MARKS + ShardId.rootOf(shard) + "/";
+    }
+
+    /** One shard's marks, in either kind of folder. */
+    public static String marksOf(String folder, String shard) {
+        return folder + shard + "/";
     }
 
     /** An empty object, which shows that the shard's log once reached this position. */
     public static String mark(String shard, long position) {
-        return marksOf(shard) + padded(position, DIGITS);
+        return mark(marksOfRoot(shard), shard, position);
+    }
+
+    public static String mark(String folder, String shard, long position) {
+        return marksOf(folder, shard) + padded(position, DIGITS);
     }
 
     public static boolean isMark(String key) {
@@ -55,10 +79,15 @@ public final class Keys {
     }
 
     public static String shardOfMark(String key) {
-        return key.substring(key.indexOf(MARKS) + MARKS.length(), key.lastIndexOf('/'));
+        int end = key.lastIndexOf('/');
+        return key.substring(key.lastIndexOf('/', end - 1) + 1, end);
     }
 
     public static String snapshotsOf(ShardId shard) {
+        return snapshotsOf(shard.name());
+    }
+
+    public static String snapshotsOf(String shard) {
         return SHARDS + shard + "/snapshots/";
     }
 

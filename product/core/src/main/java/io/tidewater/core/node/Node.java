@@ -67,6 +67,7 @@ public final class Node {
         this.checker = new RowChecker(env.decoder());
         this.membership =
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
+        env.transport().admitBy(membership.trust());
         this.peers = new PeerTransport(address, env, membership, this::handle);
         this.router = new Router(
                 List.of(address), peers, env.loop(), RouterOptions.defaults().straightToOwners());
@@ -91,7 +92,8 @@ public final class Node {
                 new SlowLane(env.loop(), settings.memoryBytes() / 4),
                 new Backlog(settings),
                 new StateBudget(settings),
-                new Stalls(env.loop()));
+                new Stalls(env.loop()),
+                membership::hasOldPeers);
     }
 
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */
@@ -150,6 +152,16 @@ public final class Node {
             }
             return reply;
         };
+    }
+
+    /** Throws unless the call may be taken from a connection that another node has opened, from that address. */
+    public void checkPeer(String sender, Call<?> call) {
+        membership.trust().check(sender, call);
+    }
+
+    /** After {@link #start}: what names this run of the process. */
+    public String run() {
+        return Objects.requireNonNull(routes.current().runOf(address), "the node has not started");
     }
 
     /** Counts an append that the port has no room for. See {@link io.tidewater.core.connection.Service#waits}. */
@@ -216,7 +228,14 @@ public final class Node {
                         .probe(probe.bucket())
                         .whenComplete((_, failure) ->
                                 reply.complete(failure == null ? new Reply.Done() : Reply.Failure.of(failure)));
+            case Call.Introduce peer ->
+                membership
+                        .trust()
+                        .answer(peer)
+                        .whenComplete((known, failure) ->
+                                reply.complete(failure == null ? known : Reply.Failure.of(failure)));
             case Call.Ping ping -> {
+                membership.trust().check(ping.sender());
                 membership.heard(ping.sender());
                 reply.complete(new Reply.Pong(status()));
             }

@@ -58,7 +58,7 @@ final class Steward implements Claims.Listener {
         this.membership = membership;
         this.buckets = new BucketWatch(node.env(), timing, membership);
         this.standing = new Standing(loop, timing, node.env().cores());
-        this.directory = new Directory(map, loop, timing);
+        this.directory = new Directory(node.env().store().buckets().clusterId().orElse(null), map, loop, timing);
         this.claims = new Claims(mine, node, map, membership, peers, this);
         this.reception = new Reception(mine.address(), loop, timing, map, claims, this::routeOf);
         this.succession = new Succession(loop, timing.failureTimeout(), map, membership, directory, claims);

@@ -8,6 +8,7 @@ import io.tidewater.core.Stalls;
 import io.tidewater.core.merge.WorkerPool;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.pack.ReadAhead;
+import java.util.function.BooleanSupplier;
 
 /** What all of a node's shards share. */
 public record NodeResources(
@@ -22,4 +23,5 @@ public record NodeResources(
         SlowLane slowLane,
         Backlog backlog,
         StateBudget stateBudget,
-        Stalls stalls) {}
+        Stalls stalls,
+        BooleanSupplier oldPeers) {}

@@ -4,6 +4,7 @@ import io.netty.util.AsciiString;
 import io.netty.util.NetUtil;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.client.http.HttpTransport;
 import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.HostAndPort;
@@ -14,6 +15,18 @@ import java.net.URI;
 public interface Gate {
     /** Fails as {@link ErrorCode#UNAUTHENTICATED} or {@link ErrorCode#FORBIDDEN} for a sender who may do nothing. */
     Grant admit(HttpServerRequest request);
+
+    /** The same, but turns away a request that is meant for another process at this address. */
+    default Gate onlyForRun(String run) {
+        return request -> {
+            String meant = request.getHeader(HttpTransport.RUN_HEADER);
+            if (meant != null && !meant.equals(run)) {
+                throw new TidewaterException(
+                        ErrorCode.UNAVAILABLE, "another process than the one that was meant is now at this address");
+            }
+            return admit(request);
+        };
+    }
 
     /** Admits the bearers of these tokens. A browser never attaches one by itself, so pages need no special care. */
     static Gate of(Tokens tokens) {

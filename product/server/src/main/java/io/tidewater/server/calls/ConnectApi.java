@@ -13,6 +13,7 @@ import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import org.jspecify.annotations.Nullable;
 
 /** {@code GET /v1/connect}, which becomes a client's or a peer's connection. */
 public final class ConnectApi {
@@ -25,8 +26,8 @@ public final class ConnectApi {
     private final Map<EventLoop, Sessions> byLoop = new ConcurrentHashMap<>();
 
     public interface Services {
-        /** With {@code direct}, a call for another node's shard is answered {@code moved}. */
-        Service serviceFor(Grant grant, boolean direct);
+        /** With {@code direct}, a call for another node's shard is answered {@code moved}. A node gives its address as {@code peer}. */
+        Service serviceFor(Grant grant, boolean direct, @Nullable String peer);
     }
 
     public ConnectApi(Services services, Sessions.Port port) {
@@ -46,7 +47,7 @@ public final class ConnectApi {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "encoding must be cbor or json");
         }
         boolean direct = CallsApi.isDirect(exchange);
-        var service = services.serviceFor(exchange.grant(), direct);
+        var service = services.serviceFor(exchange.grant(), direct, exchange.header("Tidewater-Node"));
         exchange.upgrade(loop -> new ClientSocket(
                 codec,
                 port,

@@ -11,6 +11,7 @@ import io.tidewater.server.metrics.Latencies;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The only way from a request to the protocol. Every call, whether it came as one or was made by a route on a sender's
@@ -49,7 +50,7 @@ public final class Gateway {
     }
 
     /** Answers the calls of one connection. With {@code direct} none is passed on to another node. */
-    public Service serviceFor(Grant grant, boolean direct) {
+    public Service serviceFor(Grant grant, boolean direct, @Nullable String peer) {
         return new Service() {
             @Override
             public void check(Call<?> call) {
@@ -64,6 +65,9 @@ public final class Gateway {
 
             @Override
             public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
+                if (peer != null) {
+                    node.checkPeer(peer, call);
+                }
                 if (call instanceof Call.Append) {
                     check(call);
                     long began = System.nanoTime();

@@ -110,7 +110,7 @@ final class Nemesis implements SimulatedStore.Observer {
     /** A fault at a random time would seldom fall between an upload and its commit, so some wait for a write. */
     @Override
     public void sent(StoreRequest request) {
-        if (request.puts() && !request.key().startsWith(Keys.NODES) && dice.chance(ambushRate)) {
+        if (request.puts() && !Keys.isHeartbeat(request.key()) && dice.chance(ambushRate)) {
             Machine sender = cluster.machines()
                     .get(cluster.addresses().indexOf(request.sender().name()));
             later(dice.millis(0.01, 50), () -> strike(dice.chance(0.5) ? Fault.KILL : Fault.PAUSE, sender));

@@ -7,6 +7,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.link.Dialer;
 import io.tidewater.client.link.Links;
+import io.tidewater.client.routing.Admission;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.connection.Session;
 import java.util.ArrayList;
@@ -106,6 +107,11 @@ public final class Network {
             @Override
             public void watch(Watcher watcher) {
                 links.watch(watcher);
+            }
+
+            @Override
+            public void admitBy(Admission admission) {
+                links.admitBy(admission);
             }
         };
     }

@@ -12,6 +12,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Reply.Progress.State;
 import io.tidewater.client.checkpoint.CheckpointListener;
 import io.tidewater.core.Counters.Count;
+import io.tidewater.core.layout.Keys;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.ToyLake;
@@ -181,7 +182,7 @@ class CheckpointTest {
                 .extracting(NodeStatus::pool)
                 .allMatch(pool -> pool.equals(new NodeStatus.PoolStatus(pool.workers(), 0, 0, 0, 0, 0)));
         story.pass(60);
-        var writes = story.hold(request -> request.puts() && !request.key().startsWith("nodes/"));
+        var writes = story.hold(request -> request.puts() && !Keys.isHeartbeat(request.key()));
         story.pass(60);
         assertThat(writes.hits()).as("writes by an idle cluster").isZero();
     }

@@ -129,7 +129,7 @@ class ScaleTest {
         story.cluster.store().observe(new SimulatedStore.Observer() {
             @Override
             public void sent(StoreRequest request) {
-                if (request.key().startsWith(Keys.NODES)) {
+                if (Keys.isHeartbeat(request.key())) {
                     heartbeatWrites += request.puts() ? 1 : 0;
                     heartbeatReads += request.puts() ? 0 : 1;
                 }

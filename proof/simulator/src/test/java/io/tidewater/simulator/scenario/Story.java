@@ -171,7 +171,7 @@ final class Story implements AutoCloseable {
                 cluster.network().cut(machine.address(), peer);
             }
         }
-        hold(sentBy(machine).and(request -> request.key().startsWith(Keys.NODES)));
+        hold(sentBy(machine).and(request -> Keys.isHeartbeat(request.key())));
     }
 
     /** From now on this client reaches only that node. */

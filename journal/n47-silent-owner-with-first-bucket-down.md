@@ -1,0 +1,16 @@
+# N47: With the first bucket down, a silent owner was never replaced
+
+**Found by** an independent model-run test of the history.
+
+**How it showed.** A frozen node kept its shards in the second bucket for as long as the first was down.
+
+**Cause.** Only a successful read of a heartbeat can show that it has stopped, and all heartbeats lay in the first bucket.
+
+**Fix.** `Heartbeats` writes each to the second bucket too. Discovery, admission and the verdict of death need one copy, and take the newest.
+A failed read is still no death. Nor is a missing second copy, which the last release does not write.
+
+**Tests.** `SpareEvidenceTest.aFrozenOwnerIsReplacedWhileTheFirstBucketIsDown`. The simulator's tests knew a heartbeat by the
+prefix `nodes/`, so six of them failed on the second copy. They now ask `Keys.isHeartbeat`.
+
+**Cost.** A cluster on several buckets writes and reads twice as many heartbeats. A silent node that has no second copy, such as one of the
+last release, is still not replaced while the first bucket is down.

@@ -1,0 +1,149 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.ShardStriping;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.SimulatedStore;
+import io.tidewater.simulator.world.SimulatedStore.Cut;
+import io.tidewater.store.Striping;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** Heartbeats and marks outlive the loss of a shard's folder, and can be read while any one bucket is down. */
+class SpareEvidenceTest {
+    @AutoClose
+    private final Story story = new Story(Story.hasty().shards(2), 1);
+
+    @Test
+    void aLostFolderIsRefusedThoughItsRowsWereOnlyInTheLog() {
+        story.write(5);
+        String shard = story.manifest().shard().name();
+        assertRefusedWithout(key -> key.startsWith(Keys.SHARDS + shard) || key.startsWith(Keys.UPLOADS + shard));
+    }
+
+    @Test
+    void aLostFolderIsRefusedInAStoreThatHasNoSpareMarks() {
+        story.write(5);
+        story.until(() -> !story.manifest().holdings().packs().isEmpty());
+        String shard = story.manifest().shard().name();
+        assertRefusedWithout(key -> key.startsWith(Keys.SHARDS + shard) || key.startsWith(Striping.PROBES));
+    }
+
+    @Test
+    void aNodeThatCannotStoreItsMarksLeavesItsHeartbeat() {
+        story.write(5);
+        story.pass(5);
+        Machine last = story.owner();
+        story.peersOf(last).forEach(peer -> story.await(peer.stop()));
+        story.when(request -> request.puts() && request.key().contains("/marks/"), Fate.FAILS);
+        story.await(last.stop());
+
+        assertThat(story.cluster.store().objects()).containsKey(Keys.heartbeat(last.address()));
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void aSplitShardChangesOwnerWhileItsParentsBucketIsDown(Fate fate) {
+        TableName table = createInUpperChildOf("001");
+        cut(1, fate);
+        story.cluster.ownerOf(table, 0).orElseThrow().kill();
+
+        assertTakesARowWithin(table, 5);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void nodesThatHaveNotHeardOfASplitFindTheChildWithoutItsParentsBucket(Fate fate) {
+        TableName table = createInUpperChildOf("001");
+        story.cluster.machines().forEach(machine -> story.await(machine.stop()));
+        story.when(request -> request.key().startsWith(Keys.SHARDS) && bucketOf(request.key()) == 1, fate);
+        story.cluster.machines().forEach(Machine::start);
+
+        assertTakesARowWithin(table, 120);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void aFrozenOwnerIsReplacedWhileTheFirstBucketIsDown(Fate fate) {
+        TableName table = createIn("001");
+        cut(0, fate);
+        story.pass(10);
+        story.cluster.ownerOf(table, 0).orElseThrow().pause();
+
+        assertTakesARowWithin(table, 5);
+    }
+
+    private void assertRefusedWithout(Predicate<String> isLost) {
+        String shard = story.manifest().shard().name();
+        story.cluster.machines().forEach(machine -> story.await(machine.stop()));
+        Map<String, byte[]> lost = new HashMap<>(story.cluster.store().objects());
+        lost.keySet().removeIf(isLost.negate());
+        story.cluster.store().direct().delete(List.copyOf(lost.keySet()));
+
+        Machine first = story.cluster.machines().getFirst();
+        first.start();
+        story.pass(15);
+        assertThat(((Reply.Status) story.await(story.ask(first, new Call.GetStatus()))).nodes())
+                .flatMap(NodeStatus::shards)
+                .filteredOn(held -> held.id().equals(shard))
+                .singleElement()
+                .satisfies(held -> assertThat(held.problem()).contains("ends at position 0"));
+
+        lost.forEach(story.cluster.store().direct()::put);
+        story.pass(5);
+        assertThat(story.await(story.newClient().scan(ORDERS, false))).isEqualTo(5);
+    }
+
+    private TableName createInUpperChildOf(String root) {
+        ShardId parent = ShardId.parse(root, 2);
+        story.await(story.client.router().call(new Call.SplitShard(parent.start(), root)));
+        TableName table = createIn(root + "b");
+        story.pass(10);
+        return table;
+    }
+
+    private TableName createIn(String shard) {
+        ShardId id = ShardId.parse(shard, 2);
+        TableName table = IntStream.range(0, 100)
+                .mapToObj(i -> new TableName("shop", "table" + i))
+                .filter(name -> id.routeTo(null).contains(HashSpace.positionOf(name, 0)))
+                .findFirst()
+                .orElseThrow();
+        story.await(story.client.createTable(table, 1));
+        return table;
+    }
+
+    private void cut(int bucket, Fate fate) {
+        story.cluster.store().cutBucket(bucket, Cut.EVERYTHING, story.cluster.addresses(), fate);
+    }
+
+    private static int bucketOf(String key) {
+        return ShardStriping.INSTANCE.stripeOf(key, SimulatedStore.STRIPES);
+    }
+
+    private void assertTakesARowWithin(TableName table, int seconds) {
+        Client client = story.newClient();
+        var written = client.open(table, "job").thenCompose(writer -> writer.append(1));
+        story.world.runUntil(written::isDone, Duration.ofSeconds(seconds));
+        assertThat(written).isCompleted();
+    }
+}

@@ -1,0 +1,133 @@
+"""A client stays with the cluster that it met first, whatever comes to listen at its nodes' addresses."""
+
+import asyncio
+import json
+from collections.abc import Callable, Coroutine
+from dataclasses import dataclass, field
+from typing import Any
+
+import pytest
+from fake_clock import FakeClockLoop
+
+from tidewater import ErrorCode, TidewaterError, _wire
+from tidewater._links import Links
+from tidewater._protocol import Health, Message
+from tidewater._wire import Kind
+
+DROP: Message = {"op": "drop_table"}
+
+
+@dataclass
+class Node:
+    """A process, and the one socket that is open to it."""
+
+    address: str
+    cluster: str
+    runs: dict[str, str]
+    store_reachable: bool = True
+    calls: list[str] = field(default_factory=list)
+    outgoing: asyncio.Queue[bytes] = field(default_factory=asyncio.Queue)
+
+    def greet(self) -> None:
+        routes = {"routes": [], "nodes": list(self.runs), "runs": list(self.runs.values()), "cluster": self.cluster}
+        self.say(Kind.HELLO, 0, {"node": self.address, "allowance": 0, "routes": routes})
+
+    def say(self, kind: Kind, number: int, body: Message) -> None:
+        self.outgoing.put_nowait(b"".join(_wire.frame(kind, number, json.dumps(body).encode())))
+
+    async def send(self, message: bytes) -> None:
+        for kind, number, body in _wire.Reader().feed(message):
+            if kind == Kind.CALL:
+                self.calls.append(json.loads(body)["op"])
+                nodes = [
+                    {"address": address, "run": run, "store_reachable": self.store_reachable}
+                    for address, run in self.runs.items()
+                ]
+                self.say(Kind.REPLY, number, {"result": "status", "nodes": nodes})
+
+    async def receive(self) -> bytes:
+        if message := await self.outgoing.get():
+            return message
+        raise TidewaterError(ErrorCode.UNAVAILABLE, "reset")
+
+    async def abort(self) -> None:
+        pass
+
+
+class Network:
+    """It starts with a cluster of the nodes a and b."""
+
+    def __init__(self) -> None:
+        self.links = Links(self.dial)
+        self.links.watcher = self
+        self.nodes = {address: Node(address, "ours", {"a": "a1", "b": "b1"}) for address in "ab"}
+
+    async def dial(self, address: str) -> Node:
+        self.nodes[address].greet()
+        return self.nodes[address]
+
+    async def replace(self, node: Node) -> Node:
+        self.nodes[node.address].outgoing.put_nowait(b"")
+        self.nodes[node.address] = node
+        await asyncio.sleep(0.01)
+        return node
+
+    def changed(self, address: str, health: Health) -> None:
+        pass
+
+    def learned(self, greeter: str | None, routes: Message) -> None:
+        pass
+
+
+def after_meeting_a(story: Callable[[Network], Coroutine[Any, Any, None]]) -> Callable[[], None]:
+    async def whole() -> None:
+        network = Network()
+        await network.links.send("a", DROP)
+        await story(network)
+        network.links.close(TidewaterError(ErrorCode.UNAVAILABLE, "closed"))
+
+    def test() -> None:
+        with asyncio.Runner(loop_factory=FakeClockLoop) as runner:
+            runner.run(whole())
+
+    return test
+
+
+@after_meeting_a
+async def test_another_cluster_gets_no_call_even_when_no_member_is_left(network: Network) -> None:
+    stranger = await network.replace(Node("a", "theirs", {"a": "x1"}))
+    await network.replace(Node("b", "theirs", {"b": "x2"}))
+    with pytest.raises(TidewaterError, match="another cluster"):
+        await network.links.send("a", DROP)
+    assert not stranger.calls
+
+
+@after_meeting_a
+async def test_a_copy_gets_no_call_while_a_member_runs(network: Network) -> None:
+    copy = await network.replace(Node("a", "ours", {"a": "x1"}))
+    with pytest.raises(TidewaterError, match="a copy of the store"):
+        await network.links.send("a", DROP)
+    assert not copy.calls
+
+
+@after_meeting_a
+async def test_a_restarted_node_is_used_once_a_member_counts_it(network: Network) -> None:
+    restarted = await network.replace(Node("a", "ours", {"a": "a2"}))
+    network.nodes["b"].runs["a"] = "a2"
+    await network.links.send("a", DROP)
+    assert restarted.calls == ["drop_table"]
+
+
+@after_meeting_a
+async def test_a_member_that_is_cut_from_its_store_keeps_nobody_out(network: Network) -> None:
+    restarted = await network.replace(Node("a", "ours", {"a": "a2"}))
+    network.nodes["b"].store_reachable = False
+    await network.links.send("a", DROP)
+    assert restarted.calls == ["drop_table"]
+
+
+@after_meeting_a
+async def test_a_client_follows_a_restart_of_every_node(network: Network) -> None:
+    restarted = [await network.replace(Node(address, "ours", {"a": "a2", "b": "b2"})) for address in "ab"]
+    await asyncio.wait_for(asyncio.gather(*(network.links.send(address, DROP) for address in "ab")), 1)
+    assert all("drop_table" in node.calls for node in restarted)
