@@ -58,6 +58,21 @@ def test_a_job_that_catches_ctrl_c_and_reopens_its_stream_ends_well(table: str, 
     assert (done.returncode, done.stderr) == (0, "")
 
 
+def test_a_failure_that_only_a_callback_saw_fails_the_process(table: str, tmp_path: Path) -> None:
+    script = """
+        stream, seen = tidewater.stream(TABLE, "job"), threading.Event()
+        tidewater.stream(TABLE, "job")
+        acknowledged = stream.append([{"id": 9}])
+        acknowledged.add_done_callback(lambda done: print(done.result()))
+        acknowledged.add_done_callback(lambda _: seen.set())
+        seen.wait()
+        """
+
+    done = run(script, tmp_path, table)
+
+    assert done.returncode == 1 and "may not be stored" in done.stderr
+
+
 ENDS = {
     "posix._exit": "import posix; posix._exit(0)",
     "Ctrl-C is caught outside": "try:\n  with stream: raise KeyboardInterrupt\nexcept KeyboardInterrupt: pass",

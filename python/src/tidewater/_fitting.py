@@ -37,7 +37,7 @@ OnRejected: TypeAlias = Callable[[Mapping[str, Any], TidewaterError], None]
 # Starts a `convert_rows` call with these fields, and gives a function that waits for its reply.
 Convert: TypeAlias = Callable[[Message], Callable[[], Message]]
 
-# Some rows of the input, and the number that each has there.
+# Some rows of the input, as Arrow or tagged, and the number that each has there.
 _Piece: TypeAlias = tuple[pa.Table | list[Any], Sequence[int]]
 
 
@@ -102,7 +102,7 @@ class Fitter:
                 some = rows[start : start + _DICTS_AT_A_TIME]
                 table, others = _objects.pack(some, list(self._packers.values()), self.schema)
                 if others:
-                    yield [some[at] for at in others], [start + at for at in others]
+                    yield [_tagged.tag(some[at]) for at in others], [start + at for at in others]
                 elif table.schema != self.schema:
                     others = list(range(len(some)))
                     yield table, range(start, start + len(some))

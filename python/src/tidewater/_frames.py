@@ -38,7 +38,25 @@ def is_beyond_arrow(polars_type: Any) -> bool:
 def with_named_index(frame: Any) -> Any:
     """A pandas frame's named index is a column, and an unnamed one is left out."""
     levels = [name for name in frame.index.names if name is not None]
-    return frame.reset_index(levels) if levels else frame
+    if not levels:
+        return frame
+    flat = frame.reset_index(levels)
+    for name in levels:
+        if (exact := _exact_level(frame.index, name)) is not None:
+            flat[name] = type(flat[name])(exact, index=flat.index, dtype=object)
+    return flat
+
+
+def _exact_level(index: Any, name: Any) -> list[Any] | None:
+    """The values of a level for which pandas would guess a type, such as floats for integers beside a missing one."""
+    if not hasattr(index, "levels"):
+        return list(index) if index.dtype == object else None
+    at = index.names.index(name)
+    level, codes = index.levels[at], index.codes[at]
+    if level.dtype != object and not (level.dtype.kind in "iu" and (codes < 0).any()):
+        return None
+    values = [*level.tolist(), None]
+    return [values[code] for code in codes]
 
 
 def sliceable(table: pa.Table) -> pa.Table | None:

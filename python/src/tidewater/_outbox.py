@@ -7,6 +7,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from queue import Empty, SimpleQueue
+from threading import get_ident
 from typing import ClassVar, Protocol
 
 from ._errors import ErrorCode, TidewaterError
@@ -204,7 +205,8 @@ class Outbox:
 
     def _raise_failure(self) -> None:
         if self._failure is not None:
-            self.told()
+            if not self.loop.in_callback():
+                self.told()
             raise TidewaterError(self._failure.code, self._failure.message)
 
 
@@ -212,13 +214,26 @@ class _Acknowledgement(Future[int]):
     def __init__(self, outbox: Outbox) -> None:
         super().__init__()
         self._outbox = outbox
+        self._threads_in_callbacks: list[int] = []
         self.set_running_or_notify_cancel()
+
+    def add_done_callback(self, fn: Callable[[Future[int]], object]) -> None:
+        """What a callback raises is only logged, so its look at a failure does not count as telling the job."""
+
+        def unheard(done: Future[int]) -> None:
+            self._threads_in_callbacks.append(get_ident())
+            try:
+                fn(done)
+            finally:
+                self._threads_in_callbacks.remove(get_ident())
+
+        super().add_done_callback(unheard)
 
     def exception(self, timeout: float | None = None) -> BaseException | None:
         if not self.done() and timeout is None:
             self._outbox.loop.check_may_wait()
         failure = super().exception(timeout)
-        if failure is not None:
+        if failure is not None and get_ident() not in self._threads_in_callbacks:
             self._outbox.told()
         return failure
 

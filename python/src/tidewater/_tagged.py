@@ -20,10 +20,13 @@ _DEEPEST = 100
 _LONGEST_NAME = 10_000
 
 
-def dumps(rows: Iterable[Any]) -> bytes:
-    text = json.dumps(
-        [_tagged(row, 0) for row in rows], separators=(",", ":"), ensure_ascii=False, check_circular=False
-    )
+def tag(row: Any) -> Any:
+    """It uses up any iterator among the row's values, so it must be done only once."""
+    return _tagged(row, 0)
+
+
+def dumps(tagged_rows: list[Any]) -> bytes:
+    text = json.dumps(tagged_rows, separators=(",", ":"), ensure_ascii=False, check_circular=False)
     # Half a surrogate pair becomes JSON's own escape, so that a node can refuse its row.
     return text.encode(errors="backslashreplace")
 
@@ -34,6 +37,9 @@ def _tagged(value: Any, depth: int) -> Any:
         return value
     if depth > _DEEPEST:
         return ["endless nesting", "..."]
+    # Arrow's structs and maps are mappings too, even when they are null.
+    if isinstance(value, pa.Scalar):
+        return _tagged(value.as_py(), depth + 1)
     if kind is dict or isinstance(value, Mapping):
         if all(type(key) is str and len(key) < _LONGEST_NAME for key in value):
             return {
@@ -66,8 +72,6 @@ def _other(value: Any, depth: int) -> Any:
         return ["uuid", str(value)]
     if (numpy := if_imported("numpy")) and isinstance(value, numpy.generic | numpy.ndarray) and not value.ndim:
         return None if value is numpy.ma.masked else _from_numpy(numpy, value[()], depth)
-    if isinstance(value, pa.Scalar):
-        return _tagged(value.as_py(), depth + 1)
     if isinstance(value, tuple) and hasattr(value, "_asdict"):
         return _tagged(value._asdict(), depth + 1)
     if pandas and isinstance(value, pandas.Series) and value.index.inferred_type == "string":
