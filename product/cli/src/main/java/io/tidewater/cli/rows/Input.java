@@ -14,6 +14,7 @@ import io.tidewater.formats.context.FolderValues;
 import io.tidewater.formats.context.FooterTypes;
 import io.tidewater.formats.context.PandasIndex;
 import io.tidewater.formats.csv.CsvOptions;
+import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.lake.parquet.LocalParquetFile;
 import java.io.IOException;
 import java.io.InputStream;
@@ -39,6 +40,7 @@ public final class Input {
     private final FolderValues folders;
     private @Nullable Path file;
     private @Nullable PinnedFile pinned;
+    private boolean hasRowsOfSpaces;
     private long skippedRows;
     private long firstSkippedLine;
 
@@ -51,7 +53,7 @@ public final class Input {
         this.file = !name.equals(STDIN) && Files.isRegularFile(Path.of(name)) ? Path.of(name) : null;
         this.folders = new FolderValues(file == null ? List.of() : Links.waysTo(file));
         this.streamed = flags.streamedFormatOf(name, file);
-        this.csv = flags.csvOptions(name, this::skipped);
+        this.csv = flags.csvOptions(name, new EmptyRows.Skipped(this::skipped, () -> hasRowsOfSpaces = true));
     }
 
     String name() {
@@ -103,6 +105,10 @@ public final class Input {
                 drain(BatchReader.converting(rowsOf(parquet), own), table, skip, sink);
             }
         }
+    }
+
+    boolean hasRowsOfSpaces() {
+        return hasRowsOfSpaces;
     }
 
     /** Says which rows the last read left out, if any. */

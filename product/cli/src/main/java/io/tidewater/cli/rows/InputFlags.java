@@ -18,7 +18,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
-import java.util.function.LongConsumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -85,8 +84,7 @@ public final class InputFlags {
         return chosen;
     }
 
-    /** @param skippedRows hears the line of each row of empty cells that is left out */
-    CsvOptions csvOptions(String fileName, LongConsumer skippedRows) {
+    CsvOptions csvOptions(String fileName, EmptyRows.Skipped byDefault) {
         if (skipLines != null && skipLines < 0) {
             throw badUsage("--skip-lines cannot be negative");
         }
@@ -96,7 +94,7 @@ public final class InputFlags {
                 new Notation(dateOrder, decimalMark),
                 quoting,
                 CsvOptions.separatorNamedBy(fileName),
-                keepEmptyRows ? new EmptyRows.Kept() : new EmptyRows.Skipped(skippedRows));
+                keepEmptyRows ? new EmptyRows.Kept() : byDefault);
     }
 
     /** The flags that were given, as they would be typed again. */

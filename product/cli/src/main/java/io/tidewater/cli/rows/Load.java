@@ -45,6 +45,10 @@ final class Load {
             });
             rowCounts[i] = total - before;
             input.noteSkippedRows();
+            if (input.hasRowsOfSpaces()) {
+                // An older command skips such rows, so neither may resume from an offset that the other has counted.
+                List.of(ofBytes, withFolders).forEach(parts -> parts.add("rows of spaces"));
+            }
         }
         // Checking many files takes long, and a change that is found now costs nothing.
         for (Input input : inputs) {

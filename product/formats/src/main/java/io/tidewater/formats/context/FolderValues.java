@@ -1,5 +1,6 @@
 package io.tidewater.formats.context;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import io.tidewater.api.rows.BadRowException;
@@ -13,8 +14,10 @@ import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.text.TypeGuess;
 import java.net.URLDecoder;
+import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -29,7 +32,7 @@ public final class FolderValues {
     private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
     private static final Pattern NOT_AN_ESCAPE = Pattern.compile("\\+|%(?!\\p{XDigit}{2})");
 
-    private final Map<String, String> values = new LinkedHashMap<>();
+    private final Map<String, Value> values = new LinkedHashMap<>();
 
     private boolean gaveValues;
 
@@ -38,13 +41,13 @@ public final class FolderValues {
         paths.forEach(path -> valuesIn(path).forEach(values::putIfAbsent));
     }
 
-    private static Map<String, String> valuesIn(Path file) {
-        var values = new LinkedHashMap<String, String>();
+    private static Map<String, Value> valuesIn(Path file) {
+        var values = new LinkedHashMap<String, Value>();
         Path whole = file.toAbsolutePath().normalize();
         for (int i = 0; i < whole.getNameCount() - 1; i++) {
             String[] parts = whole.getName(i).toString().split("=", 2);
             if (parts.length == 2 && !parts[0].isEmpty()) {
-                values.put(unescape(parts[0]), unescape(parts[1]));
+                values.put(Value.unescaped(parts[0]).toString(), Value.unescaped(parts[1]));
             }
         }
         return values;
@@ -63,10 +66,10 @@ public final class FolderValues {
     /** A file's own columns, followed by those that only its folders give. */
     public Schema addTo(Schema own) {
         var fields = new ArrayList<>(own.fields());
-        values.forEach((name, text) -> {
+        values.forEach((name, value) -> {
             if (own.indexOf(name) < 0) {
                 var guess = new TypeGuess();
-                guess.see(text);
+                guess.see(value.toString());
                 fields.add(Field.optional(name, guess.type()));
             }
         });
@@ -118,12 +121,12 @@ public final class FolderValues {
         };
     }
 
-    private static Column fill(Field field, Column own, String name, String text) {
+    private static Column fill(Field field, Column own, String name, Value given) {
         var filled = new ColumnBuilder(field);
         try {
-            filled.append(parse(field.type(), text));
+            filled.append(parse(field.type(), given));
         } catch (BadRowException e) {
-            throw e.withHint("from the folder " + name + "=" + text).within(field.name());
+            throw e.withHint("from the folder " + name + "=" + given).within(field.name());
         }
         Column value = filled.build();
         for (int row = 0; row < own.size(); row++) {
@@ -136,19 +139,45 @@ public final class FolderValues {
         return filled.build();
     }
 
-    private static @Nullable Object parse(Type type, String text) {
-        if (text.equals("NULL") && type.equals(Type.STRING)) {
+    private static @Nullable Object parse(Type type, Value value) {
+        String text = value.toString();
+        boolean binary = type.kind() == Type.Kind.BINARY;
+        if (text.equals("NULL") && (binary || type.equals(Type.STRING))) {
             throw new BadRowException("DuckDB means a null by NULL, and Spark the word; for a null, write " + NULL);
         }
         if (type.isNested()) {
             throw new BadRowException("a folder cannot give a " + type);
         }
-        return text.equals(NULL) || text.equals("NULL") ? null : ValueText.parse(type, text);
+        if (text.equals(NULL) || text.equals("NULL")) {
+            return null;
+        }
+        if (!binary && !value.isText()) {
+            throw new BadRowException("its escapes do not spell UTF-8");
+        }
+        return binary ? value.bytes() : ValueText.parse(type, text);
     }
 
-    /** Writers escape with percent signs, but unlike a form they leave a plus alone. */
-    private static String unescape(String text) {
-        return URLDecoder.decode(
-                NOT_AN_ESCAPE.matcher(text).replaceAll(found -> found.group().equals("+") ? "%2B" : "%25"), UTF_8);
+    /** A folder's value is bytes, which need not be text. {@code octets} has a character for each. */
+    private record Value(String octets) {
+        /** Writers escape with percent signs, but unlike a form they leave a plus alone. */
+        static Value unescaped(String name) {
+            String asForm = NOT_AN_ESCAPE
+                    .matcher(name)
+                    .replaceAll(found -> found.group().equals("+") ? "%2B" : "%25");
+            return new Value(URLDecoder.decode(new String(asForm.getBytes(UTF_8), ISO_8859_1), ISO_8859_1));
+        }
+
+        byte[] bytes() {
+            return octets.getBytes(ISO_8859_1);
+        }
+
+        boolean isText() {
+            return Arrays.equals(new String(bytes(), UTF_8).getBytes(UTF_8), bytes());
+        }
+
+        @Override
+        public String toString() {
+            return isText() ? new String(bytes(), UTF_8) : URLEncoder.encode(octets, ISO_8859_1);
+        }
     }
 }

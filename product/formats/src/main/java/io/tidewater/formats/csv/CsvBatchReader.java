@@ -32,6 +32,11 @@ public final class CsvBatchReader extends TextBatchReader {
             boolean headerMissing = input.names().stream().allMatch(name -> target.indexOf(name) < 0);
             throw (headerMissing ? CsvInput.inHeader(e) : e).atLine(input.line());
         }
+        for (int i = 0; i < sources.length; i++) {
+            if (sources[i] >= 0 && target.field(i).type().equals(Type.STRING)) {
+                input.holdsText(sources[i]);
+            }
+        }
     }
 
     @Override

@@ -9,6 +9,7 @@ import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.formats.csv.CsvOptions.Quoting;
+import io.tidewater.formats.text.Encodings;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
 import java.io.IOException;
@@ -17,9 +18,8 @@ import java.io.InputStreamReader;
 import java.io.UncheckedIOException;
 import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
-import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
-import java.util.HexFormat;
+import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -58,9 +58,11 @@ final class CsvInput {
     /** Which places in the header have a name. */
     private final boolean[] named;
 
+    private final BitSet textPositions = new BitSet();
+
     CsvInput(InputStream in, CsvOptions options) throws IOException {
         var bytes = new BufferedInputStream(in);
-        encoding = encodingOf(bytes, options.encoding());
+        encoding = Encodings.markedIn(bytes).orElse(options.encoding());
         skippedLines = options.skipLines();
         var text = new BufferedReader(new InputStreamReader(bytes, encoding.newDecoder()));
         try {
@@ -114,6 +116,11 @@ final class CsvInput {
         return skippedLines + cells.line();
     }
 
+    /** Says that the nth name is a column of text, in which spaces and separators may be meant. */
+    void holdsText(int column) {
+        textPositions.set(positions[column]);
+    }
+
     /** Moves to the next row, and says whether there is one. */
     boolean nextRow() throws IOException {
         do {
@@ -128,6 +135,11 @@ final class CsvInput {
         int count = cells.values.size();
         if (count <= positions[positions.length - 1]) {
             throw new BadRowException("the row has " + count + " values, and the header " + names.size() + " columns");
+        }
+        if (separatorMayBeText() && isBlank(cells.values.get(1))) {
+            throw new BadRowException(
+                    "the row has a \"" + dialect.separator() + "\", which may be part of its one value: quote"
+                            + " the value, or end the header with that separator too");
         }
         for (int i = 0; i < count; i++) {
             if ((i >= named.length || !named[i]) && !isBlank(cells.values.get(i))) {
@@ -150,11 +162,20 @@ final class CsvInput {
         if (cells.values.size() <= positions[positions.length - 1]) {
             return true;
         }
-        if (emptyRows instanceof EmptyRows.Skipped skipped) {
+        if (emptyRows instanceof EmptyRows.Skipped skipped && !separatorMayBeText()) {
+            if (textPositions.stream().anyMatch(i -> cells.values.get(i) != null)) {
+                skipped.rowOfSpaces().run();
+                return false;
+            }
             skipped.lines().accept(line());
             return true;
         }
         return false;
+    }
+
+    /** A header of one name does not show which separator the file has. */
+    private boolean separatorMayBeText() {
+        return named.length == 1 && cells.values.size() > 1 && textPositions.get(0);
     }
 
     /** Whether the record would be several rows if its quotes were text. */
@@ -198,17 +219,6 @@ final class CsvInput {
 
     private static boolean isBlank(@Nullable String cell) {
         return cell == null || cell.isBlank();
-    }
-
-    /** Excel's "Unicode text" and PowerShell's redirections are UTF-16, and begin with its mark. */
-    private static Charset encodingOf(BufferedInputStream bytes, Charset otherwise) throws IOException {
-        bytes.mark(3);
-        String start = HexFormat.of().formatHex(bytes.readNBytes(3));
-        bytes.reset();
-        if (start.startsWith("fffe") || start.startsWith("feff")) {
-            return StandardCharsets.UTF_16;
-        }
-        return start.equals("efbbbf") ? StandardCharsets.UTF_8 : otherwise;
     }
 
     private BadRowException wronglyEncoded() {

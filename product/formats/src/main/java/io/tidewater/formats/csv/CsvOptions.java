@@ -33,12 +33,12 @@ public record CsvOptions(
     public sealed interface EmptyRows {
         record Kept() implements EmptyRows {}
 
-        /** {@code lines} hears the line of each. */
-        record Skipped(LongConsumer lines) implements EmptyRows {}
+        /** {@code lines} hears the line of each, and {@code rowOfSpaces} of one that is kept for spaces in a text column. */
+        record Skipped(LongConsumer lines, Runnable rowOfSpaces) implements EmptyRows {}
     }
 
     public CsvOptions(Charset encoding, int skipLines, Notation notation) {
-        this(encoding, skipLines, notation, null, null, new EmptyRows.Skipped(_ -> {}));
+        this(encoding, skipLines, notation, null, null, new EmptyRows.Skipped(_ -> {}, () -> {}));
     }
 
     /** The separator that a name such as {@code titles.tsv.gz} stands for. A {@code .csv} may have any. */

@@ -24,7 +24,7 @@ public final class JsonInference {
 
     public static Schema infer(InputStream in) throws IOException {
         Shape row = new JsonInference().new Shape("");
-        JsonInput input = new JsonInput(JsonInput.FACTORY.createParser(in));
+        JsonInput input = new JsonInput(JsonInput.parserOf(in));
         try {
             boolean more = true;
             while (more) {

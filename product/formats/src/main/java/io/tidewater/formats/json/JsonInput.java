@@ -12,8 +12,15 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
-import java.io.CharConversionException;
+import io.tidewater.formats.text.Encodings;
+import java.io.BufferedInputStream;
 import java.io.IOException;
+import java.io.InputStream;
+import java.io.InputStreamReader;
+import java.nio.charset.CharacterCodingException;
+import java.nio.charset.Charset;
+import java.nio.charset.StandardCharsets;
+import java.util.Optional;
 
 /** The rows of a JSON input: objects one after another, or in one array. */
 final class JsonInput {
@@ -44,6 +51,17 @@ final class JsonInput {
         this.parser = parser;
     }
 
+    /** Jackson's own decoding would turn some bytes that are not UTF-8 into other characters. */
+    static JsonParser parserOf(InputStream in) throws IOException {
+        var bytes = new BufferedInputStream(in, Encodings.LONGEST_MARK);
+        Optional<Charset> marked = Encodings.markedIn(bytes);
+        if (marked.equals(Optional.of(StandardCharsets.UTF_8))) {
+            bytes.skipNBytes(Encodings.LONGEST_MARK);
+        }
+        Charset encoding = marked.orElse(StandardCharsets.UTF_8);
+        return FACTORY.createParser(new InputStreamReader(bytes, encoding.newDecoder()));
+    }
+
     /** Shows the next row to the visitor, and says whether there was one. */
     boolean nextRow(RowVisitor visitor) throws IOException {
         rowLine = 0;
@@ -63,8 +81,11 @@ final class JsonInput {
             }
             visitor.visit(parser);
             return true;
-        } catch (JsonProcessingException | CharConversionException e) {
+        } catch (JsonProcessingException e) {
             throw invalid(e);
+        } catch (CharacterCodingException _) {
+            throw new BadRowException(
+                    "not valid JSON: the text here, or soon after, is not valid UTF-8 (or UTF-16 with a byte-order mark)");
         }
     }
 

@@ -5,6 +5,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.batch.Budget;
 import io.tidewater.formats.text.TextBatchReader;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 
@@ -14,7 +15,7 @@ public final class JsonLinesReader extends TextBatchReader {
     private final JsonColumns columns = new JsonColumns(budget);
 
     public JsonLinesReader(InputStream in, Schema target) throws IOException {
-        this(JsonInput.FACTORY.createParser(in), target, new Budget());
+        this(JsonInput.parserOf(in), target, new Budget());
     }
 
     private JsonLinesReader(JsonParser parser, Schema target, Budget budget) {
@@ -24,7 +25,7 @@ public final class JsonLinesReader extends TextBatchReader {
 
     /** All the lines as one valid batch. */
     public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
-        try (JsonParser parser = JsonInput.FACTORY.createParser(bytes)) {
+        try (JsonParser parser = JsonInput.parserOf(new ByteArrayInputStream(bytes))) {
             return new JsonLinesReader(parser, target, new Budget(limitBytes)).readUpTo(Long.MAX_VALUE);
         } catch (IOException e) {
             throw JsonInput.invalid(e);
