@@ -1,6 +1,7 @@
 """A scan gives each row of the table that it began on once, or fails, however it is broken or read again."""
 
 from collections.abc import Callable
+from contextlib import suppress
 from typing import Any
 from uuid import uuid4
 
@@ -138,3 +139,18 @@ def test_duckdb_with_its_default_settings_finds_nan(tw: Client) -> None:
 
     with duckdb.connect() as db:
         assert len(db.from_arrow(tw.checkpoint(table)).filter("d > 1").fetchall()) == 1
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N55: these breaks still end a scan, with an error")
+@pytest.mark.parametrize(("breaks", "widened"), [(6, False), (1, True)])
+def test_a_scan_carries_on_after_any_break(tw: Client, table: str, cut: Any, breaks: int, widened: bool) -> None:
+    reader, rows = tw.scan(table).to_reader(), None
+    if widened:
+        tw.widen_column(table, "id", "long")
+    for _ in range(breaks):
+        cut()
+
+    with suppress(TidewaterError):
+        rows = reader.read_all().num_rows
+
+    assert rows == ROWS

@@ -19,6 +19,7 @@ from ._cluster import RouteTable
 from ._errors import ErrorCode, TidewaterError
 from ._http import READ_BYTES, connection_faults
 from ._protocol import ROUTES, Message, position_of
+from ._readers import AllOrFailure
 from ._session import Session
 from ._tables import Tables
 from ._timing import RETRY
@@ -218,28 +219,6 @@ def _are_among(first: list[pa.Field], now: list[pa.Field]) -> bool:
     return len(first) <= len(now) and all(map(has_only_grown, first, now))
 
 
-class _AllOrFailure(Iterator[pa.RecordBatch]):
-    """A generator that has raised, or was interrupted, would end cleanly when it is read on."""
-
-    def __init__(self, batches: Iterator[pa.RecordBatch]) -> None:
-        self._batches = batches
-        self._failure: TidewaterError | None = None
-
-    def __next__(self) -> pa.RecordBatch:
-        if self._failure is not None:
-            raise TidewaterError(self._failure.code, self._failure.message)
-        self._failure = TidewaterError(ErrorCode.UNAVAILABLE, "the scan was interrupted: run it again")
-        try:
-            batch = next(self._batches, None)
-        except TidewaterError as failure:
-            self._failure = failure
-            raise
-        self._failure = None
-        if batch is None:
-            raise StopIteration
-        return batch
-
-
 def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchReader:
     reading = _Reading(session, table, request)
 
@@ -252,7 +231,7 @@ def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchR
 
     limit = request["limit"]
     batches = iter(reading) if limit is None else up_to_the_limit(limit)
-    return pa.RecordBatchReader.from_batches(reading.schema, _AllOrFailure(batches))
+    return pa.RecordBatchReader.from_batches(reading.schema, AllOrFailure(batches))
 
 
 def count_rows(session: Session, table: str, request: Message) -> int:
