@@ -22,3 +22,6 @@ Java's `Runtime.halt(0)` is the same.
 
 **Cost.** With the cluster down, `close()` and the JVM's end wait one to two connect timeouts for each client with batches. The halt
 cuts other shutdown hooks short.
+
+**Found afterwards, by reading.** A Java handler that itself threw counted as having seen the failure. It no longer does. And a cursor
+with half a surrogate pair is refused by `append`, before it is queued. Both cases of `OpenWritersTest` failed first.

@@ -108,6 +108,28 @@ class OpenWritersTest {
     }
 
     @Test
+    void aCallbackThatThrowsHasHandledNothing() {
+        var client = connect(Node.FENCES);
+        var called = append(client).whenComplete((offset, thrown) -> {
+            throw new IllegalStateException("there is no offset to commit");
+        });
+        assertThatThrownBy(CompletableFuture.allOf(called)::join).hasMessageContaining("fenced");
+
+        assertThatThrownBy(client::close).hasFieldOrPropertyWithValue("code", ErrorCode.STREAM_FENCED);
+    }
+
+    @Test
+    void aCursorThatIsNotUnicodeIsRefusedBeforeItCanFailTheWriter() {
+        try (var client = connect(Node.STORES)) {
+            StreamWriter writer = client.await(client.async().streams().open(TABLE, "job", StreamOptions.defaults()));
+
+            assertThatThrownBy(() -> writer.saveCursor("half \ud83d"))
+                    .hasFieldOrPropertyWithValue("code", ErrorCode.BAD_REQUEST);
+            assertThat(writer.append(List.of(Map.of("id", 1)), "whole").join()).isEqualTo(1);
+        }
+    }
+
+    @Test
     void theJvmWaitsForTheBatches() throws Exception {
         assertThat(runJob(Node.STORES)).contains("the node answers").endsWith("exit 0");
     }

@@ -8,7 +8,10 @@ import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
-/** A future that knows when its failure reaches the application, so that only one that nobody saw is reported again. */
+/**
+ * A future that knows when its failure reaches the application, so that only one that nobody saw is reported again. A
+ * handler that throws has only passed the failure on.
+ */
 final class Outcome<T> extends CompletableFuture<T> {
     private final Runnable onFailureSeen;
 
@@ -64,24 +67,26 @@ final class Outcome<T> extends CompletableFuture<T> {
     @Override
     public CompletableFuture<T> whenComplete(BiConsumer<? super T, ? super Throwable> action) {
         return super.whenComplete((value, thrown) -> {
-            noteSeen();
             action.accept(value, thrown);
+            noteSeen();
         });
     }
 
     @Override
     public <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> handler) {
         return super.handle((value, thrown) -> {
+            U handled = handler.apply(value, thrown);
             noteSeen();
-            return handler.apply(value, thrown);
+            return handled;
         });
     }
 
     @Override
     public CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> handler) {
         return super.exceptionally(thrown -> {
+            T handled = handler.apply(thrown);
             noteSeen();
-            return handler.apply(thrown);
+            return handled;
         });
     }
 

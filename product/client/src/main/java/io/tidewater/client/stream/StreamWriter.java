@@ -211,6 +211,10 @@ public final class StreamWriter {
     }
 
     private CompletableFuture<Long> enqueue(RowBatch batch, @Nullable String newCursor) {
+        if (newCursor != null && !StandardCharsets.UTF_8.newEncoder().canEncode(newCursor)) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST, "the cursor holds half of a surrogate pair, which is not Unicode");
+        }
         int cursorBytes = newCursor == null ? 0 : newCursor.getBytes(StandardCharsets.UTF_8).length;
         if (cursorBytes > Limits.MAX_CURSOR_BYTES) {
             throw new TidewaterException(
