@@ -20,7 +20,7 @@ and `Witness` stored the stranger's log positions as marks. Clients likewise bel
 real loss, and a node must go on refusing the shard. `accept-loss` opens it again. The log is whole, so no row is given up.
 
 **Tests.** `StrangersTest` in the simulator, `ReusedAddressTest` on sockets, `LineageTest`, `test_lineage.py`, and
-`test_evidence.py` for the marks.
+`test_evidence.py` for the marks, which shows the way out and needed no fix. All four scripts pass, and so does the history check through a rolling upgrade.
 
 **What went wrong on the way.** The first scenario gave a new client the stranger's address as a seed, and it met the stranger first.
 No client can tell which of its seeds is meant. The changed timing also failed `aKilledOwnersShardsAreRoutedElsewhereWithinMilliseconds`:

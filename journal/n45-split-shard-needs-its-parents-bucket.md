@@ -13,6 +13,7 @@ waits 0.4 s for the rest. Moving marks beside their log would have been simpler,
 A takeover that cannot read its shard looks for descendants that a mark or a heartbeat names. It believes in one only if that has a snapshot,
 because a stranger may have left marks of shards that never were.
 
-**Tests.** Two cases of `SpareEvidenceTest`, each with a bucket that hangs and one that fails.
+**Tests.** Two cases of `SpareEvidenceTest`, each with a bucket that hangs and one that fails. All three scripts pass.
+The seeded runs that break a bucket for good now also freeze or restart a node meanwhile, and 1,200 seeds passed.
 
 **Cost.** While a bucket that holds marks is down, a takeover takes 0.4 s longer. A short log whose only evidence is in that bucket is served.

@@ -9,7 +9,9 @@
 **Fix.** `Heartbeats` writes each to the second bucket too. Discovery, admission and the verdict of death need one copy, and take the newest.
 A failed read is still no death. Nor is a missing second copy, which the last release does not write.
 
-**Tests.** `SpareEvidenceTest.aFrozenOwnerIsReplacedWhileTheFirstBucketIsDown`. The simulator's tests knew a heartbeat by the
+**Tests.** `SpareEvidenceTest.aFrozenOwnerIsReplacedWhileTheFirstBucketIsDown`. The script passes: an append took 2.0 s. So does one from a
+later test of the core, in which the survivor of two nodes took its hung peer for a cut and gave up its own shards: that peer now counts as dead.
+The simulator's tests knew a heartbeat by the
 prefix `nodes/`, so six of them failed on the second copy. They now ask `Keys.isHeartbeat`.
 
 **Cost.** A cluster on several buckets writes and reads twice as many heartbeats. A silent node that has no second copy, such as one of the

@@ -81,17 +81,14 @@ final class LastingDamage {
             cluster.store().when(request -> !request.puts() && isFileOf(table, request.key()), Fate.FAILS);
         }
         Machine restarted = dice.pick(cluster.machines());
-        world.after(dice.millis(100, 5_000), () -> {
-            restarted.kill();
-            restarted.start();
-        });
+        world.after(dice.millis(100, 5_000), () -> restart(restarted));
     }
 
     /** It harms each table that has a log or a file there. */
     private void breakBucket(int bucket) {
         world.coverage().count("a bucket broken for good");
         world.note(() -> "== bucket " + bucket + " is broken for good");
-        // A shard that changes hands or splits just then would need the bucket for more than its own tables.
+        // A shard that splits just then could move tables into the bucket that are not counted as harmed.
         world.runFor(cluster.settings().failureTimeout().multipliedBy(40));
         for (TableName table : workload.tables()) {
             if (IntStream.range(0, MOST_TABLETS)
@@ -116,6 +113,20 @@ final class LastingDamage {
                         SimulatedStore.Cut.EVERYTHING,
                         cluster.addresses(),
                         dice.pick(List.of(Fate.VANISHES, Fate.FAILS)));
+        // The first machine is the only one that every client knows of.
+        List<Machine> others = cluster.machines().stream()
+                .skip(1)
+                .filter(machine -> !machine.host().dead())
+                .toList();
+        if (!others.isEmpty()) {
+            Machine victim = dice.pick(others);
+            world.after(dice.millis(100, 20_000), dice.chance(0.5) ? victim::pause : () -> restart(victim));
+        }
+    }
+
+    private static void restart(Machine machine) {
+        machine.kill();
+        machine.start();
     }
 
     private boolean isFileOf(TableName table, String key) {
