@@ -35,7 +35,7 @@ public final class GenerationReader {
      * Fetches the generation's ranges. The iterator decodes them, on its caller's thread, to batches of the table's
      * current schema, and throws rather than end with any row missing.
      */
-    public CompletableFuture<Iterator<RowBatch>> read(TableDefinition table, Generation generation) {
+    public CompletableFuture<UnmergedRows.Batches> read(TableDefinition table, Generation generation) {
         return fetch(generation.packed()).thenApply(ranges -> UnmergedRows.batches(table, generation, ranges, codec));
     }
 

@@ -1,5 +1,9 @@
 package io.tidewater.core.pack;
 
+import io.tidewater.api.Limits;
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Type;
+import java.util.concurrent.atomic.AtomicLong;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
@@ -19,7 +23,32 @@ import java.util.NoSuchElementException;
 
 /** Decodes the rows of a generation, once its ranges are fetched. Its methods work on the calling thread. */
 public final class UnmergedRows {
+    /** A null is one bit in the log, and up to seventeen bytes in memory. */
+    private static final int MOST_GROWTH = 17 * Byte.SIZE;
+
+    /** Slices of a generation's rows. */
+    public interface Batches extends Iterator<RowBatch> {
+        /** What the decoded rows take that the last slice was cut from. */
+        long decodedBytes();
+    }
+
     private UnmergedRows() {}
+
+    /** A bound on what {@link #batches} holds at a time, with a slice and its encoding, apart from strings and binaries. */
+    public static long mostSlotBytes(TableDefinition table, Generation generation) {
+        List<Field> fields = table.schema().fields();
+        long rowBytes = Projections.rowBytes(fields);
+        // Nothing short of decoding tells how many elements the lists have.
+        long slots = hasLists(fields) ? Byte.SIZE * generation.bytes() : generation.rows();
+        long decoded = Math.min(slots * rowBytes, Math.min(MOST_GROWTH * generation.bytes(), Limits.MAX_DECOMPRESSED_BYTES));
+        return decoded + 3 * Math.min(slots * rowBytes, Projections.SLICE_BYTES);
+    }
+
+    private static boolean hasLists(List<Field> fields) {
+        return fields.stream()
+                .map(Field::type)
+                .anyMatch(type -> type instanceof Type.Struct ? hasLists(type.children()) : type.isNested());
+    }
 
     /** The blocks of these ranges, and then the logged batches. */
     public static List<Block> blocksOf(List<CheckedRange> ranges, List<LoggedRows> logged) {
@@ -30,13 +59,22 @@ public final class UnmergedRows {
     }
 
     /** Batches of the table's current schema. The iterator throws rather than end with any row missing. */
-    public static Iterator<RowBatch> batches(
+    public static Batches batches(
             TableDefinition table, Generation generation, List<CheckedRange> fetched, BlockCodec codec) {
+        var decodedBytes = new AtomicLong();
         Iterator<RowBatch> batches = Iterators.flatMap(
                 decode(table, blocksOf(fetched, generation.logged()), codec),
-                batch -> Projections.inSlices(batch, table.schema()));
-        return new Iterator<>() {
+                batch -> {
+                    decodedBytes.set(batch.sizeBytes());
+                    return Projections.inSlices(batch, table.schema());
+                });
+        return new Batches() {
             private long rowsGiven;
+
+            @Override
+            public long decodedBytes() {
+                return decodedBytes.get();
+            }
 
             @Override
             public boolean hasNext() {

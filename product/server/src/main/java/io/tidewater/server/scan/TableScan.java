@@ -1,5 +1,6 @@
 package io.tidewater.server.scan;
 
+import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
@@ -44,7 +45,7 @@ final class TableScan {
         void accept(RowBatch batch) throws IOException;
     }
 
-    private record Fetch(Generation generation, CompletableFuture<Iterator<RowBatch>> batches) {}
+    private record Fetch(Generation generation, CompletableFuture<UnmergedRows.Batches> batches) {}
 
     private final Exchange exchange;
     private final Sources plan;
@@ -178,10 +179,10 @@ final class TableScan {
     }
 
     private void deliver(Fetch fetch) {
-        Iterator<RowBatch> batches = exchange.await(fetch.batches());
+        UnmergedRows.Batches batches = exchange.await(fetch.batches());
         long kept = lease.held();
         long working =
-                kept + COPIES_WHILE_DECODING * Math.min(fetch.generation().bytes(), MOST_BYTES_AT_ONCE);
+                kept + Math.max(COPIES_WHILE_DECODING * Math.min(fetch.generation().bytes(), MOST_BYTES_AT_ONCE), UnmergedRows.mostSlotBytes(plan.table(), fetch.generation()));
         BooleanSupplier step = () -> {
             if (!batches.hasNext()) {
                 return false;
@@ -197,7 +198,7 @@ final class TableScan {
                 break;
             }
             // Its decoders cannot be dropped, and keep the last batch's pages and values.
-            send(() -> kept + (COPIES_WHILE_DECODING - 1) * lastBatchBytes);
+            send(() -> kept + Math.max(batches.decodedBytes(), (COPIES_WHILE_DECODING - 1) * lastBatchBytes));
         }
         lease.give(lease.held() - kept);
     }
