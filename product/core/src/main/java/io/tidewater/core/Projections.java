@@ -8,6 +8,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
@@ -27,16 +28,25 @@ public final class Projections {
 
     /** The rows in the target schema, a slice at a time. */
     public static Iterator<RowBatch> inSlices(RowBatch batch, Schema target) {
-        long rows = batch.rowCount();
+        return inSlices(batch, target, 0);
+    }
+
+    /** The same, without the rows before {@code from}. */
+    public static Iterator<RowBatch> inSlices(RowBatch batch, Schema target, long from) {
+        int count = batch.rowCount();
+        int first = Math.clamp(from, 0, count);
+        if (first > 0 && first == count) {
+            return Collections.emptyIterator();
+        }
         var weight = new Weight();
-        weight.add(batch.schema().fields(), batch.columns(), target.fields(), batch.rowCount());
-        if (rows > 1 && weight.bytes > SLICE_BYTES) {
+        weight.add(batch.schema().fields(), batch.columns(), target.fields(), count);
+        if (first > 0 || (count > 1 && weight.bytes > SLICE_BYTES)) {
             // Rows may be uneven, so each slice is weighed again.
-            int slices = (int) Math.min(rows, Math.ceilDiv(weight.bytes, SLICE_BYTES));
+            int step = Math.ceilDiv(count, Math.clamp(Math.ceilDiv(weight.bytes, SLICE_BYTES), 1, count));
             return Iterators.flatMap(
-                    IntStream.range(0, slices).iterator(),
-                    slice -> inSlices(
-                            batch.slice((int) (rows * slice / slices), (int) (rows * (slice + 1) / slices)), target));
+                    IntStream.iterate(first, row -> row < count, row -> row + step)
+                            .iterator(),
+                    row -> inSlices(batch.slice(row, Math.min(count, row + step)), target));
         }
         if (weight.addedSlots * SLOT_BYTES > Limits.MAX_DECOMPRESSED_BYTES) {
             throw new TidewaterException(

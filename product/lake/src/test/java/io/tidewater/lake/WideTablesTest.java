@@ -8,8 +8,10 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.Projections;
+import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.iceberg.FileDetails;
@@ -113,6 +115,29 @@ class WideTablesTest {
 
         assertThat(slices).map(RowBatch::sizeBytes).allMatch(bytes -> bytes <= 8 << 20);
         assertThat(slices.stream().mapToInt(RowBatch::rowCount).sum()).isEqualTo(1000);
+    }
+
+    @Test
+    void unmergedRowsThatAreLetGoCarryOnWhereTheyStopped() {
+        var table = new TestTable("id long, " + columns(1000, 1));
+        List<Generation.LoggedRows> logged = LongStream.range(0, 3)
+                .mapToObj(batch -> new Generation.LoggedRows(
+                        batch,
+                        0,
+                        table.logged(ids(batch * 4000, 4000).project(table.schema()))
+                                .bytes()))
+                .toList();
+        var generation = new Generation(1, 12_000, 1 << 20, 0, List.of(), logged);
+
+        UnmergedRows.Batches batches =
+                UnmergedRows.batches(table.definition, generation, List.of(), table.lake.blocks());
+        var slices = new ArrayList<RowBatch>();
+        for (batches.letGo(); batches.hasNext(); batches.letGo()) {
+            slices.add(batches.next().project(IDS));
+        }
+
+        assertThat(slices).hasSizeGreaterThan(10);
+        assertThat(idsIn(slices)).isEqualTo(range(12_000));
     }
 
     /** A row group repeats each of its columns' paths, which are 7 KB here. */

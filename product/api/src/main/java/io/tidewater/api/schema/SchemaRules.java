@@ -31,6 +31,14 @@ final class SchemaRules {
         new SchemaRules().check("", schema.fields(), 0);
     }
 
+    static void checkCount(int fields) {
+        if (fields > Limits.MAX_COLUMNS) {
+            throw new TidewaterException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a schema may have at most " + Limits.MAX_COLUMNS + " columns, nested fields included");
+        }
+    }
+
     static void checkDepth(int depth) {
         if (depth > Limits.MAX_NESTING) {
             throw new TidewaterException(
@@ -49,11 +57,7 @@ final class SchemaRules {
             if (field.id() < 1 || field.id() > MAX_ID || !ids.add(field.id())) {
                 throw refuse(path, "has the id " + field.id() + ", but ids must be positive and unique");
             }
-            if (ids.size() > Limits.MAX_COLUMNS) {
-                throw new TidewaterException(
-                        ErrorCode.LIMIT_EXCEEDED,
-                        "a schema may have at most " + Limits.MAX_COLUMNS + " columns, nested fields included");
-            }
+            checkCount(ids.size());
             if (field.type() instanceof Type.MapOf map && map.key().type().isNested()) {
                 throw refuse(path, "is a map whose keys are nested; keys must be of a primitive type");
             }

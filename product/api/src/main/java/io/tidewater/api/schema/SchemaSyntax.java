@@ -11,6 +11,7 @@ final class SchemaSyntax {
             + "timestamptz, string, binary, uuid, list<T>, map<K, V> or struct<name T, ...>";
 
     private final Lexer lexer;
+    private int fieldsRead;
 
     private SchemaSyntax(Lexer lexer) {
         this.lexer = lexer;
@@ -49,6 +50,7 @@ final class SchemaSyntax {
     }
 
     private Field field(String name, int depth) {
+        SchemaRules.checkCount(++fieldsRead);
         Type type = type(depth);
         boolean required = lexer.acceptKeyword("not");
         if (!lexer.acceptKeyword("null") && required) {

@@ -17,7 +17,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Bounds what a node's unanswered calls hold. Bytes are held on behalf of an owner, which is the table where that is
- * known. An owner may hold no more than is left free, so however many are stuck there is room for another. Thread-safe.
+ * known. An owner may hold no more than is left free, so however many are stuck there is room for another.
+ * One token can speak for any number of owners, so a sender who holds little may overdraw a little. Thread-safe.
  */
 public final class Budget {
     /** A table that was told to wait would otherwise have all that it may hold read again, only to be refused. */
@@ -28,12 +29,20 @@ public final class Budget {
     /** Owners that wait are looked at again once this much has come free, and not for every small append. */
     private static final long WORTH_A_LOOK = 64 << 10;
 
+    /** A sender may always have this fraction of the limits, until all together have overdrawn by half. */
+    private static final int SURE_FRACTION = 16;
+
     private final long maxBytes;
     private final int maxCalls;
     private final Map<Object, Account> accounts = new HashMap<>();
     private final SequencedSet<Account> waiting = new LinkedHashSet<>();
     private final SequencedMap<Object, Long> earnedSinceRefusal = new LinkedHashMap<>();
+    private final Map<Object, Sender> senders = new HashMap<>();
     private long bytes;
+
+    /** What single calls hold beyond half of the budget. It takes no room from owners that hold little. */
+    private long excess;
+
     private long calls;
     private long refusals;
     private long freed;
@@ -46,6 +55,12 @@ public final class Budget {
         Account(Object owner) {
             this.owner = owner;
         }
+    }
+
+    /** There is one for each token. */
+    private static final class Sender {
+        long bytes;
+        long calls;
     }
 
     public Budget(long maxBytes, int maxCalls) {
@@ -88,13 +103,29 @@ public final class Budget {
     }
 
     /** A node with little in flight takes any one call, or one larger than the budget could retry for ever. */
-    private boolean hasRoom(long heldByOwner, long heldByShare, long more) {
-        boolean alone = heldByOwner == heldByShare && bytes - heldByShare <= maxBytes / 4;
-        return more == 0 || alone || heldByOwner + more <= maxBytes - bytes - more;
+    private boolean hasRoom(long heldByOwner, Share share, long more) {
+        boolean alone = heldByOwner == share.heldBytes && bytes - share.heldBytes <= maxBytes / 4;
+        return more == 0
+                || alone
+                // Others have been let in beside it, and must not cut it short.
+                || excessOf(share.heldBytes) > 0
+                || heldByOwner + more <= maxBytes - bytes - more
+                || (heldByOwner + more <= maxBytes / SURE_FRACTION
+                        && heldByOwner + more <= maxBytes - (bytes - excess) - more)
+                || (share.sender != null && isSure(share.sender.bytes + more, bytes - excess + more, maxBytes));
     }
 
-    private boolean mayGrant(Account account, long more) {
-        return hasRoom(account.bytes, 0, more)
+    private static boolean isSure(long ofSender, long ofAll, long limit) {
+        return ofSender <= limit / SURE_FRACTION && ofAll - limit <= limit / 2;
+    }
+
+    private long excessOf(long heldByShare) {
+        return Math.max(0, heldByShare - maxBytes / 2);
+    }
+
+    private boolean mayGrant(Account account, Share share) {
+        long more = share.asked;
+        return hasRoom(account.bytes, share, more)
                 && (account.bytes == 0
                         || account.bytes + more <= earnedSinceRefusal.getOrDefault(account.owner, Long.MAX_VALUE));
     }
@@ -104,7 +135,7 @@ public final class Budget {
         var granted = new ArrayList<Runnable>();
         freed = 0;
         for (Account account : List.copyOf(waiting)) {
-            while (!account.asks.isEmpty() && mayGrant(account, account.asks.element().asked)) {
+            while (!account.asks.isEmpty() && mayGrant(account, account.asks.element())) {
                 granted.add(account.asks.remove().grant(account));
                 waiting.addLast(account);
             }
@@ -123,6 +154,7 @@ public final class Budget {
     /** What one call or request holds. A method that finds no room fails as {@link ErrorCode#BUSY}. */
     public final class Share {
         private Object owner;
+        private @Nullable Sender sender;
         private @Nullable Account account;
         private @Nullable Runnable onGrant;
         private long asked;
@@ -134,11 +166,19 @@ public final class Budget {
             this.owner = owner;
         }
 
+        /** Says whose token this is. Call it first. Senders are told apart by {@code equals}, and never forgotten. */
+        public Share from(@Nullable Object token) {
+            synchronized (Budget.this) {
+                sender = token == null ? null : senders.computeIfAbsent(token, _ -> new Sender());
+                return this;
+            }
+        }
+
         /** Only looks, because a sender who announces a body and then stalls must not hold memory for it. */
         public void expect(long more) {
             synchronized (Budget.this) {
                 Account known = account != null ? account : accounts.get(owner);
-                if (!hasRoom(known == null ? 0 : known.bytes, heldBytes, more)) {
+                if (!hasRoom(known == null ? 0 : known.bytes, this, more)) {
                     throw busy("holds " + (bytes - heldBytes) + " bytes of other requests (request-memory)");
                 }
             }
@@ -156,9 +196,10 @@ public final class Budget {
         public void addCalls(int more) {
             synchronized (Budget.this) {
                 if (!released) {
-                    heldCalls += more;
-                    calls += more;
-                    if (calls > maxCalls && calls > heldCalls) {
+                    holdCalls(more);
+                    if (calls > maxCalls
+                            && calls > heldCalls
+                            && !(sender != null && isSure(sender.calls, calls, maxCalls))) {
                         throw busy("has " + maxCalls + " calls waiting (waiting-requests)");
                     }
                 }
@@ -169,10 +210,13 @@ public final class Budget {
         public boolean ask(long more, Runnable granted) {
             Runnable now = null;
             synchronized (Budget.this) {
+                if (released) {
+                    return false;
+                }
                 Account own = open();
                 asked = more;
                 onGrant = granted;
-                if (own.asks.isEmpty() && mayGrant(own, more)) {
+                if (own.asks.isEmpty() && mayGrant(own, this)) {
                     now = grant(own);
                 } else {
                     own.asks.add(this);
@@ -192,7 +236,11 @@ public final class Budget {
                     long held = heldBytes;
                     giveBack();
                     owner = next;
-                    addBytes(held);
+                    if (excessOf(held) > 0) {
+                        hold(open(), held);
+                    } else {
+                        addBytes(held);
+                    }
                 }
             }
         }
@@ -204,7 +252,7 @@ public final class Budget {
                     return;
                 }
                 released = true;
-                calls -= heldCalls;
+                holdCalls(-heldCalls);
                 boolean ownerWaits = account != null && !account.asks.isEmpty();
                 giveBack();
                 if (!waiting.isEmpty() && (ownerWaits || freed >= WORTH_A_LOOK || bytes <= maxBytes / 4)) {
@@ -230,8 +278,20 @@ public final class Budget {
 
         private void hold(Account own, long more) {
             own.bytes += more;
+            excess += excessOf(heldBytes + more) - excessOf(heldBytes);
             heldBytes += more;
             bytes += more;
+            if (sender != null) {
+                sender.bytes += more;
+            }
+        }
+
+        private void holdCalls(int more) {
+            heldCalls += more;
+            calls += more;
+            if (sender != null) {
+                sender.calls += more;
+            }
         }
 
         private void giveBack() {

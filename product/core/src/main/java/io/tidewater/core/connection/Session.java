@@ -32,6 +32,7 @@ public final class Session {
     private final Service service;
     private final Map<Integer, Unanswered> unanswered = new LinkedHashMap<>();
     private final StreamNumbers streams;
+    private @Nullable Object sender;
     private @Nullable Company company;
 
     /** The routes as its client last heard them, or nothing if that is another node. */
@@ -60,6 +61,9 @@ public final class Session {
         Stage stage = Stage.AWAITED;
         long dueNanos;
         int bytes;
+
+        /** Its frame has begun. */
+        boolean arriving;
 
         @Nullable
         Company company;
@@ -99,6 +103,12 @@ public final class Session {
         this.heardNanos = sessions.loop.nanoTime();
     }
 
+    /** Says whose connection this is, before any frame, so that one token cannot take what others need. */
+    public void servesToken(Object token, Budget bindings) {
+        sender = token;
+        streams.chargeTo(bindings.shareOf(token));
+    }
+
     /** Bytes have come, whose frames follow. */
     public void beginRead() {
         heardNanos = sessions.loop.nanoTime();
@@ -119,12 +129,16 @@ public final class Session {
 
     /** Sets bytes aside for a large frame that has begun, or refuses its call. */
     public boolean mayHold(int id, int bytes) {
+        if (closed) {
+            return false;
+        }
         try {
             Unanswered granted = unanswered.get(id);
             // The frame has a header and a cursor besides the rows that were asked for.
             if (granted == null || granted.stage != Stage.AWAITED || bytes > granted.bytes + FrameReader.SMALL_BYTES) {
-                admit(id, sessions.port.clients(), this, bytes);
+                granted = admit(id, sessions.port.clients(), this, bytes);
             }
+            granted.arriving = true;
             return true;
         } catch (TidewaterException refused) {
             refuse(id, refused);
@@ -140,8 +154,8 @@ public final class Session {
             case Frame.Append append -> guard(append.id(), () -> append(append));
             case Frame.Request request -> guard(request.id(), () -> request(request));
             case Frame.Ask ask -> guard(ask.id(), () -> ask(ask));
-            case Frame.Bind bind -> streams.bind(bind.stream(), bind.shared());
-            case Frame.Invalid invalid when invalid.binding() -> streams.spoil(invalid.id(), invalid.why());
+            case Frame.Bind bind -> keep(() -> streams.bind(bind.stream(), bind.shared()));
+            case Frame.Invalid invalid when invalid.binding() -> keep(() -> streams.spoil(invalid.id(), invalid.why()));
             case Frame.Invalid invalid -> refuse(invalid.id(), invalid.why().toException());
             case Frame.Cancel cancel -> drop(unanswered.get(cancel.id()));
             case Frame.Ping ping -> send(new Frame.Alive(ping.id()));
@@ -159,7 +173,16 @@ public final class Session {
         closed = true;
         midFrame = false;
         List.copyOf(unanswered.values()).forEach(this::drop);
+        streams.release();
         sessions.forget(this);
+    }
+
+    private void keep(Runnable binding) {
+        binding.run();
+        if (!streams.fitsInBudget()) {
+            closed();
+            pipe.close();
+        }
     }
 
     private void guard(int id, Runnable step) {
@@ -254,7 +277,7 @@ public final class Session {
     }
 
     private Unanswered admit(int id, Budget budget, Object owner, int bytes) {
-        Unanswered entry = register(id, budget.shareOf(owner));
+        Unanswered entry = register(id, budget.shareOf(owner).from(sender));
         entry.share.addCalls(1);
         entry.share.addBytes(bytes);
         entry.bytes = bytes;
@@ -378,7 +401,13 @@ public final class Session {
             switch (late.stage) {
                 case RUNNING -> answer(late, Reply.Failure.of(Deadlines.missed()));
                 case ASKING -> answer(late, Reply.Failure.of(ErrorCode.BUSY, "the node has no room (request-memory)"));
-                case AWAITED -> abandoned |= stalled;
+                case AWAITED -> {
+                    abandoned |= stalled;
+                    // Only the credit lapses. An append that is merely slow is taken as one that did not ask.
+                    if (!late.arriving) {
+                        drop(late);
+                    }
+                }
             }
         }
         if (abandoned) {

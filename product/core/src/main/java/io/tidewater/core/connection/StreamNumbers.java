@@ -12,10 +12,18 @@ import org.jspecify.annotations.Nullable;
 
 /** The streams to which one connection has given numbers. */
 final class StreamNumbers {
-    /** A refusal may quote all of a binding, and is kept outside any budget for as long as the connection lasts. */
+    /** A refusal may quote all of a binding, and is kept for as long as the connection lasts. */
     private static final int LONGEST_REFUSAL = 512;
 
+    private static final int BINDING_BYTES = 400;
+
+    /** Enough for most jobs, which then do not depend on what other connections keep. */
+    private static final int FREE_BYTES = 16 << 10;
+
     private final Service service;
+    private Budget.@Nullable Share share;
+    private long bytes;
+    private long chargedUpTo = FREE_BYTES;
 
     /** For each number a {@link Bound}, or why it could not be bound. */
     private @Nullable Object[] bound = new Object[0];
@@ -52,6 +60,30 @@ final class StreamNumbers {
 
     StreamNumbers(Service service) {
         this.service = service;
+    }
+
+    void chargeTo(Budget.Share kept) {
+        share = kept;
+    }
+
+    /** Charges for the most that it has held. If there is no room, the connection must end: a binding has no reply. */
+    boolean fitsInBudget() {
+        try {
+            if (share != null) {
+                share.addBytes(bytes - chargedUpTo);
+            }
+            chargedUpTo = Math.max(chargedUpTo, bytes);
+            return true;
+        } catch (TidewaterException noRoom) {
+            return false;
+        }
+    }
+
+    void release() {
+        bound = new Object[0];
+        if (share != null) {
+            share.release();
+        }
     }
 
     void bind(int number, Call<?> call) {
@@ -94,6 +126,18 @@ final class StreamNumbers {
         if (number >= bound.length) {
             bound = Arrays.copyOf(bound, Math.min(Frame.STREAM_NUMBERS, 2 * number + 2));
         }
+        bytes += sizeOf(value) - sizeOf(bound[number]);
         bound[number] = value;
+    }
+
+    private static long sizeOf(@Nullable Object value) {
+        return switch (value) {
+            case Bound stream ->
+                BINDING_BYTES
+                        + 2L * stream.shared.stream().length()
+                        + stream.shared.table().toString().length();
+            case Reply.Failure why -> BINDING_BYTES + 2L * why.message().length();
+            case null, default -> 0;
+        };
     }
 }

@@ -1,7 +1,6 @@
 package io.tidewater.core.pack;
 
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.api.table.TableDefinition;
@@ -9,7 +8,6 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.store.ObjectStore;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;

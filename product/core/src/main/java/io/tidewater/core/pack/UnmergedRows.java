@@ -1,12 +1,11 @@
 package io.tidewater.core.pack;
 
 import io.tidewater.api.Limits;
-import io.tidewater.api.schema.Field;
-import io.tidewater.api.schema.Type;
-import java.util.concurrent.atomic.AtomicLong;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Generation.LoggedRows;
 import io.tidewater.api.table.Generation.PackRange;
@@ -17,9 +16,12 @@ import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** Decodes the rows of a generation, once its ranges are fetched. Its methods work on the calling thread. */
 public final class UnmergedRows {
@@ -28,8 +30,8 @@ public final class UnmergedRows {
 
     /** Slices of a generation's rows. */
     public interface Batches extends Iterator<RowBatch> {
-        /** What the decoded rows take that the last slice was cut from. */
-        long decodedBytes();
+        /** Frees the decoded rows that slices are cut from. They are decoded again if more are taken. */
+        void letGo();
     }
 
     private UnmergedRows() {}
@@ -40,7 +42,8 @@ public final class UnmergedRows {
         long rowBytes = Projections.rowBytes(fields);
         // Nothing short of decoding tells how many elements the lists have.
         long slots = hasLists(fields) ? Byte.SIZE * generation.bytes() : generation.rows();
-        long decoded = Math.min(slots * rowBytes, Math.min(MOST_GROWTH * generation.bytes(), Limits.MAX_DECOMPRESSED_BYTES));
+        long decoded =
+                Math.min(slots * rowBytes, Math.min(MOST_GROWTH * generation.bytes(), Limits.MAX_DECOMPRESSED_BYTES));
         return decoded + 3 * Math.min(slots * rowBytes, Projections.SLICE_BYTES);
     }
 
@@ -61,26 +64,36 @@ public final class UnmergedRows {
     /** Batches of the table's current schema. The iterator throws rather than end with any row missing. */
     public static Batches batches(
             TableDefinition table, Generation generation, List<CheckedRange> fetched, BlockCodec codec) {
-        var decodedBytes = new AtomicLong();
-        Iterator<RowBatch> batches = Iterators.flatMap(
-                decode(table, blocksOf(fetched, generation.logged()), codec),
-                batch -> {
-                    decodedBytes.set(batch.sizeBytes());
-                    return Projections.inSlices(batch, table.schema());
-                });
+        Iterator<List<Block>> runs =
+                Block.runs(blocksOf(fetched, generation.logged())).iterator();
         return new Batches() {
+            private List<Block> run = List.of();
+            private @Nullable Iterator<RowBatch> slices = Collections.emptyIterator();
+            private long rowsBeforeRun;
             private long rowsGiven;
 
             @Override
-            public long decodedBytes() {
-                return decodedBytes.get();
+            public void letGo() {
+                slices = run.isEmpty() ? slices : null;
+            }
+
+            private Iterator<RowBatch> slices() {
+                if (slices == null) {
+                    slices = slicesOf(table, run, rowsGiven - rowsBeforeRun, codec);
+                }
+                while (!slices.hasNext() && runs.hasNext()) {
+                    run = runs.next();
+                    rowsBeforeRun = rowsGiven;
+                    slices = slicesOf(table, run, 0, codec);
+                }
+                return slices;
             }
 
             @Override
             public boolean hasNext() {
                 boolean more;
                 try {
-                    more = batches.hasNext();
+                    more = slices().hasNext();
                 } catch (RuntimeException e) {
                     if (TidewaterException.from(e).code() == ErrorCode.LIMIT_EXCEEDED) {
                         throw e;
@@ -98,11 +111,18 @@ public final class UnmergedRows {
                 if (!hasNext()) {
                     throw new NoSuchElementException();
                 }
-                RowBatch batch = batches.next();
+                RowBatch batch = slices().next();
                 rowsGiven += batch.rowCount();
                 return batch;
             }
         };
+    }
+
+    private static Iterator<RowBatch> slicesOf(TableDefinition table, List<Block> run, long from, BlockCodec codec) {
+        var toSkip = new AtomicLong(from);
+        return Iterators.flatMap(
+                codec.decode(table.schemas().get(run.getFirst().schemaId()), run),
+                batch -> Projections.inSlices(batch, table.schema(), toSkip.getAndAdd(-batch.rowCount())));
     }
 
     /** Throws {@link ErrorCode#CORRUPT} unless the manifest counts this many rows in the generations. */

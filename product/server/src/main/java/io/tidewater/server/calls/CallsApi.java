@@ -9,6 +9,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Wire;
+import io.tidewater.core.connection.Budget;
 import io.tidewater.server.calls.StrictReader.Parsed;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
@@ -16,14 +17,17 @@ import io.tidewater.server.http.Exchange;
 import io.vertx.core.http.HttpHeaders;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.concurrent.Executor;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicLong;
+import org.jspecify.annotations.Nullable;
 
 /** {@code POST /v1/calls}. A small request is parsed, and its answer written, without leaving its event loop. */
 public final class CallsApi {
@@ -34,6 +38,10 @@ public final class CallsApi {
     private static final int INLINE_BYTES = 64 << 10;
 
     private static final int INLINE_REPLIES = 200;
+
+    /** A request's replies are encoded into one array. */
+    private static final long MOST_REPLY_BYTES =
+            Math.min(64 << 20, Runtime.getRuntime().maxMemory() / 64);
 
     /** How long ready replies wait for the others of their request. Clients give a request up after ten seconds. */
     private static final Duration COMPANY = Duration.ofSeconds(5);
@@ -78,12 +86,22 @@ public final class CallsApi {
         private final boolean cbor;
         private final boolean direct;
         private final AtomicInteger unanswered = new AtomicInteger(1);
+        private final AtomicLong replyBytes = new AtomicLong();
+        private final AtomicBoolean holdsReplies = new AtomicBoolean();
+        private final Budget.Share memory;
+
+        /** A future that has ended holds its reply, so it is not kept. */
+        private final Map<Integer, CompletableFuture<? extends Reply>> pending = new ConcurrentSkipListMap<>();
+
+        private final CompletableFuture<@Nullable Void> firstReply = new CompletableFuture<>();
+        private final CompletableFuture<Void> gone = new CompletableFuture<>();
         private Reply[] replies = {};
 
         Request(Exchange exchange) {
             this.exchange = exchange;
             this.cbor = exchange.hasContentType(CBOR);
             this.direct = isDirect(exchange);
+            this.memory = ReplyMemory.shareOf(exchange.grant());
         }
 
         void start(byte[] body) {
@@ -96,43 +114,73 @@ public final class CallsApi {
                 }
                 replies = new Reply[calls.size()];
                 unanswered.addAndGet(calls.size());
-                var submitted = new ArrayList<CompletableFuture<? extends Reply>>();
+                exchange.tie(gone).whenComplete((_, _) -> abandon());
                 var lastAppends = new HashMap<StreamId, CompletableFuture<? extends Reply>>();
                 for (int i = 0; i < calls.size(); i++) {
                     int index = i;
                     var reply = submit(calls.get(i), lastAppends);
-                    submitted.add(reply);
+                    pending.put(index, reply);
                     reply.whenComplete((value, thrown) -> {
-                        replies[index] = thrown == null ? value : Reply.Failure.of(thrown);
+                        pending.remove(index);
+                        replies[index] = thrown == null ? admit(value) : Reply.Failure.of(thrown);
+                        firstReply.complete(null);
                         answered();
                     });
                 }
                 if (direct) {
-                    limit(submitted, calls);
+                    limit(calls);
                 }
                 answered();
+                if (gone.isDone()) {
+                    abandon();
+                }
             } catch (RuntimeException e) {
                 exchange.fail(e);
             }
+        }
+
+        private void abandon() {
+            memory.release();
+            pending.values().forEach(reply -> reply.cancel(false));
+        }
+
+        /** A request's one description is shared with others, and waits for its turn instead. */
+        private Reply admit(Reply reply) {
+            long bytes = ReplyMemory.sizeOf(reply);
+            boolean free =
+                    bytes == 0 || isOneDescription(reply) || replyBytes.addAndGet(bytes) <= ReplyMemory.FREE_BYTES;
+            if (free) {
+                return reply;
+            }
+            // A request that is alone may have one reply of any size, but not any number of them.
+            boolean first = holdsReplies.compareAndSet(false, true);
+            if ((first || replyBytes.get() <= MOST_REPLY_BYTES) && ReplyMemory.tryAdd(memory, bytes)) {
+                return reply;
+            }
+            replyBytes.addAndGet(-bytes);
+            return ReplyMemory.NO_ROOM;
+        }
+
+        private boolean isOneDescription(Reply reply) {
+            return replies.length == 1 && reply instanceof Reply.Table && LargeReplies.isLarge(reply);
         }
 
         /**
          * A client sends calls that time out again together, so one that is stuck would hold the others for ever. But a
          * request in which nothing is ready has the full deadline, or a shard that is merely slow would answer nothing.
          */
-        private void limit(List<CompletableFuture<? extends Reply>> submitted, List<Parsed> calls) {
+        private void limit(List<Parsed> calls) {
             long waitMillis = calls.stream()
                     .mapToLong(parsed -> parsed instanceof Parsed.Valid(var call) ? Deadlines.waitMillis(call) : 0)
                     .max()
                     .orElse(0);
-            Runnable giveUp = () -> submitted.forEach(reply -> reply.completeExceptionally(Deadlines.missed()));
+            Runnable giveUp = () -> pending.values().forEach(reply -> reply.completeExceptionally(Deadlines.missed()));
             if (isOneTabletsAppends(calls)) {
                 exchange.unlessAnsweredIn(Deadlines.CALL, giveUp);
                 return;
             }
             exchange.unlessAnsweredIn(COMPANY.plusMillis(waitMillis), () -> {
-                CompletableFuture.anyOf(submitted.toArray(CompletableFuture[]::new))
-                        .whenCompleteAsync((_, _) -> giveUp.run(), exchange.eventLoop());
+                firstReply.whenCompleteAsync((_, _) -> giveUp.run(), exchange.eventLoop());
                 exchange.unlessAnsweredIn(Deadlines.CALL.minus(COMPANY), giveUp);
             });
         }
@@ -161,7 +209,8 @@ public final class CallsApi {
         }
 
         private CompletableFuture<? extends Reply> submit(Call<?> call) {
-            return exchange.tie(gateway.submit(call, exchange.grant(), direct));
+            CompletableFuture<? extends Reply> reply = gateway.submit(call, exchange.grant(), direct);
+            return call instanceof Call.Append ? exchange.tie(reply) : reply;
         }
 
         /** If the batch before must be sent again, so must this one. Any other failure is not this one's. */
@@ -184,17 +233,11 @@ public final class CallsApi {
         }
 
         private void respond() {
-            try {
-                exchange.checkConnected();
-                String type = cbor ? CBOR : Answer.JSON;
-                if (replies.length == 1 && replies[0] instanceof Reply.Table table && LargeReplies.isLarge(table)) {
-                    byte[] shared = LargeReplies.encode(table, type, _ -> encode());
-                    exchange.answerInTurn(LargeReplies.ownerOf(table), new Answer(200, type, shared));
-                } else {
-                    exchange.answer(new Answer(200, type, encode()));
-                }
-            } catch (RuntimeException e) {
-                exchange.fail(e);
+            String type = cbor ? CBOR : Answer.JSON;
+            if (replies.length == 1 && replies[0] instanceof Reply.Table table && LargeReplies.isLarge(table)) {
+                LargeReplies.answerInTurn(exchange, table, type, type, _ -> encode(), bulk);
+            } else {
+                LargeReplies.answer(exchange, memory, () -> new Answer(200, type, encode()));
             }
         }
 

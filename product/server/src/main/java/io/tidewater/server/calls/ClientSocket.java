@@ -1,6 +1,8 @@
 package io.tidewater.server.calls;
 
 import io.netty.buffer.ByteBuf;
+import io.netty.buffer.Unpooled;
+import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
@@ -13,9 +15,13 @@ import io.tidewater.client.http.FramePipe;
 import io.tidewater.core.connection.Budget;
 import io.tidewater.core.connection.Session;
 import io.tidewater.core.connection.Sessions;
+import io.tidewater.server.access.Grant;
+import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Upgraded;
+import java.time.Duration;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -23,12 +29,20 @@ import org.slf4j.LoggerFactory;
 
 /** Joins a WebSocket to its {@link Session}, and keeps the coding of large calls and replies off the event loop. */
 final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded {
+    /** Descriptions that may wait for memory on one connection. */
+    private static final int MOST_WAITING = 256;
+
+    /** What all connections keep between calls. There is one budget because there is one heap. */
+    private static final Budget BINDINGS = new Budget(Runtime.getRuntime().maxMemory() / 8, 0);
+
     private final FrameCodec codec;
     private final Sessions.Port port;
     private final Function<Pipe, Session> opener;
     private final FrameReader reader;
     private @Nullable Session session;
+    private Grant grant = Grant.NOTHING;
     private boolean used;
+    private int waiting;
 
     ClientSocket(FrameCodec codec, Sessions.Port port, Function<Pipe, Session> opener) {
         super(codec);
@@ -39,9 +53,15 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     }
 
     @Override
+    public void grantedTo(Grant granted) {
+        grant = granted;
+    }
+
+    @Override
     public void handlerAdded(ChannelHandlerContext context) {
         super.handlerAdded(context);
         session = opener.apply(this);
+        session.servesToken(grant, BINDINGS);
         context.channel().closeFuture().addListener(_ -> context.executor().execute(session()::closed));
     }
 
@@ -94,25 +114,67 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
 
     @Override
     public void write(Frame frame) {
-        if (frame instanceof Frame.Answer(int id, Reply reply) && LargeReplies.isLarge(reply)) {
-            CompletableFuture.supplyAsync(() -> LargeReplies.encode(reply, codec, codec::encode), port.bulk())
-                    .exceptionally(thrown -> codec.encode(Reply.Failure.of(thrown)))
+        if (frame instanceof Frame.Answer(int id, Reply reply)) {
+            long bytes = ReplyMemory.sizeOf(reply);
+            if (bytes > ReplyMemory.FREE_BYTES) {
+                sendWithinBudget(id, reply, bytes);
+                return;
+            }
+        }
+        super.write(frame);
+    }
+
+    private void sendWithinBudget(int id, Reply reply, long bytes) {
+        Budget.Share share = ReplyMemory.shareOf(grant);
+        if (ReplyMemory.tryAdd(share, bytes)) {
+            encode(id, reply, share);
+        } else if (reply instanceof Reply.Table && waiting < MOST_WAITING) {
+            waiting++;
+            ReplyMemory.await(share, bytes)
                     .thenAcceptAsync(
-                            bytes -> sendInTurn(id, reply, bytes), context().executor());
+                            granted -> {
+                                waiting--;
+                                if (granted && context().channel().isActive()) {
+                                    encode(id, reply, share);
+                                } else {
+                                    share.release();
+                                    sendAnswer(id, codec.encode(ReplyMemory.NO_ROOM));
+                                }
+                            },
+                            context().executor());
         } else {
-            super.write(frame);
+            super.write(new Frame.Answer(id, ReplyMemory.NO_ROOM));
         }
     }
 
-    private void sendInTurn(int id, Reply reply, byte[] bytes) {
-        if (!(reply instanceof Reply.Table table)) {
-            sendAnswer(id, bytes);
+    private void encode(int id, Reply reply, Budget.Share share) {
+        if (!LargeReplies.isLarge(reply)) {
+            super.write(new Frame.Answer(id, reply));
+            holdUntilSent(sendAll(), ReplyMemory.sizeOf(reply), share);
             return;
         }
-        Budget.Share share = port.clients().shareOf(LargeReplies.ownerOf(table));
-        share.ask(
-                bytes.length,
-                () -> context().executor().execute(() -> sendAnswer(id, bytes).addListener(_ -> share.release())));
+        CompletableFuture.supplyAsync(() -> LargeReplies.encode(reply, codec, codec::encode), port.bulk())
+                .exceptionally(thrown -> codec.encode(Reply.Failure.of(thrown)))
+                .thenAcceptAsync(
+                        bytes -> holdUntilSent(sendAnswer(id, bytes), bytes.length, share),
+                        context().executor());
+    }
+
+    private ChannelFuture sendAll() {
+        flush();
+        return context().writeAndFlush(Unpooled.EMPTY_BUFFER);
+    }
+
+    /** The time allows for all that is queued before the reply. An orderly close would wait for that to be taken. */
+    private void holdUntilSent(ChannelFuture sent, long bytes, Budget.Share share) {
+        sent.addListener(_ -> share.release());
+        if (!sent.isDone()) {
+            Duration time = Exchange.timeToSend(
+                    Math.max(bytes, Math.min(context().channel().bytesBeforeWritable(), 1 << 30)));
+            Runnable cut = () -> context().pipeline().firstContext().close();
+            var timer = context().executor().schedule(cut, time.toMillis(), TimeUnit.MILLISECONDS);
+            sent.addListener(_ -> timer.cancel(false));
+        }
     }
 
     @Override

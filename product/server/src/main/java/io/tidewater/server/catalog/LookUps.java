@@ -7,12 +7,15 @@ import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.core.connection.Budget;
 import io.tidewater.lake.IcebergLake;
+import io.tidewater.server.calls.ReplyMemory;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Parameters;
 import io.tidewater.server.http.ResponseStream;
 import io.tidewater.server.tables.ClientLogic;
+import io.tidewater.server.tables.MetadataFiles;
 import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.PinnedVersions.Name;
 import io.tidewater.store.MissingObjectException;
@@ -26,6 +29,10 @@ import java.util.Optional;
 final class LookUps {
     private static final int LARGEST_WHOLE_ANSWER = 256 << 10;
 
+    /** What a metadata file takes while it is parsed and written again, for each of its bytes. */
+    private static final int PARSED_GROWTH = 16;
+
+    private final MetadataFiles files = new MetadataFiles();
     private final ClientLogic client;
     private final IcebergLake lake;
     private final ObjectStore store;
@@ -53,9 +60,7 @@ final class LookUps {
                             .receipt();
             String key = PinnedName.metadataKey(receipt);
             try {
-                // A copy, because other readers may share the cached future, and this one's leaving cancels it.
-                return loaded(
-                        exchange, key, exchange.await(lake.metadataJson(key).copy()), true);
+                return loaded(exchange, key, exchange.await(files.share(key, () -> lake.metadataJson(key))), true);
             } catch (TidewaterException e) {
                 // A version may expire while a node stands still. It is lost only if the table still names it.
                 Optional<String> missed = MissingObjectException.keyBehind(e);
@@ -86,9 +91,18 @@ final class LookUps {
         String head =
                 "{\"metadata-location\":" + TextNode.valueOf(store.locationOf(key)) + ",\"config\":{},\"metadata\":";
         var parts = new ArrayList<>(List.of(head.getBytes(UTF_8)));
-        parts.addAll(exchange.await(lake.withHistory(key, stored, withHistory, onlyCurrent)));
-        parts.add(new byte[] {'}'});
-        return answerOf(exchange, parts);
+        boolean small = stored.length <= MetadataFiles.SMALL_BYTES;
+        Budget.Share sending = ReplyMemory.take(exchange, small ? 0 : stored.length);
+        try {
+            parts.addAll(exchange.await(MetadataFiles.inTurn(
+                    key,
+                    small ? 0 : (long) PARSED_GROWTH * stored.length,
+                    () -> lake.withHistory(key, stored, withHistory, onlyCurrent))));
+            parts.add(new byte[] {'}'});
+            return answerOf(exchange, parts);
+        } finally {
+            sending.release();
+        }
     }
 
     /** A long history goes out as the reader takes it, so that many readers of it cost little memory. */
@@ -100,9 +114,11 @@ final class LookUps {
         }
         ResponseStream out = exchange.stream(Answer.JSON);
         for (byte[] part : parts) {
-            out.write(part, 0, part.length);
-            while (!out.sendForAMoment()) {
-                exchange.checkConnected();
+            for (int at = 0; at < part.length; at += LARGEST_WHOLE_ANSWER) {
+                out.write(part, at, Math.min(LARGEST_WHOLE_ANSWER, part.length - at));
+                while (!out.sendForAMoment()) {
+                    exchange.checkConnected();
+                }
             }
         }
         return out.end();

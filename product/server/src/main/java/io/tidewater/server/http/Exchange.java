@@ -18,6 +18,7 @@ import io.vertx.core.http.HttpHeaders;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.http.HttpServerResponse;
 import io.vertx.core.internal.http.WebSocketInternal;
+import io.vertx.core.net.impl.ConnectionBase;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -39,6 +40,9 @@ public final class Exchange {
     /** A body of some size that takes longer than this has lost its sender, and must give its memory back. */
     private static final Duration BODY_DEADLINE = Duration.ofMinutes(2);
 
+    /** A reader must take a large answer at least this fast, on top of a minute, or give its memory back. */
+    private static final int SLOWEST_BYTES_PER_SECOND = 64 << 10;
+
     private static final int TIMED_BODY_BYTES = 64 << 10;
 
     /** Closing at once on a sender who is still sending would reset the connection before it reads the refusal. */
@@ -47,7 +51,6 @@ public final class Exchange {
     private final HttpServerRequest request;
     private final Parameters parameters;
     private final Function<Reply.Failure, Answer> refusal;
-    private final Budget budget;
     private final Budget.Share share;
     private final Connections.OfLoop connections;
     private final Context context = Vertx.currentContext();
@@ -75,7 +78,6 @@ public final class Exchange {
         this.request = request;
         this.parameters = new Parameters(pathValues, request.uri());
         this.refusal = refusal;
-        this.budget = budget;
         this.connections = connections;
         this.share = budget.shareOf(this);
     }
@@ -128,6 +130,7 @@ public final class Exchange {
             // Vert.x would copy each message to the heap, and write each with a future of its own.
             ChannelHandlerContext last = ((WebSocketInternal) socket).channelHandlerContext();
             Upgraded handler = newHandler.apply(last.channel().eventLoop());
+            handler.grantedTo(grant);
             socket.exceptionHandler(failure -> {
                 LOG.debug("A connection failed", failure);
                 handler.close();
@@ -137,12 +140,29 @@ public final class Exchange {
         });
     }
 
-    /** Sends a large answer once the budget has room for the copies that sending makes of it. */
-    public void answerInTurn(Object owner, Answer answer) {
-        Budget.Share sending = budget.shareOf(owner);
-        sending.ask(
-                answer.body().length,
-                () -> eventLoop().execute(() -> send(answer, null).onComplete(_ -> sending.release())));
+    /** How long a reply of this size may take to leave. */
+    public static Duration timeToSend(long bytes) {
+        return Duration.ofSeconds(60 + bytes / SLOWEST_BYTES_PER_SECOND);
+    }
+
+    /** Runs {@code left} once the answer has left memory. A reader that does not take it is cut off. */
+    public void answerInTime(Answer answer, Runnable left) {
+        Duration time = timeToSend(answer.body().length);
+        eventLoop().execute(() -> {
+            // Closing the connection would wait for the answer to be taken.
+            long timer = context.owner()
+                    .setTimer(
+                            time.toMillis(),
+                            _ -> ((ConnectionBase) request.connection())
+                                    .channel()
+                                    .pipeline()
+                                    .firstContext()
+                                    .close());
+            send(answer, null).onComplete(_ -> {
+                context.owner().cancelTimer(timer);
+                left.run();
+            });
+        });
     }
 
     /** Runs the task on the event loop if the request is still open by then. One such task can wait at a time. */
@@ -224,7 +244,7 @@ public final class Exchange {
     void readBodyFor(Grant granted, Handler handler) {
         grant = granted;
         request.response().closeHandler(_ -> abandon());
-        share.addCalls(1);
+        share.from(granted).addCalls(1);
         parameters.tableIfAny().ifPresent(share::passTo);
         var arriving = new Body(request, share);
         request.exceptionHandler(_ -> refuse(new TidewaterException(ErrorCode.BAD_REQUEST, "the body is malformed")));

@@ -1,6 +1,5 @@
 package io.tidewater.server.scan;
 
-import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.filter.Filter;
@@ -11,13 +10,13 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.ResponseStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayDeque;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Queue;
@@ -60,7 +59,6 @@ final class TableScan {
     private @Nullable ResponseStream out;
     private long delivered;
     private long toSkip;
-    private long lastBatchBytes;
 
     /** The lease already holds the plan's {@link Sources#heldBytes}. */
     TableScan(Exchange exchange, ScanRequest request, Sources plan, Resources node, ScanMemory.Lease lease) {
@@ -181,14 +179,15 @@ final class TableScan {
     private void deliver(Fetch fetch) {
         UnmergedRows.Batches batches = exchange.await(fetch.batches());
         long kept = lease.held();
-        long working =
-                kept + Math.max(COPIES_WHILE_DECODING * Math.min(fetch.generation().bytes(), MOST_BYTES_AT_ONCE), UnmergedRows.mostSlotBytes(plan.table(), fetch.generation()));
+        long working = kept
+                + Math.max(
+                        COPIES_WHILE_DECODING * Math.min(fetch.generation().bytes(), MOST_BYTES_AT_ONCE),
+                        UnmergedRows.mostSlotBytes(plan.table(), fetch.generation()));
         BooleanSupplier step = () -> {
             if (!batches.hasNext()) {
                 return false;
             }
             RowBatch batch = batches.next();
-            lastBatchBytes = batch.sizeBytes();
             deliver((filter == null ? batch : filter.apply(batch)).project(schema));
             return true;
         };
@@ -197,8 +196,10 @@ final class TableScan {
             if (!work(step)) {
                 break;
             }
-            // Its decoders cannot be dropped, and keep the last batch's pages and values.
-            send(() -> kept + Math.max(batches.decodedBytes(), (COPIES_WHILE_DECODING - 1) * lastBatchBytes));
+            send(() -> {
+                batches.letGo();
+                return kept;
+            });
         }
         lease.give(lease.held() - kept);
     }

@@ -1,5 +1,8 @@
 package io.tidewater.server.tables;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -13,6 +16,7 @@ import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.server.calls.ReplyMemory;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
@@ -34,6 +38,15 @@ public final class PinnedVersions {
     /** The table as it was then, without any columns added since. */
     public record Version(TableDefinition definition, BaseTable base, byte[] metadataJson) {}
 
+    /** What a scan needs of a metadata file. Its schemas are skipped, since parsed they would be most of it. */
+    @JsonIgnoreProperties(ignoreUnknown = true)
+    record Head(String tableUuid, int currentSchemaId, List<Snapshot> snapshots) {}
+
+    /** By the identity of the file's bytes, which its readers share. */
+    private final Cache<byte[], Head> heads =
+            Caffeine.newBuilder().weakKeys().executor(Runnable::run).build();
+
+    private final MetadataFiles files = new MetadataFiles();
     private final ClientLogic client;
     private final ObjectStore store;
     private final IcebergLake lake;
@@ -56,13 +69,21 @@ public final class PinnedVersions {
                 .filter(named -> named.startsWith(folders) || !named.startsWith(TableFolders.ALL))
                 .filter(named -> store.buckets().numberOf(named).isPresent())
                 .orElseThrow(() -> unknown(table));
-        byte[] json = CheckedKeys.verify(key, exchange.await(store.find(key)).orElseThrow(() -> unknown(table)));
-        Metadata metadata = Metadata.parse(key, json);
+        byte[] json = exchange.await(files.share(
+                key,
+                () -> MetadataFiles.inTurn(
+                        table,
+                        2 * ReplyMemory.sizeOf(current),
+                        () -> store.find(key)
+                                .thenApply(
+                                        found -> CheckedKeys.verify(key, found.orElseThrow(() -> unknown(table)))))));
+        Head metadata = heads.get(json, _ -> Metadata.parse(key, json, Head.class));
         if (!metadata.tableUuid().equals(now.id()) || metadata.currentSchemaId() > now.schemaId()) {
             throw unknown(table);
         }
         var schemas = now.schemas().subList(0, metadata.currentSchemaId() + 1);
-        Snapshot snapshot = metadata.currentSnapshot();
+        Snapshot snapshot =
+                metadata.snapshots().isEmpty() ? null : metadata.snapshots().getLast();
         var version = new Version(
                 new TableDefinition(table, now.id(), now.tablets(), schemas, now.partitionBy()),
                 snapshot == null
@@ -70,16 +91,17 @@ public final class PinnedVersions {
                         : new BaseTable(
                                 key, new LakeStore(store).keyOf(snapshot.manifestList()), snapshot.snapshotId(), false),
                 json);
-        if (!key.startsWith(folders) && !isInHistory(exchange, version, metadata, current.base())) {
+        if (!key.startsWith(folders) && !isInHistory(exchange, version, current.base())) {
             throw unknown(table);
         }
         return version;
     }
 
     /** Format 1 put files in no table's folder. Such a version must show nothing that the table itself does not reach. */
-    private boolean isInHistory(Exchange exchange, Version version, Metadata metadata, BaseTable current) {
+    private boolean isInHistory(Exchange exchange, Version version, BaseTable current) {
         String list = version.base().manifestListKey();
         if (list == null) {
+            Metadata metadata = Metadata.parse(version.base().metadataKey(), version.metadataJson());
             Metadata own = Metadata.blank(metadata.tableUuid(), metadata.parseSpec())
                     .next(version.definition(), List.of(), List.of(), 0);
             return own.schemas().equals(metadata.schemas());

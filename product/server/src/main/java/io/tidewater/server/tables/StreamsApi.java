@@ -10,6 +10,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.server.calls.LargeReplies;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
@@ -40,7 +41,7 @@ public final class StreamsApi {
 
     public List<Endpoint> endpoints() {
         return List.of(
-                Endpoint.of("GET", "/v1/tables/{table}/streams", waiting(this::list)),
+                Endpoint.of("GET", "/v1/tables/{table}/streams", LargeReplies.reading(this::list)),
                 Endpoint.of("POST", STREAM + "/open", waiting(this::open)),
                 Endpoint.of("POST", STREAM + "/append", waiting(this::append)),
                 Endpoint.of("DELETE", STREAM, waiting(this::delete)));

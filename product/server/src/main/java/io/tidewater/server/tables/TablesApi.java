@@ -49,11 +49,11 @@ public final class TablesApi {
     public List<Endpoint> endpoints() {
         return List.of(
                 Endpoint.of("POST", "/v1/tables", waiting(this::create)),
-                Endpoint.of("GET", "/v1/tables", waiting(this::list)),
+                Endpoint.of("GET", "/v1/tables", LargeReplies.reading(this::list)),
                 Endpoint.of("GET", "/v1/tables/{table}", this::describe),
                 Endpoint.of("PATCH", "/v1/tables/{table}", waiting(this::alter)),
                 Endpoint.of("DELETE", "/v1/tables/{table}", waiting(this::drop)),
-                Endpoint.of("GET", "/v1/tables/{table}/manifest", waiting(this::manifest)));
+                Endpoint.of("GET", "/v1/tables/{table}/manifest", LargeReplies.reading(this::manifest)));
     }
 
     private Answer create(Exchange exchange) {
@@ -88,13 +88,13 @@ public final class TablesApi {
     private void describe(Exchange exchange) {
         TableName table = exchange.parameters().only().table();
         exchange.tie(client.tables(exchange).describe(table))
-                .thenAcceptAsync(
-                        reply -> {
-                            byte[] body = LargeReplies.encode(
-                                    reply, Answer.class, _ -> Answer.json(reply).body());
-                            exchange.answerInTurn(LargeReplies.ownerOf(reply), new Answer(200, Answer.JSON, body));
-                        },
-                        Thread::startVirtualThread)
+                .thenAccept(reply -> LargeReplies.answerInTurn(
+                        exchange,
+                        reply,
+                        Answer.JSON,
+                        Answer.class,
+                        _ -> Answer.json(reply).body(),
+                        Thread::startVirtualThread))
                 .exceptionally(thrown -> {
                     exchange.fail(thrown);
                     return null;
