@@ -90,7 +90,7 @@ public record Settings(
         private Duration gather = Duration.ofMillis(100);
         private Duration packInterval = Duration.ofSeconds(30);
         private Duration mergeAge = Duration.ofMinutes(10);
-        private int mergesPerVersion = 6;
+        private int mergesPerVersion = 1;
         private long mergeBytes = 16L << 20;
         private long passBytes = 64L << 20;
         private boolean overlapCommits = true;

@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -31,7 +32,7 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Moves the base tables whose home is this shard, one version at a time for each (rule R9). A version costs three times
- * the requests of a merge, so background merges wait in the manifest until somebody asks, or several have gathered.
+ * the requests of a merge, so a setting lets background merges wait in the manifest until somebody asks, or several have gathered.
  */
 public final class Publisher {
     /** Past this a look-up gets the last version, as it would from a table whose commits are slow. */
@@ -89,17 +90,24 @@ public final class Publisher {
         }
     }
 
-    /** Completes once the base table has every merge that is committed now, unless it fails to, or takes long. */
+    /**
+     * Completes once the base table has every merge that is committed now, unless it fails to, or takes long. Fails if
+     * the log ends first, since the next owner can publish them.
+     */
     public CompletableFuture<Void> catchUp(Tablet home) {
-        if (!home.isHome() || home.generations().merges().isEmpty() || causeOf(home) != null) {
+        if (!home.isHome() || home.generations().merges().isEmpty()) {
             return Futures.done();
         }
         long merged = home.generations().mergedThrough();
-        CompletableFuture<Void> published =
-                waiters.until(home, () -> home.generations().retiredThrough() >= merged || causeOf(home) != null);
+        BooleanSupplier caughtUp = () -> home.generations().retiredThrough() >= merged;
+        CompletableFuture<Void> published = waiters.until(home, () -> caughtUp.getAsBoolean() || causeOf(home) != null);
         Scheduler.Timer expiry = tenure.env().loop().schedule(LOOK_UP_PATIENCE, () -> published.complete(null));
         publishMerged(home);
-        return published.whenComplete((_, _) -> expiry.cancel());
+        return published.whenComplete((_, _) -> expiry.cancel()).thenRun(() -> {
+            if (!caughtUp.getAsBoolean() && !tenure.log().isOpen()) {
+                throw tenure.log().moved();
+            }
+        });
     }
 
     /** Whether merges of this tablet are on their way to the base table, or should be. */
@@ -320,7 +328,12 @@ public final class Publisher {
                     if (--line.commits == 0 && (home.isDropped() || !line.appendDue)) {
                         lines.remove(home, line);
                     }
-                    ended.complete(null);
+                    if (line.commits > 0) {
+                        // Not at once, or turns that have nothing to do would nest as deep as the queue is long.
+                        tenure.env().loop().execute(() -> ended.complete(null));
+                    } else {
+                        ended.complete(null);
+                    }
                 });
     }
 

@@ -52,13 +52,17 @@ final class Unattended {
         return Futures.done();
     }
 
+    /** A table's period may have ended while its shard had no owner, so merges that wait do not wait for the next. */
     private void warm() {
         for (int warmed = 0; warmed < WARMED_AT_ONCE && !cold.isEmpty(); ) {
             Tablet tablet = cold.remove();
-            if (tablet.isHome()
-                    && !tablet.isDropped()
-                    && (tablet.generations().unmergedBytes() > 0
-                            || !tablet.generations().merges().isEmpty())) {
+            if (!tablet.isHome() || tablet.isDropped()) {
+                continue;
+            }
+            if (!tablet.generations().merges().isEmpty()) {
+                publisher.publishMerged(tablet);
+                warmed++;
+            } else if (tablet.generations().unmergedBytes() > 0) {
                 tenure.env().lake().prefetch(tablet.home().base());
                 warmed++;
             }

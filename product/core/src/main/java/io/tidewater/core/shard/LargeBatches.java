@@ -56,17 +56,20 @@ final class LargeBatches {
         var submitted = new CompletableFuture<Void>();
         CompletableFuture<Void> turn = Objects.requireNonNullElseGet(turns.put(key, submitted), Futures::done);
         submitted.thenRun(() -> turns.remove(key, submitted));
+        // Not at once, or a long queue behind one batch would nest as deep as it is long.
+        Runnable endTurn = () -> tenure.env().loop().execute(() -> submitted.complete(null));
         Function<LogRecord, CompletableFuture<Reply>> log = record -> turn.thenCompose(_ -> {
             CompletableFuture<Reply> outcome = tenure.log().submit(record, ShardLog.Pace.GATHER);
-            // Not at once, or a long queue behind one batch would nest as deep as it is long.
-            tenure.env().loop().execute(() -> submitted.complete(null));
+            endTurn.run();
             return outcome;
         });
         int bytes = append.batch().length;
         backlog.countWaiting(bytes);
         return (large ? upload(append, tablet, log) : log.apply(append)).whenComplete((_, _) -> {
             backlog.countWaiting(-bytes);
-            turn.thenRun(() -> submitted.complete(null));
+            if (!submitted.isDone()) {
+                turn.thenRun(endTurn);
+            }
         });
     }
 

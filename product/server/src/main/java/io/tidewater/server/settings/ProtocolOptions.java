@@ -55,7 +55,7 @@ final class ProtocolOptions {
                     Kind.COUNT_OR_ZERO,
                     Settings::mergesPerVersion,
                     Settings.Builder::mergesPerVersion,
-                    "A base table that nobody looks up or checkpoints gets a new version after this many merges, or merge ages. 1 costs three more PUTs a merge, and keeps tables newer for when every node is down."),
+                    "A base table that nobody looks up or checkpoints gets a new version after this many merges, or merge ages. More than 1 saves three PUTs a merge, and leaves tables that much older when every node is down."),
             tunable(
                     "merge-size",
                     Kind.SIZE,

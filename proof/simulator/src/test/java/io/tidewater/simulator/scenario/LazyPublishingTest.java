@@ -14,11 +14,12 @@ import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 
-/** Background merges wait for a reader, a checkpoint or their age before they get a version. */
+/** If a setting lets them, background merges wait for a reader, a checkpoint or their age before they get a version. */
 class LazyPublishingTest {
     /** Every append is merged at once, and no version falls due by age while a test looks. */
     @AutoClose
-    private final Story story = new Story(Story.hasty().mergeBytes(1).mergeAge(Duration.ofDays(1000)), 1);
+    private final Story story = new Story(
+            Story.hasty().mergeBytes(1).mergeAge(Duration.ofDays(1000)).mergesPerVersion(6), 1);
 
     private final Client.Writer writer = story.open("writer");
 
@@ -37,10 +38,45 @@ class LazyPublishingTest {
     void aLookUpFindsEveryMergeEvenAfterATakeover() {
         merge(3);
         story.restartOwner();
-        story.pass(20);
         assertThat(story.tablet(0).home().published()).containsExactly(0L);
 
         assertThat(story.rowsInBase()).isEqualTo(3);
+    }
+
+    @Test
+    void aNewOwnerPublishesWhatWaitsSinceItsTurnMayHavePassedMeanwhile() {
+        merge(3);
+        story.restartOwner();
+        story.pass(20);
+
+        assertThat(story.tablet(0).home().published()).containsExactly(3L);
+    }
+
+    @Test
+    void aLookUpThatMeetsTheEndOfALogIsAnsweredByTheNextOwner() {
+        merge(1);
+        var version = story.hold(uploading(ToyLake.METADATA_SUFFIX));
+        var described = story.client.router().call(new Call.DescribeTable(ORDERS));
+        story.untilHit(version);
+        var fence = story.hold(story.logging(LogRecord.Split.class));
+        story.newClient().router().call(new Call.SplitShard(0, "000"));
+        story.untilHit(fence);
+
+        version.lift();
+        story.pass(1);
+        fence.lift();
+
+        assertThat(story.await(described).receipt().published()).containsExactly(1L);
+    }
+
+    @Test
+    void byDefaultATableThatNobodyAsksForIsPublishedWithinAMergeAge() {
+        try (var usual = new Story(Story.hasty(), 1)) {
+            usual.write(1);
+            usual.pass(600);
+
+            assertThat(usual.tablet(0).home().published()).containsExactly(1L);
+        }
     }
 
     @Test
@@ -67,7 +103,8 @@ class LazyPublishingTest {
 
     @Test
     void aTableThatNobodyAsksForIsPublishedWithinSixMergeAges() {
-        try (var brisk = new Story(Story.hasty().mergeAge(Duration.ofSeconds(10)), 1)) {
+        try (var brisk =
+                new Story(Story.hasty().mergeAge(Duration.ofSeconds(10)).mergesPerVersion(6), 1)) {
             brisk.write(1);
             brisk.pass(10 + 60 + 5);
 
