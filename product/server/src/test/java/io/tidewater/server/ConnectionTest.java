@@ -15,6 +15,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.Tidewater;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;
 import java.net.http.WebSocket;
@@ -72,6 +73,30 @@ class ConnectionTest {
             assertThat(job.ended).succeedsWithin(Duration.ofMinutes(1));
         }
         assertThat(http.count("web.by_hand")).isEqualTo(3);
+    }
+
+    @Test
+    void aLargeCallIsNotOvertakenByTheAppendBehindIt() throws InterruptedException {
+        try (var job = new Job("web.in_order")) {
+            var table = TableName.parse("web.in_order");
+            String id =
+                    http.get("/v1/tables/" + table).ok().at("/definition/id").asText();
+            long token = http.get("/v1/tables/" + table + "/streams")
+                    .ok()
+                    .findValue("token")
+                    .asLong();
+            byte[] rows = Http.rows(0, 5_000).getBytes(UTF_8);
+
+            job.sendTogether(
+                    new Frame.Request(
+                            2, new Call.Append(table, id, 0, "job", token, 0, 1, 0, null, RowFormat.JSONL, rows)),
+                    new Frame.Append(3, 0, 5_000, 2, null, Http.rows(0, 1).getBytes(UTF_8)));
+
+            assertThat(List.of(job.next(), job.next()))
+                    .containsExactlyInAnyOrder(
+                            new Frame.Answer(2, new Reply.Appended(5_000)),
+                            new Frame.Answer(3, new Reply.Appended(5_001)));
+        }
     }
 
     @Test
@@ -163,6 +188,13 @@ class ConnectionTest {
             JSON.encode(
                     frame,
                     bytes -> socket.sendBinary(ByteBuffer.wrap(bytes), true).join());
+        }
+
+        void sendTogether(Frame first, Frame second) {
+            var both = new ByteArrayOutputStream();
+            JSON.encode(first, both::writeBytes);
+            JSON.encode(second, both::writeBytes);
+            socket.sendBinary(ByteBuffer.wrap(both.toByteArray()), true).join();
         }
 
         void sendRaw(int kind, int id, String body) {

@@ -6,9 +6,12 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.frame.Frame;
 import io.tidewater.api.frame.FrameReader;
 import io.tidewater.api.frame.Pipe;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -33,6 +36,10 @@ public final class Session {
     private final Map<Integer, Unanswered> unanswered = new LinkedHashMap<>();
     private final StreamNumbers streams;
     private @Nullable Object sender;
+
+    /** For each stream with an append set aside: ends when its newest has been handed to the node. */
+    private final Map<StreamId, CompletableFuture<?>> lastStarts = new HashMap<>();
+
     private @Nullable Company company;
 
     /** The routes as its client last heard them, or nothing if that is another node. */
@@ -47,6 +54,8 @@ public final class Session {
     private boolean unflushed;
     private boolean flushDue;
     private boolean closed;
+
+    private record StreamId(TableName table, String stream) {}
 
     private enum Stage {
         ASKING,
@@ -204,6 +213,10 @@ public final class Session {
                     : admit(request.id(), budget, this, request.bytes());
         }
         begin(entry, call);
+        if (call instanceof Call.Append append && isBehindAnother(append)) {
+            appendAside(entry, append);
+            return;
+        }
         await(entry, call, service.prepare(call).get());
     }
 
@@ -247,8 +260,8 @@ public final class Session {
             throw noRoom;
         }
         begin(entry, call);
-        if (bytes > FrameReader.SMALL_BYTES || !stream.lastStart.isDone()) {
-            appendAside(entry, call, stream);
+        if (bytes > FrameReader.SMALL_BYTES || isBehindAnother(call)) {
+            appendAside(entry, call);
             return;
         }
         if (company == null) {
@@ -259,11 +272,17 @@ public final class Session {
         await(entry, call, service.prepare(call).get());
     }
 
+    private boolean isBehindAnother(Call.Append call) {
+        return !lastStarts.isEmpty() && lastStarts.containsKey(new StreamId(call.table(), call.stream()));
+    }
+
     /** Large batches are checked side by side on other threads, and still start in their stream's order. */
-    private void appendAside(Unanswered entry, Call.Append call, StreamNumbers.Bound stream) {
+    private void appendAside(Unanswered entry, Call.Append call) {
+        var stream = new StreamId(call.table(), call.stream());
         CompletableFuture<Supplier<CompletableFuture<? extends Reply>>> prepared =
                 CompletableFuture.supplyAsync(() -> service.prepare(call), sessions.port.bulk());
-        stream.lastStart = CompletableFuture.allOf(stream.lastStart, prepared)
+        CompletableFuture<?> started = CompletableFuture.allOf(
+                        lastStarts.getOrDefault(stream, Futures.done()), prepared)
                 .handleAsync(
                         (_, _) -> {
                             if (isCurrent(entry)) {
@@ -274,6 +293,8 @@ public final class Session {
                             return null;
                         },
                         sessions::post);
+        lastStarts.put(stream, started);
+        started.thenRun(() -> lastStarts.remove(stream, started));
     }
 
     private Unanswered admit(int id, Budget budget, Object owner, int bytes) {

@@ -3,11 +3,9 @@ package io.tidewater.core.connection;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.frame.Frame;
-import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import java.util.Arrays;
-import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /** The streams to which one connection has given numbers. */
@@ -30,9 +28,6 @@ final class StreamNumbers {
 
     static final class Bound {
         private final Call.Append shared;
-
-        /** Ends when the stream's newest append has been handed to the node. */
-        CompletableFuture<?> lastStart = Futures.done();
 
         private Bound(Call.Append shared) {
             this.shared = shared;

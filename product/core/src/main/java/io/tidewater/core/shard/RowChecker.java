@@ -99,6 +99,11 @@ public final class RowChecker {
         }
 
         int rows = BatchCodec.validate(schema, batch);
+        if (rows == 0 && call.cursor() != null && call.sequence() == 0) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "this batch has a cursor and no rows, so it needs a sequence of 1 or more to put it in order");
+        }
         return new LogRecord.Append(
                 refOf(call),
                 call.stream(),

@@ -3,7 +3,6 @@ package io.tidewater.server.calls;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectWriter;
 import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
-import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
@@ -203,7 +202,9 @@ public final class CallsApi {
                 when !direct ->
                     lastAppends.compute(
                             new StreamId(append.table(), append.stream()),
-                            (_, before) -> before == null ? submit(append) : submitAfter(before, append));
+                            (_, before) -> before == null
+                                    ? submit(append)
+                                    : Forwarding.after(before, () -> submit(append), bulk, Forwarding.LIMIT_MILLIS));
                 case Parsed.Valid(var call) -> submit(call);
             };
         }
@@ -211,14 +212,6 @@ public final class CallsApi {
         private CompletableFuture<? extends Reply> submit(Call<?> call) {
             CompletableFuture<? extends Reply> reply = gateway.submit(call, exchange.grant(), direct);
             return call instanceof Call.Append ? exchange.tie(reply) : reply;
-        }
-
-        /** If the batch before must be sent again, so must this one. Any other failure is not this one's. */
-        private CompletableFuture<? extends Reply> submitAfter(
-                CompletableFuture<? extends Reply> before, Call.Append append) {
-            return before.handle((_, thrown) -> thrown != null
-                            && TidewaterException.from(thrown).code().retryable())
-                    .thenComposeAsync(stuck -> (stuck ? before : submit(append)).thenApply(Reply.class::cast), bulk);
         }
 
         private void answered() {

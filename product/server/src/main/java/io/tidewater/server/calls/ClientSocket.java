@@ -19,7 +19,9 @@ import io.tidewater.server.access.Grant;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Upgraded;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.Objects;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -39,6 +41,10 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     private final Sessions.Port port;
     private final Function<Pipe, Session> opener;
     private final FrameReader reader;
+
+    /** A large call that is being decoded, and the frames that came behind it. */
+    private final Queue<CompletableFuture<Frame>> inLine = new ArrayDeque<>();
+
     private @Nullable Session session;
     private Grant grant = Grant.NOTHING;
     private boolean used;
@@ -72,23 +78,23 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
         try {
             reader.feed(bytes.nioBuffer());
         } catch (RuntimeException noFrames) {
-            LoggerFactory.getLogger(ClientSocket.class).debug("A connection broke the protocol", noFrames);
-            session().closed();
-            context().writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.PROTOCOL_ERROR));
-            close();
+            hangUp(noFrames);
         }
         session().endRead(reader.isMidFrame());
     }
 
-    /** A client that does not read its replies gets no more calls in. */
     @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
-        context.channel().config().setAutoRead(context.channel().isWritable());
+        paceReading();
     }
 
     @Override
     public void receive(Frame frame) {
-        session().receive(frame);
+        if (inLine.isEmpty()) {
+            session().receive(frame);
+        } else {
+            inLine.add(CompletableFuture.completedFuture(frame));
+        }
     }
 
     @Override
@@ -98,18 +104,38 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
 
     @Override
     public void receiveLarge(Supplier<Frame> call) {
-        CompletableFuture.supplyAsync(call, port.bulk())
-                .whenCompleteAsync(
-                        (frame, thrown) -> {
-                            if (thrown != null) {
-                                close();
-                                return;
-                            }
-                            session().beginRead();
-                            receive(frame);
-                            session().endRead(reader.isMidFrame());
-                        },
-                        context().executor());
+        CompletableFuture<Frame> decoded = CompletableFuture.supplyAsync(call, port.bulk());
+        inLine.add(decoded);
+        paceReading();
+        decoded.whenCompleteAsync((_, _) -> receiveDecoded(), context().executor());
+    }
+
+    private void receiveDecoded() {
+        session().beginRead();
+        while (!inLine.isEmpty() && inLine.element().isDone()) {
+            try {
+                session().receive(inLine.remove().join());
+            } catch (RuntimeException noFrame) {
+                hangUp(noFrame);
+            }
+        }
+        session().endRead(reader.isMidFrame());
+        paceReading();
+    }
+
+    /** A client that does not read its replies gets no more calls in. Nor do frames pile up in line, outside any budget. */
+    private void paceReading() {
+        context()
+                .channel()
+                .config()
+                .setAutoRead(inLine.isEmpty() && context().channel().isWritable());
+    }
+
+    private void hangUp(RuntimeException why) {
+        LoggerFactory.getLogger(ClientSocket.class).debug("A connection broke the protocol", why);
+        session().closed();
+        context().writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.PROTOCOL_ERROR));
+        close();
     }
 
     @Override

@@ -9,15 +9,17 @@ import io.tidewater.client.routing.Operation;
 import java.util.EnumSet;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Retries a call on its sender's behalf, and never claims to know more of the outcome than it does. */
 final class Forwarding {
     /** Outlasts any takeover, and ends before the 60 s after which proxies commonly give up. */
-    private static final long LIMIT_MILLIS = 45_000;
+    static final long LIMIT_MILLIS = 45_000;
 
     /** These say that one copy of a batch stored nothing, and nothing about an earlier copy. */
     private static final Set<ErrorCode> ABOUT_ONE_COPY = EnumSet.of(
@@ -42,6 +44,29 @@ final class Forwarding {
                                 thrown instanceof TimeoutException
                                         ? gaveUp(lastRetry.get(), limit)
                                         : refused(call, thrown, lastRetry.get() != null))));
+    }
+
+    /** Fails a reply that is not there in time. A call that waits its turn needs this, since its own time starts late. */
+    static <T> CompletableFuture<T> within(long limitMillis, CompletableFuture<T> reply) {
+        var timer = new CompletableFuture<Boolean>();
+        timer.completeOnTimeout(true, limitMillis, TimeUnit.MILLISECONDS)
+                .thenRun(() -> reply.completeExceptionally(gaveUp(null, limitMillis)));
+        reply.whenComplete((_, _) -> timer.cancel(false));
+        return reply;
+    }
+
+    /** Sends a batch once the one before is answered. If that must be sent again, so must this. Any other failure is not this one's. */
+    static CompletableFuture<Reply> after(
+            CompletableFuture<? extends Reply> before,
+            Supplier<CompletableFuture<? extends Reply>> send,
+            Executor executor,
+            long limitMillis) {
+        return within(
+                limitMillis,
+                before.handle((_, thrown) -> thrown != null
+                                && TidewaterException.from(thrown).code().retryable())
+                        .thenComposeAsync(
+                                stuck -> (stuck ? before : send.get()).thenApply(Reply.class::cast), executor));
     }
 
     private static TidewaterException gaveUp(@Nullable TidewaterException lastRetry, long afterMillis) {

@@ -17,6 +17,17 @@ public final class SharedLookUps<K, V> {
     /** Has a key while its look-up is under way, with the requests for the next. */
     private final Map<K, List<Request<V>>> next = new HashMap<>();
 
+    private final long limitMillis;
+
+    public SharedLookUps() {
+        this(Forwarding.LIMIT_MILLIS);
+    }
+
+    /** A request that has to wait its turn gets this long in all. */
+    SharedLookUps(long limitMillis) {
+        this.limitMillis = limitMillis;
+    }
+
     /** The caller has checked that it may see the answer. A look-up is cancelled once all who wait for it have cancelled. */
     public CompletableFuture<V> get(K key, Supplier<CompletableFuture<? extends V>> fetch) {
         var request = new Request<V>(new CompletableFuture<>(), fetch);
@@ -24,7 +35,7 @@ public final class SharedLookUps<K, V> {
             List<Request<V>> queue = next.putIfAbsent(key, new ArrayList<>());
             if (queue != null) {
                 queue.add(request);
-                return request.answer;
+                return Forwarding.within(limitMillis, request.answer);
             }
         }
         start(key, List.of(request));

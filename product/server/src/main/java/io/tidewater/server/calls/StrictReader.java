@@ -2,12 +2,14 @@ package io.tidewater.server.calls;
 
 import com.fasterxml.jackson.annotation.JsonSetter;
 import com.fasterxml.jackson.annotation.Nulls;
+import com.fasterxml.jackson.core.Base64Variant;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
+import com.fasterxml.jackson.core.util.JsonParserDelegate;
 import com.fasterxml.jackson.databind.AnnotationIntrospector;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonMappingException;
@@ -96,7 +98,7 @@ public final class StrictReader {
     /** The calls of a {@link Wire.Request}. A call that is wrong spoils only itself; bad syntax fails the request. */
     List<Parsed> readCalls(byte[] body) {
         String shape = "the body must be one object with one array, \"calls\"";
-        try (JsonParser parser = mapper.createParser(body)) {
+        try (JsonParser parser = new WholeStrings(mapper.createParser(body))) {
             List<Parsed> parsed = null;
             require(parser.nextToken() == JsonToken.START_OBJECT, shape);
             while (parser.nextToken() == JsonToken.FIELD_NAME) {
@@ -178,6 +180,19 @@ public final class StrictReader {
 
     private static TidewaterException bad(String message) {
         return new TidewaterException(ErrorCode.BAD_REQUEST, message);
+    }
+
+    /** Decoding Base64 as it is read can fail past the closing quote, and the parser would then be out of step. */
+    private static final class WholeStrings extends JsonParserDelegate {
+        WholeStrings(JsonParser parser) {
+            super(parser);
+        }
+
+        @Override
+        public byte[] getBinaryValue(Base64Variant variant) throws IOException {
+            finishToken();
+            return super.getBinaryValue(variant);
+        }
     }
 
     /**

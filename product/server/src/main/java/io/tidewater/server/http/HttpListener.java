@@ -1,6 +1,7 @@
 package io.tidewater.server.http;
 
 import io.netty.channel.Channel;
+import io.netty.handler.codec.TooLongFrameException;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
@@ -39,6 +40,9 @@ public final class HttpListener implements AutoCloseable {
 
     /** Longer than the ten minutes between a batch job's checkpoints. */
     private static final Duration IDLE_LIMIT = Duration.ofMinutes(30);
+
+    /** Room for the longest cursor and the longest stream name, with every byte escaped. */
+    private static final int MAX_LINE_BYTES = 64 << 10;
 
     private static final Duration LAST_ANSWERS = Duration.ofSeconds(2);
 
@@ -138,6 +142,7 @@ public final class HttpListener implements AutoCloseable {
                     connections.used(request, ready != null && ready.isFromPeer(request));
                     accept(request, connections);
                 })
+                .invalidRequestHandler(HttpListener::refuseUnreadable)
                 .exceptionHandler(failure -> LOG.debug("A connection failed", failure))
                 .connectionHandler(connection -> {
                     connections.opened(connection);
@@ -159,6 +164,19 @@ public final class HttpListener implements AutoCloseable {
         request.response().setStatusCode(STARTING.status()).end(Buffer.buffer(STARTING.body()));
     }
 
+    /** Nothing shows where the next request would start, so the connection ends. */
+    private static void refuseUnreadable(HttpServerRequest request) {
+        Throwable why = request.decoderResult().cause();
+        Answer refusal = Endpoint.plainRefusal(Reply.Failure.of(
+                why instanceof TooLongFrameException ? ErrorCode.LIMIT_EXCEEDED : ErrorCode.BAD_REQUEST,
+                "the request's URL or headers cannot be read: " + why.getMessage()));
+        ResponseHeaders.describe(request.response(), refusal.contentType());
+        request.response()
+                .setStatusCode(refusal.status())
+                .end(Buffer.buffer(refusal.body()))
+                .onComplete(_ -> request.connection().close());
+    }
+
     private static HttpServerOptions options() {
         return new HttpServerOptions()
                 .setAcceptBacklog(ACCEPT_BACKLOG)
@@ -168,7 +186,7 @@ public final class HttpListener implements AutoCloseable {
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false)
                 .setMaxWebSocketFrameSize(FramePipe.MAX_MESSAGE_BYTES)
-                .setMaxInitialLineLength(32 << 10)
+                .setMaxInitialLineLength(MAX_LINE_BYTES)
                 .setMaxChunkSize(256 << 10);
     }
 }

@@ -4,6 +4,7 @@ import io.netty.handler.codec.http.QueryStringDecoder;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import java.nio.charset.CharacterCodingException;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
@@ -24,7 +25,8 @@ public final class Parameters {
 
     /** The segment that stood for {@code {name}}, or nothing at all if the endpoint has no such segment. */
     public String path(String name) {
-        return decoding(() -> new QueryStringDecoder(pathValues.getOrDefault(name, "")).path());
+        return utf8(decoding(
+                () -> new QueryStringDecoder(pathValues.getOrDefault(name, ""), StandardCharsets.ISO_8859_1).path()));
     }
 
     public TableName table() {
@@ -41,7 +43,7 @@ public final class Parameters {
     }
 
     public Optional<String> text(String name) {
-        return query().getOrDefault(name, List.of()).stream().findFirst();
+        return query().getOrDefault(name, List.of()).stream().findFirst().map(Parameters::utf8);
     }
 
     public Optional<Long> number(String name, long least, long most) {
@@ -69,7 +71,19 @@ public final class Parameters {
     }
 
     private Map<String, List<String>> query() {
-        return decoding(() -> new QueryStringDecoder(uri, StandardCharsets.UTF_8, true, 100, true).parameters());
+        return decoding(() -> new QueryStringDecoder(uri, StandardCharsets.ISO_8859_1, true, 100, true).parameters());
+    }
+
+    /** The request line comes with a character for each byte, and escapes are undone to match. */
+    private static String utf8(String bytes) {
+        try {
+            return StandardCharsets.UTF_8
+                    .newDecoder()
+                    .decode(StandardCharsets.ISO_8859_1.encode(bytes))
+                    .toString();
+        } catch (CharacterCodingException _) {
+            throw bad("the URL has text that is not UTF-8");
+        }
     }
 
     private static <T> T decoding(Supplier<T> step) {

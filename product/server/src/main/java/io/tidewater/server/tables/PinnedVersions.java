@@ -10,6 +10,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.TableFolders;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.iceberg.Metadata;
@@ -67,7 +68,7 @@ public final class PinnedVersions {
         String folders = TableFolders.of(now).stem();
         String key = PinnedName.metadataKey(pin)
                 .filter(named -> named.startsWith(folders) || !named.startsWith(TableFolders.ALL))
-                .filter(named -> store.buckets().numberOf(named).isPresent())
+                .filter(named -> isInABucket(exchange, named))
                 .orElseThrow(() -> unknown(table));
         byte[] json = exchange.await(files.share(
                 key,
@@ -95,6 +96,14 @@ public final class PinnedVersions {
             throw unknown(table);
         }
         return version;
+    }
+
+    /** This node may not have heard of an added bucket yet, and only the store can say that there is none. */
+    private boolean isInABucket(Exchange exchange, String key) {
+        if (store.buckets().numberOf(key).isEmpty()) {
+            exchange.await(AddedBucket.learnAll(store));
+        }
+        return store.buckets().numberOf(key).isPresent();
     }
 
     /** Format 1 put files in no table's folder. Such a version must show nothing that the table itself does not reach. */
