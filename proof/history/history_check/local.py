@@ -39,6 +39,7 @@ def main() -> int:
         history_seconds = 0  # release 0.1 has no such setting, and expires snapshots by their number
     else:
         settings.append(f"history={history_seconds}s")
+        settings += ["merges-per-version=6"] if quick else []  # so that look-ups meet merges without a version
     if quick and not options.flood:
         settings.append("workers=3")  # so that checkpoints queue
     shape = Shape(

@@ -330,6 +330,7 @@ components:
       properties:
         op: {const: describe_table}
         table: {$ref: '#/components/schemas/TableName'}
+        with_merges: {type: boolean, description: Gives a version that holds every merged row or else a retry signal.}
     AlterTableCall:
       type: object
       description: Makes this schema the one that follows from_schema_id.

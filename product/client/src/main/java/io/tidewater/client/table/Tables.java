@@ -37,6 +37,11 @@ public final class Tables {
         return caller.call(new Call.DescribeTable(table));
     }
 
+    /** The same for a reader of the base table. It waits for a version that holds every row that has been merged. */
+    public CompletableFuture<Reply.Table> lookUp(TableName table) {
+        return caller.call(new Call.DescribeTable(table, true));
+    }
+
     /** Every table, in order. */
     public CompletableFuture<List<TableName>> list() {
         return list(null, null, null, Integer.MAX_VALUE);

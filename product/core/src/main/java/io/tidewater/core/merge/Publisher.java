@@ -1,5 +1,7 @@
 package io.tidewater.core.merge;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
@@ -35,7 +37,7 @@ import org.jspecify.annotations.Nullable;
  * the requests of a merge, so a setting lets background merges wait in the manifest until somebody asks, or several have gathered.
  */
 public final class Publisher {
-    /** Past this a look-up gets the last version, as it would from a table whose commits are slow. */
+    /** Past this a reader of the base table is told to try again, and a writer goes on without the version. */
     private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(3);
 
     /** Every snapshot of the shard describes each waiting file. Beside more than these, a version adds little to the bill. */
@@ -91,10 +93,11 @@ public final class Publisher {
     }
 
     /**
-     * Completes once the base table has every merge that is committed now, unless it fails to, or takes long. Fails if
-     * the log ends first, since the next owner can publish them.
+     * Completes once the base table has every merge that is committed now. If that fails or takes long, a caller that
+     * {@code needs} them gets a retry signal, and any other goes on. Fails if the log ends first, since the next owner can
+     * publish them.
      */
-    public CompletableFuture<Void> catchUp(Tablet home) {
+    public CompletableFuture<Void> catchUp(Tablet home, boolean needs) {
         if (!home.isHome() || home.generations().merges().isEmpty()) {
             return Futures.done();
         }
@@ -104,8 +107,19 @@ public final class Publisher {
         Scheduler.Timer expiry = tenure.env().loop().schedule(LOOK_UP_PATIENCE, () -> published.complete(null));
         publishMerged(home);
         return published.whenComplete((_, _) -> expiry.cancel()).thenRun(() -> {
-            if (!caughtUp.getAsBoolean() && !tenure.log().isOpen()) {
+            if (caughtUp.getAsBoolean() || home.isDropped()) {
+                return;
+            }
+            if (!tenure.log().isOpen()) {
                 throw tenure.log().moved();
+            }
+            if (needs) {
+                throw new TidewaterException(
+                        ErrorCode.UNAVAILABLE,
+                        "the next version of \"%s\" is not stored yet: %s"
+                                .formatted(
+                                        home.ref().table(),
+                                        Objects.requireNonNullElse(causeOf(home), "the store is slow")));
             }
         });
     }

@@ -95,7 +95,8 @@ public final class Shard {
             case Call.Offer call -> checkpoints.offer(call);
             case Call.ReadTablet call -> checkpoints.read(call);
             case Call.CreateTable call -> tables.create(call);
-            case Call.DescribeTable call -> tables.describe(new TabletRef(call.table(), null, 0));
+            case Call.DescribeTable call ->
+                tables.describe(new TabletRef(call.table(), null, 0), Boolean.TRUE.equals(call.withMerges()));
             case Call.AlterTable call -> tables.alter(call);
             case Call.DropTable call -> tables.drop(call);
             case Call.ListTables call -> tables.list(call);

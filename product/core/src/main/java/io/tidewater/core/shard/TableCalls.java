@@ -74,7 +74,9 @@ final class TableCalls {
             if (!home.definition().id().equals(call.tableId())) {
                 throw new TidewaterException(ErrorCode.TABLE_EXISTS, "table \"" + call.table() + "\" already exists");
             }
-            return home.hasIntent() ? describe(home.ref()) : CompletableFuture.completedFuture(views.table(home));
+            return home.hasIntent()
+                    ? describe(home.ref(), false)
+                    : CompletableFuture.completedFuture(views.table(home));
         });
     }
 
@@ -126,10 +128,10 @@ final class TableCalls {
     }
 
     /** A schema may be added during the wait for a version, and must reach every tablet before a writer hears of it. */
-    CompletableFuture<Reply> describe(TabletRef home) {
+    CompletableFuture<Reply> describe(TabletRef home, boolean withMerges) {
         return lookup.confirmed(home)
                 .thenCompose(tablet -> publisher
-                        .catchUp(tablet)
+                        .catchUp(tablet, withMerges)
                         .thenCompose(_ -> lookup.expected(tablet.ref(), waited -> !waited.hasIntent())))
                 .thenApply(views::table);
     }

@@ -56,7 +56,7 @@ final class LookUps {
         while (true) {
             Receipt receipt = fresh
                     ? exchange.await(client.checkpoints(exchange).checkpoint(name.table()))
-                    : exchange.await(client.tables(exchange).describe(name.table()))
+                    : exchange.await(client.tables(exchange).lookUp(name.table()))
                             .receipt();
             String key = PinnedName.metadataKey(receipt);
             try {

@@ -91,7 +91,21 @@ class LazyPublishingTest {
     }
 
     @Test
-    void aLookUpGetsTheLastVersionIfTheNextCannotBeStored() {
+    void aReaderOfTheBaseTableWaitsForAVersionThatCannotBeStoredAndWritersDoNot() {
+        merge(1);
+        var versions = story.when(uploading(ToyLake.METADATA_SUFFIX), Fate.VANISHES);
+
+        var read = story.newClient().scan(ORDERS, true);
+        story.open("another");
+        story.pass(20);
+        assertThat(read).isNotDone();
+
+        versions.lift();
+        assertThat(story.await(read)).isOne();
+    }
+
+    @Test
+    void aPlainDescribeGetsTheLastVersionIfTheNextCannotBeStored() {
         merge(1);
         story.when(uploading(ToyLake.METADATA_SUFFIX), Fate.VANISHES);
 
