@@ -2,9 +2,14 @@ package io.tidewater.core.shard;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
+import io.tidewater.core.Environment;
+import io.tidewater.core.cluster.Timing;
+import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
@@ -21,6 +26,7 @@ import io.tidewater.core.sweep.EstateSettler;
 import io.tidewater.core.sweep.OrphanSweeper;
 import io.tidewater.core.sweep.TrashCollector;
 import java.time.Duration;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -38,6 +44,7 @@ public final class Shard {
     private final TableCalls tables;
     private final StreamCalls streams;
     private final CheckpointCalls checkpoints;
+    private @Nullable CompletableFuture<Void> splitting;
 
     /** Starts serving a manifest whose last claim names this node. */
     public Shard(Manifest manifest, long snapshotPosition, NodeResources node, Supplier<Duration> gather) {
@@ -109,7 +116,38 @@ public final class Shard {
 
     /** Ends the log with a split. The node then takes up the children like any shard without an owner. */
     public CompletableFuture<Void> split() {
-        return log().end(new LogRecord.Split()).thenRun(() -> tenure.counters().increment(Counters.Count.SPLITS));
+        if (splitting == null || splitting.isCompletedExceptionally()) {
+            splitting = probeUpperChildsBucket()
+                    .thenCompose(_ -> log().end(new LogRecord.Split()))
+                    .thenRun(() -> tenure.counters().increment(Counters.Count.SPLITS));
+        }
+        return splitting;
+    }
+
+    /** A split cannot be undone, so it must not move tables that work into a bucket that is down. */
+    private CompletableFuture<Void> probeUpperChildsBucket() {
+        Environment env = tenure.env();
+        ShardId shard = manifest().shard();
+        Optional<Integer> bucket =
+                env.store().buckets().numberOf(Keys.logOf(shard.children().getLast()));
+        if (bucket.equals(env.store().buckets().numberOf(Keys.logOf(shard)))) {
+            return Futures.done();
+        }
+        return env.loop()
+                .cancelAfter(
+                        new Timing(tenure.settings().failureTimeout()).storeTimeout(),
+                        env.store().probe(bucket.orElseThrow()))
+                .handleAsync(
+                        (_, failure) -> {
+                            if (failure != null) {
+                                throw new TidewaterException(
+                                        ErrorCode.BUSY,
+                                        "shard " + shard + " cannot split while bucket number " + bucket.orElseThrow()
+                                                + " is down");
+                            }
+                            return null;
+                        },
+                        env.loop());
     }
 
     /**

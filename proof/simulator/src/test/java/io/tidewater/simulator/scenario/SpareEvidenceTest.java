@@ -92,6 +92,20 @@ class SpareEvidenceTest {
         assertTakesARowWithin(table, 5);
     }
 
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void aSplitWaitsForTheBucketOfItsUpperChild(Fate fate) {
+        TableName table = createIn("000b");
+        cut(1, fate);
+        var split = story.client.router().call(new Call.SplitShard(0, "000"));
+        story.pass(20);
+
+        assertThat(split).isNotDone();
+        assertTakesARowWithin(table, 5);
+        story.cluster.heal();
+        story.await(split);
+    }
+
     private void assertRefusedWithout(Predicate<String> isLost) {
         String shard = story.manifest().shard().name();
         story.cluster.machines().forEach(machine -> story.await(machine.stop()));
