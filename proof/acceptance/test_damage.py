@@ -56,7 +56,8 @@ def every_note_comes_back(cluster: FrailCluster) -> None:
 
 
 def scan_fails_naming(cluster: FrailCluster, key: str) -> None:
-    cluster.await_status("^healthy")
+    # A new owner finds some missing objects by itself.
+    cluster.await_status(f"(?s)^healthy|^degraded.*object {re.escape(key)} is missing")
     scan = cluster.run("scan", TABLE, "--format", "jsonl", expect=1)
     assert key in scan.stderr.decode()
     assert scan.stdout == b""

@@ -80,6 +80,8 @@ def test_a_table_that_loses_all_that_a_snapshot_left_out_is_named_and_merges_on(
     assert frail.json("accept-loss", "--yes")["tables_with_holes"] == [TABLE]
     frail.start_nodes()
     frail.run("checkpoint", TABLE)
+    resumed = frail.run("append", TABLE, "-", "--format", "csv", "--stream", "lost", stdin=b"note\nlost", expect=1)
+    assert b"was stopped by accept-loss" in resumed.stderr
     append(frail, "later")
     frail.run("checkpoint", TABLE)
     assert notes(frail) == ["later"]

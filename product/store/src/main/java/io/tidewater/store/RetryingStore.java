@@ -118,7 +118,11 @@ public final class RetryingStore implements ObjectStore {
     private CompletableFuture<List<String>> listInto(
             List<String> keys, String prefix, Supplier<CompletableFuture<Bucket.Page>> request, int limit) {
         return run(new Plan<>(Purpose.LIST, prefix, 0, request)).thenCompose(page -> {
-            page.keys().stream().limit((long) limit - keys.size()).forEach(keys::add);
+            // Consoles and copying tools leave an empty object to stand for each folder.
+            page.keys().stream()
+                    .filter(key -> !key.endsWith("/"))
+                    .limit((long) limit - keys.size())
+                    .forEach(keys::add);
             var next = page.next();
             return next != null && keys.size() < limit ? listInto(keys, prefix, next, limit) : completedFuture(keys);
         });

@@ -9,7 +9,9 @@ import java.util.List;
  * @param faults one sentence for each, in order; empty if the bucket is sound
  * @param trash stored uploads that are waiting out their retention
  * @param orphans uploads that were never committed, and that a sweep will find
- * @param strays uploads that no log knows of; empty if there are faults, which can hide references
+ * @param strays uploads that no log knows of. Like the orphans and those given up, they are left out if there are faults
+ *     or changes, which can hide references
+ * @param givenUp the strays of a cluster that has accepted a loss, which may be the last copy of rows
  */
 public record Findings(
         boolean sound,
@@ -22,4 +24,5 @@ public record Findings(
         long unpublishedRows,
         List<String> trash,
         List<String> orphans,
-        List<String> strays) {}
+        List<String> strays,
+        List<String> givenUp) {}

@@ -32,8 +32,10 @@ final class Inventory {
 
     /** Nearly all keys are uploads, and a listing's pages come one by one, so they are listed in parts. */
     Inventory(ObjectStore store, List<ShardId> roots) {
+        // First, so that whatever a running node commits while the rest is listed shows as a change to these.
+        keys.addAll(await(store.list(Keys.SHARDS)));
         var prefixes = Stream.of(
-                        Stream.of(Keys.CLUSTER, Keys.NODES, Keys.SHARDS, Keys.TRASH),
+                        Stream.of(Keys.CLUSTER, Keys.NODES, Keys.TRASH),
                         roots.stream().map(root -> Keys.UPLOADS + root),
                         IntStream.range(0, 16).mapToObj(digit -> TableFolders.ALL + Integer.toHexString(digit)))
                 .flatMap(some -> some);

@@ -4,8 +4,10 @@ import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.core.claim.Replay;
+import io.tidewater.core.claim.Witness;
 import io.tidewater.core.cluster.Heartbeat;
 import io.tidewater.core.layout.Envelope;
+import io.tidewater.core.layout.Filing;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.Trash;
@@ -34,6 +36,7 @@ final class LogCheck {
     private final Inventory inventory;
     private final Faults faults;
     private final Replay replay;
+    private final Witness witness;
     private final Map<String, Long> reportedPositions = new ConcurrentHashMap<>();
     private final Queue<Manifest> manifests = new ConcurrentLinkedQueue<>();
 
@@ -42,6 +45,7 @@ final class LogCheck {
         this.roots = roots;
         this.inventory = inventory;
         this.faults = faults;
+        this.witness = new Witness(store);
         this.replay = new Replay(store, ForkJoinPool.commonPool(), roots);
     }
 
@@ -50,6 +54,7 @@ final class LogCheck {
         faults.checkEach(inventory.under(Keys.NODES), OBJECTS_AT_ONCE, this::readHeartbeat);
         faults.checkEach(inventory.under(Keys.TRASH), OBJECTS_AT_ONCE, this::readTrash);
         faults.checkEach(inventory.under(Keys.SHARDS), OBJECTS_AT_ONCE, this::readShardObject);
+        faults.checkEach(firstShards, SHARDS_AT_ONCE, root -> await(witness.readMarks(root)));
         faults.checkEach(firstShards, SHARDS_AT_ONCE, this::checkShard);
         return List.copyOf(manifests);
     }
@@ -65,6 +70,7 @@ final class LogCheck {
 
     private void readTrash(String key) {
         Keys.numberIn(key);
+        Filing.of(key).ifPresent(filing -> reportedPositions.merge(filing.shard(), filing.position(), Math::max));
         Envelope.TRASH.read(key, fetch(key), Trash.class).keys().forEach(inventory::doom);
     }
 
@@ -134,7 +140,7 @@ final class LogCheck {
     /** A log that has lost its newest objects still replays, so other objects must bear witness to its length. */
     private void checkEnd(Manifest manifest) {
         ShardId shard = manifest.shard();
-        long reported = reportedPositions.getOrDefault(shard.name(), 0L);
+        long reported = Math.max(witness.reached(shard), reportedPositions.getOrDefault(shard.name(), 0L));
         if (reported > manifest.position()) {
             faults.add(
                     "the log of shard %s ends at position %d, but a heartbeat shows that it reached %d",

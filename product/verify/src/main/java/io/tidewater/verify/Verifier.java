@@ -7,6 +7,7 @@ import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Mending;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Set;
@@ -44,9 +45,13 @@ public final class Verifier {
 
         inventory.endangered().forEach(key -> faults.add("object %s is in use, but is due to be deleted", key));
         List<String> found = faults.list();
+        boolean changed = !Set.copyOf(await(store.list(Keys.SHARDS))).equals(inventory.under(Keys.SHARDS));
+        boolean certain = found.isEmpty() && !changed;
+        List<String> unknown = certain ? inventory.strays() : List.of();
+        boolean mended = manifests.stream().anyMatch(Mending::wasMended);
         return new Findings(
                 found.isEmpty(),
-                !Set.copyOf(await(store.list(Keys.SHARDS))).equals(inventory.under(Keys.SHARDS)),
+                changed,
                 found,
                 inventory.size(),
                 manifests.size(),
@@ -54,7 +59,8 @@ public final class Verifier {
                 tables.baseRows.sum(),
                 tables.unpublishedRows.sum(),
                 inventory.trash(),
-                inventory.orphans(),
-                found.isEmpty() ? inventory.strays() : List.of());
+                certain ? inventory.orphans() : List.of(),
+                mended ? List.of() : unknown,
+                mended ? unknown : List.of());
     }
 }

@@ -17,6 +17,10 @@ public final class Consent {
     @Option(names = "--dry-run", description = "Say what would happen, and change nothing.")
     private boolean dryRun;
 
+    public boolean isDryRun() {
+        return dryRun;
+    }
+
     /** Whether to go on with {@code deed}, such as "drop a.b". False for a dry run; a refusal fails the command. */
     public boolean given(String deed, Terminal terminal, boolean json) throws IOException {
         if (dryRun) {

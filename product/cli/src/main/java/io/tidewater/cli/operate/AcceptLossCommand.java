@@ -13,19 +13,20 @@ import io.tidewater.core.claim.Salvage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
 
 @Command(
         name = "accept-loss",
         header = "Give up log objects that the bucket has lost, so that their shards open again.",
-        description =
-                "Stop every node first. What was written after the first lost object of a shard is gone for good.",
+        description = "Stop every node first. What was written after the first lost object of a shard is given up.",
         footer = "tidewater accept-loss --store \"$TIDEWATER_STORE\" --dry-run")
 public final class AcceptLossCommand extends Action {
     /** Over twice the time between an idle node's heartbeats, at the default failure timeout. */
@@ -37,11 +38,16 @@ public final class AcceptLossCommand extends Action {
     @Mixin
     private Consent consent;
 
+    @Option(
+            names = "--restored",
+            description = "The whole bucket was put back from a backup, which nothing in it shows.")
+    private boolean restored;
+
     @Override
     public Exit run(Terminal terminal) {
         return store.read(terminal, objects -> {
             try {
-                return run(new Salvage(objects), terminal);
+                return run(new Salvage(objects, restored, System.currentTimeMillis()), terminal);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -50,30 +56,107 @@ public final class AcceptLossCommand extends Action {
 
     private Exit run(Salvage salvage, Terminal terminal) throws IOException {
         List<NodeStatus> heartbeats = salvage.heartbeats();
-        List<Salvage.Loss> losses = salvage.losses();
-        if (losses.isEmpty()) {
-            return report(terminal, Map.of("accepted", losses), "No shard's log has lost anything.");
+        Salvage.Plan plan = salvage.plan();
+        List<String> deeds = deedsOf(plan);
+        // Shards that are shut must be able to open, whatever else is damaged.
+        if (!plan.unreadable().isEmpty()
+                && (deeds.isEmpty() || (restored && plan.barred().isEmpty()))) {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    "the bucket lacks objects that its logs name, as a copy does that was taken while nodes ran. Nothing"
+                            + " was changed. Put them back, restore another backup, or drop these tables."
+                            + unreadable(plan));
         }
-        String what = losses.stream()
-                .map(loss -> "positions " + (loss.kept() + 1) + " to " + loss.reached() + " of shard " + loss.shard())
-                .collect(Collectors.joining(", "));
-        if (!consent.given("give up " + what, terminal, json())) {
-            return Exit.DONE;
+        if (deeds.isEmpty()) {
+            return report(terminal, Map.of("accepted", plan.losses()), "No shard's log has lost anything.");
         }
-        terminal.note("Making sure that no node is running.");
-        LockSupport.parkNanos(STILLNESS.toNanos());
+        String what = String.join(", and ", deeds);
+        if (consent.isDryRun()) {
+            return report(terminal, fieldsOf(plan, "would", what), "Would " + what + "." + effectsOf(plan));
+        }
+        terminal.note("This will " + what + "." + effectsOf(plan));
+        if (consent.given(what, terminal, json())) {
+            refuseRunningNodes(salvage, heartbeats, terminal);
+            salvage.accept(plan);
+        }
+        return report(
+                terminal,
+                fieldsOf(plan, "accepted", plan.losses()),
+                "Done. Start the nodes, and let writers open their streams again.");
+    }
+
+    /** This only spares the operator a surprise. A node that it overlooks is fenced like any other. */
+    private static void refuseRunningNodes(Salvage salvage, List<NodeStatus> heartbeats, Terminal terminal) {
+        if (!heartbeats.isEmpty()) {
+            terminal.note("Looking for running nodes.");
+            LockSupport.parkNanos(STILLNESS.toNanos());
+        }
         if (!salvage.heartbeats().equals(heartbeats)) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, "a node is running, so nothing was changed. Stop every node first.");
         }
-        Set<TableName> holed = salvage.accept(losses);
-        String holes = holed.stream()
-                .map(table -> "\n" + table
-                        + " has lost rows from before its streams' offsets, which writers will not send again.")
+    }
+
+    private List<String> deedsOf(Salvage.Plan plan) {
+        var deeds = new ArrayList<String>();
+        if (!plan.losses().isEmpty()) {
+            deeds.add(plan.losses().stream()
+                    .map(loss ->
+                            "positions " + (loss.kept() + 1) + " to " + loss.reached() + " of shard " + loss.shard())
+                    .collect(Collectors.joining(", ", "give up ", "")));
+        }
+        if (restored) {
+            deeds.add("void every token and ticket that was given out before the restore");
+        }
+        plan.closed().forEach(shard -> deeds.add("record again that shard " + shard + " has split"));
+        if (!plan.barred().isEmpty()) {
+            deeds.add("finish a run that was cut short");
+        }
+        return deeds;
+    }
+
+    private static String effectsOf(Salvage.Plan plan) {
+        var text = new StringBuilder();
+        for (TableName table : plan.tables()) {
+            text.append("\n  ").append(table).append(' ').append(fateOf(table, plan));
+        }
+        if (!plan.losses().isEmpty()) {
+            text.append("\n  Any table that only the lost objects knew of is gone too, and cannot be named.");
+        }
+        return text.append(unreadable(plan)).toString();
+    }
+
+    private static String fateOf(TableName table, Salvage.Plan plan) {
+        if (plan.vanished().contains(table)) {
+            return "is gone, with all its rows.";
+        }
+        if (plan.holed().contains(table)) {
+            return "has lost rows that its streams' offsets count, so those streams are stopped.";
+        }
+        return plan.ahead().contains(table)
+                ? "keeps rows that its streams' offsets no longer count, so those streams are stopped."
+                : "loses any rows that were written in those positions.";
+    }
+
+    private static String unreadable(Salvage.Plan plan) {
+        return plan.unreadable().entrySet().stream()
+                .map(lack -> "\n  " + lack.getKey() + " cannot be read: object " + lack.getValue() + " is missing.")
                 .collect(Collectors.joining());
-        return report(
-                terminal,
-                Map.of("accepted", losses, "tables_with_holes", holed),
-                "Gave up " + what + ". Start the nodes, and let writers open their streams again." + holes);
+    }
+
+    private static Map<String, Object> fieldsOf(Salvage.Plan plan, String name, Object outcome) {
+        return new TreeMap<>(Map.of(
+                name,
+                outcome,
+                "tables",
+                plan.tables(),
+                "tables_gone",
+                plan.vanished(),
+                "tables_with_holes",
+                plan.holed(),
+                "tables_ahead_of_offsets",
+                plan.ahead(),
+                "tables_unreadable",
+                plan.unreadable().keySet()));
     }
 }

@@ -55,11 +55,18 @@ public final class VerifyCommand extends Action {
                         counted(findings.tables(), "table")));
         lines.add("%s in base tables, and %s on their way there"
                 .formatted(counted(findings.baseRows(), "row"), number(findings.unpublishedRows())));
+        if (!findings.sound() || findings.changed()) {
+            return String.join("\n", lines);
+        }
         lines.add("unused, which is no fault: %s in the trash, %s, %s"
                 .formatted(
                         number(findings.trash().size()),
                         counted(findings.orphans().size(), "orphan"),
                         counted(findings.strays().size(), "stray")));
+        if (!findings.givenUp().isEmpty()) {
+            lines.add(counted(findings.givenUp().size(), "object")
+                    + " that no table uses since a loss was accepted, and that may hold the last copy of rows");
+        }
         return String.join("\n", lines);
     }
 }

@@ -7,6 +7,7 @@ import io.tidewater.cli.command.StoreFlags;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.TextTable;
 import io.tidewater.core.claim.StoredCluster;
+import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -24,12 +25,15 @@ final class LocationsCommand extends Action {
 
     @Override
     public Exit run(Terminal terminal) {
-        List<Line> lines = store.read(terminal, objects -> new StoredCluster(objects).tables()).stream()
+        var faults = new ArrayList<String>();
+        List<Line> lines = store.read(terminal, objects -> new StoredCluster(objects).tables(faults::add)).stream()
                 .map(table ->
                         new Line(table.definition().name(), table.receipt().metadataLocation()))
                 .toList();
         var text = new TextTable().row("TABLE", "METADATA");
         lines.forEach(line -> text.row(line.table(), line.metadataLocation()));
-        return report(terminal, lines, text.toString());
+        report(terminal, lines, text.toString());
+        faults.forEach(fault -> terminal.note("error: a shard's tables are left out: " + fault));
+        return faults.isEmpty() ? Exit.DONE : Exit.FAILED;
     }
 }

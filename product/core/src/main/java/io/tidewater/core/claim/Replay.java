@@ -68,11 +68,6 @@ public final class Replay {
         return load(shard, 1);
     }
 
-    /** For a log that has lost its end, and may lack the records that packed its snapshot's rows. No node may be running. */
-    CompletableFuture<Result> loadWhatIsLeft(ShardId shard) {
-        return newestSnapshot(shard).thenCompose(newest -> loadFrom(shard, newest));
-    }
-
     /** Carries an earlier replay on to the log's end, or starts afresh if it failed or a newer snapshot has been stored. */
     public CompletableFuture<Result> resume(ShardId shard, CompletableFuture<Result> earlier) {
         return earlier.thenCompose(this::catchUp)
@@ -184,6 +179,10 @@ public final class Replay {
                 .thenComposeAsync(
                         result -> {
                             Snapshot last = result.manifest().snapshot();
+                            if (last.split() && !last.canBequeath()) {
+                                throw new Torn(
+                                        last.key(), "shows that the parent of shard " + shard + " is cleared away");
+                            }
                             if (!last.canBequeath()) {
                                 return CompletableFuture.completedFuture(null);
                             }

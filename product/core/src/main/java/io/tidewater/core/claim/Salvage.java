@@ -3,147 +3,295 @@ package io.tidewater.core.claim;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.cluster.Heartbeat;
 import io.tidewater.core.layout.ClusterFile;
+import io.tidewater.core.layout.Envelope;
+import io.tidewater.core.layout.Filing;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
-import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.layout.Trash;
+import io.tidewater.core.manifest.Holdings;
 import io.tidewater.core.manifest.Mending;
+import io.tidewater.core.manifest.Needs;
 import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.ObjectStore;
-import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
-import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.concurrent.ForkJoinPool;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
 
 /**
- * Finds the shards whose logs have lost objects, and lets them carry on from what is left. No node may be running. Its
- * methods block.
+ * Finds the shards whose logs have lost objects, and lets them carry on from what is left. It bars every log, works out
+ * every new state, copies what it gives up, and only then stores the states. Its methods block.
  */
 public final class Salvage {
+    /** Copies of what was given up. Nothing reads or deletes them. */
+    public static final String GIVEN_UP = "given-up/";
+
+    private static final int AT_ONCE = 32;
+
     /** A log that is whole through {@code kept}, and is known to have reached {@code reached}. */
     public record Loss(String shard, long kept, long reached) {}
 
-    private final ObjectStore store;
-    private final Witness witness;
-    private final Replay replay;
-    private final List<ShardId> roots;
+    /**
+     * What accepting would do.
+     *
+     * @param closed split shards whose children are all that is left of them
+     * @param barred shards that stay shut until a run that was cut short is finished
+     * @param tables those that may lose what was written last
+     * @param vanished those that will not exist
+     * @param holed those that have lost rows which their streams' offsets count
+     * @param ahead those that hold rows which their streams' offsets no longer count
+     * @param unreadable for each table that needs an upload which is gone, one such key
+     */
+    public record Plan(
+            List<Loss> losses,
+            List<String> closed,
+            List<String> barred,
+            Set<TableName> tables,
+            Set<TableName> vanished,
+            Set<TableName> holed,
+            Set<TableName> ahead,
+            SortedMap<TableName, String> unreadable) {}
 
-    public Salvage(ObjectStore store) {
+    private final ObjectStore store;
+    private final List<ShardId> roots;
+    private final boolean restored;
+    private final long nowMillis;
+    private final Witness witness;
+    private final Map<String, Long> uploadEpochs;
+
+    /** @param restored whether the store was put back whole, so that every log may have lost an end that nothing shows */
+    public Salvage(ObjectStore store, boolean restored, long nowMillis) {
         this.store = store;
-        this.witness = new Witness(store);
         this.roots = new ShardMap(await(ClusterFile.open(store)).roots()).shards();
-        this.replay = new Replay(store, ForkJoinPool.commonPool(), roots.size());
+        this.restored = restored;
+        this.nowMillis = nowMillis;
+        this.witness = Evidence.positions(store, roots);
+        this.uploadEpochs = Evidence.uploadEpochs(store, roots);
     }
 
-    /** What each node last said. Two readings some seconds apart are equal only if every node has stopped. */
+    /** What each node last said. */
     public List<NodeStatus> heartbeats() {
-        return await(store.list(Keys.NODES)).stream()
-                .flatMap(key -> await(Heartbeat.fetch(store, Keys.addressOf(key))).stream())
-                .map(Heartbeat::status)
-                .toList();
+        return Evidence.heartbeats(store);
     }
 
     /** Changes nothing. */
-    public List<Loss> losses() {
-        heartbeats().forEach(witness::saw);
-        var losses = new ArrayList<Loss>();
-        for (ShardId root : roots) {
-            await(witness.readMarks(root));
-            findLosses(root, 0, losses);
-        }
-        return losses;
+    public Plan plan() {
+        Remains remains = read();
+        List<Remnant> shards = remains.unsplit();
+        List<Loss> losses = lossesIn(shards);
+        List<Remnant> cut = shards.stream().filter(Remnant::isShort).toList();
+        Set<TableName> tables = tablesIn(cut.stream());
+        Mending mending = mend(shards);
+        tables.addAll(tablesIn(cut.stream()));
+        Stream.of(mending.vanished(), mending.holed(), mending.ahead()).forEach(tables::addAll);
+        cut.stream().flatMap(Remnant::tablesBeyond).forEach(tables::add);
+        var vanished = new TreeSet<>(tables);
+        vanished.removeAll(tablesIn(shards.stream()));
+        vanished.addAll(mending.vanished());
+        return new Plan(
+                losses,
+                remains.closings().stream().map(last -> last.shard().name()).toList(),
+                shards.stream()
+                        .filter(Remnant::isBarred)
+                        .map(left -> left.shard().name())
+                        .toList(),
+                tables,
+                vanished,
+                mending.holed(),
+                mending.ahead(),
+                unreadable(shards));
     }
 
-    private void findLosses(ShardId shard, long origin, List<Loss> losses) {
-        List<Long> snapshots = positionsUnder(Keys.snapshotsOf(shard));
-        long kept = snapshots.isEmpty() ? origin : snapshots.getLast();
-        long reached = witness.reached(shard);
-        for (long position : positionsUnder(Keys.logOf(shard))) {
-            kept = position == kept + 1 ? position : kept;
-            reached = Math.max(reached, position);
+    /** Gives up what the plan names, and no more. If it is cut short it can be run again. */
+    public void accept(Plan plan) {
+        Remains remains;
+        if (restored || !plan.losses().isEmpty() || !plan.barred().isEmpty()) {
+            remains = barEveryLog();
+            carryOn(remains, plan);
+        } else {
+            remains = read();
+            requireNoMoreThan(plan, remains.unsplit());
         }
-        Manifest whole = positionsUnder(Keys.logOf(shard)).stream().allMatch(atMost(kept)) ? load(shard) : null;
-        if (whole != null && Mending.lacksRows(whole)) {
-            reached = Math.max(reached, kept + 1);
+        // Last, since a child without a snapshot of its own starts from what is left of its parent.
+        for (Snapshot closing : remains.closings()) {
+            copyAside(historyOf(closing.shard()).toList());
+            save(closing);
         }
-        if (whole != null && whole.isSplit()) {
-            for (ShardId child : shard.children()) {
-                findLosses(child, kept, losses);
+    }
+
+    private Remains read() {
+        return new Remains(store, roots, witness, uploadEpochs);
+    }
+
+    /** Ends with a reading in which every log is barred, so no node can have written since, however long it was paused. */
+    private Remains barEveryLog() {
+        while (true) {
+            Remains remains = read();
+            List<Remnant> open = remains.open().toList();
+            if (open.isEmpty()) {
+                return remains;
             }
-        } else if (kept < reached) {
-            losses.add(new Loss(shard.name(), kept, reached));
+            open.forEach(this::bar);
         }
     }
 
-    private static Predicate<Long> atMost(long most) {
-        return position -> position <= most;
-    }
-
-    /**
-     * Gives up the losses for good. If it is cut short it can be run again, since the shards that lost go last.
-     *
-     * @return the tables that have lost rows which their streams' offsets still count
-     */
-    public Set<TableName> accept(List<Loss> losses) {
-        var holed = new TreeSet<TableName>();
-        var lost = new HashMap<String, Loss>();
-        for (Loss loss : losses) {
-            lost.put(loss.shard(), loss);
-            await(witness.keep(loss.shard(), loss.reached()));
-            ShardId shard = ShardId.parse(loss.shard(), roots.size());
-            discardBeyond(shard, loss.kept());
-            Manifest left = load(shard);
-            if (Mending.lacksRows(left)) {
-                holed.addAll(Mending.forgetMissingRows(left));
-                save(left);
+    /** A running owner may take the position first, and then the next one is tried. */
+    private void bar(Remnant left) {
+        LogObject bar = left.bar(restored, nowMillis);
+        for (long position = bar.position(); ; position++) {
+            long at = position;
+            var object = new LogObject(bar.shard(), at, bar.epoch(), nowMillis, bar.records());
+            boolean overtaken = await(store.create(Keys.log(left.shard(), at), object.encode()))
+                    .map(rival -> LogObject.decode(left.shard(), at, rival))
+                    .filter(rival -> rival.records().stream().noneMatch(LogRecord.Fence.class::isInstance))
+                    .isPresent();
+            if (!overtaken) {
+                return;
             }
         }
-        var manifests = new ArrayList<Manifest>();
-        new StoredCluster(store).forEachManifest(manifests::add);
-        holed.addAll(new Mending(manifests).reconcile());
-        manifests.sort(Comparator.comparing(
-                manifest -> lost.containsKey(manifest.shard().name())));
-        for (Manifest manifest : manifests) {
-            if (lost.containsKey(manifest.shard().name())) {
-                Mending.forgetUploads(manifest);
+    }
+
+    private void carryOn(Remains remains, Plan plan) {
+        List<Remnant> shards = remains.unsplit();
+        requireNoMoreThan(plan, shards);
+        Set<String> packs = shards.stream()
+                .flatMap(left -> left.manifest().holdings().packs().stream())
+                .map(Holdings.Pack::key)
+                .collect(Collectors.toSet());
+        Mending mending = mend(shards);
+        // The shards that lost go last, so that a later run still finds the reason to mend the others.
+        List<Snapshot> states = shards.stream()
+                .sorted(Comparator.comparing(this::isWoundBack))
+                .map(left -> mending.stateOf(left.manifest(), left.reached() + 1, left.lastEpoch(), left.fences()))
+                .toList();
+        List<String> trash = those(await(store.list(Keys.TRASH)), key -> isUnsafe(key, shards, packs));
+
+        if (!plan.losses().isEmpty()) {
+            copyAside(shards.stream().flatMap(left -> historyOf(left.shard())).toList());
+        }
+        copyAside(trash);
+        await(store.delete(trash));
+        states.forEach(this::save);
+    }
+
+    private void requireNoMoreThan(Plan plan, List<Remnant> shards) {
+        for (Loss loss : lossesIn(shards)) {
+            if (plan.losses().stream()
+                    .noneMatch(known -> known.shard().equals(loss.shard()) && known.kept() <= loss.kept())) {
+                throw changed("shard " + loss.shard() + " has lost more");
             }
-            Mending.leap(manifest, witness.reached(manifest.shard()));
-            save(manifest);
-        }
-        return holed;
-    }
-
-    private void save(Manifest manifest) {
-        Snapshot snapshot = manifest.snapshot();
-        await(store.upload(snapshot.key(), snapshot.encode()));
-    }
-
-    /**
-     * What follows a hole can never be replayed, and nor can the children of a split that is lost. Trash that the lost part
-     * filed may name objects that are in use again, so the shard's is forgotten, and what it lists is left as strays.
-     */
-    private void discardBeyond(ShardId shard, long kept) {
-        await(store.delete(await(store.list(Keys.logOf(shard), Keys.log(shard, kept), Integer.MAX_VALUE))));
-        await(store.delete(await(store.list(Keys.trashOf(shard))).stream()
-                .filter(key -> key.contains("-" + shard))
-                .toList()));
-        for (ShardId child : shard.children()) {
-            await(store.delete(await(store.list(Keys.SHARDS + child.name()))));
         }
     }
 
-    private Manifest load(ShardId shard) {
-        return await(replay.loadWhatIsLeft(shard)).manifest();
+    private Mending mend(List<Remnant> shards) {
+        return new Mending(
+                shards.stream().map(Remnant::manifest).toList(),
+                shards.stream().filter(this::isWoundBack).map(Remnant::shard).collect(Collectors.toSet()),
+                nowMillis);
     }
 
-    private List<Long> positionsUnder(String prefix) {
-        return await(store.list(prefix)).stream().map(Keys::numberIn).toList();
+    private boolean isWoundBack(Remnant left) {
+        return restored || left.isShort() || left.awaitsRestore();
+    }
+
+    /** Trash that a lost part filed may name anything that is in use again, and a relative's may name inherited packs. */
+    private boolean isUnsafe(String trash, List<Remnant> shards, Set<String> packsInUse) {
+        Filing filing = Filing.of(trash).orElse(null);
+        if (filing == null) {
+            return false;
+        }
+        List<Remnant> relatives = shards.stream()
+                .filter(left -> isWoundBack(left) && trash.startsWith(Keys.trashOf(left.shard())))
+                .toList();
+        for (Remnant left : relatives) {
+            String name = left.shard().name();
+            if ((name.startsWith(filing.shard()) || filing.shard().startsWith(name))
+                    && (filing.position() == 0
+                            || filing.position() > left.manifest().position())) {
+                return true;
+            }
+        }
+        return !relatives.isEmpty()
+                && await(store.find(trash)).stream()
+                        .flatMap(bytes -> Envelope.TRASH.read(trash, bytes, Trash.class).keys().stream())
+                        .anyMatch(packsInUse::contains);
+    }
+
+    private SortedMap<TableName, String> unreadable(List<Remnant> shards) {
+        List<Tablet> tablets = tabletsIn(shards.stream()).toList();
+        Set<String> missing = Set.copyOf(those(
+                tablets.stream().flatMap(Needs::of).distinct().toList(), key -> await(Needs.isMissing(store, key))));
+        var unreadable = new TreeMap<TableName, String>();
+        tablets.forEach(tablet -> Needs.of(tablet)
+                .filter(missing::contains)
+                .forEach(key -> unreadable.putIfAbsent(tablet.ref().table(), key)));
+        return unreadable;
+    }
+
+    /** The next owner trims all of it. */
+    private Stream<String> historyOf(ShardId shard) {
+        return Stream.of(Keys.snapshotsOf(shard), Keys.logOf(shard))
+                .flatMap(under -> await(store.list(under)).stream());
+    }
+
+    private void copyAside(List<String> keys) {
+        keys.stream()
+                .gather(Gatherers.mapConcurrent(AT_ONCE, key -> {
+                    await(store.find(key))
+                            .ifPresent(bytes -> await(store.upload(GIVEN_UP + nowMillis + "/" + key, bytes)));
+                    return key;
+                }))
+                .forEach(_ -> {});
+    }
+
+    private void save(Snapshot snapshot) {
+        if (await(store.create(snapshot.key(), snapshot.encode())).isPresent()) {
+            throw changed("another run has stored " + snapshot.key());
+        }
+    }
+
+    private static TidewaterException changed(String how) {
+        return new TidewaterException(
+                ErrorCode.BAD_REQUEST,
+                "the bucket changed meanwhile: " + how + ". Shards may stay shut until `accept-loss` is run again.");
+    }
+
+    private static List<String> those(Collection<String> keys, Predicate<String> slowTest) {
+        return keys.stream()
+                .gather(Gatherers.mapConcurrent(AT_ONCE, key -> Optional.of(key).filter(slowTest)))
+                .flatMap(Optional::stream)
+                .toList();
+    }
+
+    private static List<Loss> lossesIn(List<Remnant> shards) {
+        return shards.stream()
+                .filter(Remnant::isShort)
+                .map(left -> new Loss(left.shard().name(), left.manifest().position(), left.reached()))
+                .toList();
+    }
+
+    private static Set<TableName> tablesIn(Stream<Remnant> shards) {
+        return tabletsIn(shards).map(tablet -> tablet.ref().table()).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static Stream<Tablet> tabletsIn(Stream<Remnant> shards) {
+        return shards.flatMap(left -> left.manifest().tablets().stream()).filter(tablet -> !tablet.isDropped());
     }
 }

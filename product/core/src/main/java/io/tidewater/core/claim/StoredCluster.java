@@ -3,9 +3,13 @@ package io.tidewater.core.claim;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.layout.ClusterFile;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
@@ -23,15 +27,17 @@ import java.util.function.Consumer;
 public final class StoredCluster {
     private final ObjectStore store;
     private final ShardMap map;
+    private final List<ShardId> roots;
     private final Replay replay;
 
     public StoredCluster(ObjectStore store) {
         this.store = store;
         this.map = new ShardMap(await(ClusterFile.open(store)).roots());
+        this.roots = map.shards();
         this.replay = new Replay(store, ForkJoinPool.commonPool(), map.roots());
     }
 
-    /** Gives the manifest of each unsplit shard in turn. */
+    /** Gives the manifest of each unsplit shard in turn, as far as its log goes. */
     public void forEachManifest(Consumer<Manifest> action) {
         for (long position = 0; position < HashSpace.SIZE; ) {
             Manifest manifest = manifestAt(position);
@@ -42,23 +48,56 @@ public final class StoredCluster {
 
     /** Every table with its current base table, in order of name. Their receipts promise no time. */
     public List<Reply.Table> tables() {
+        return tables(fault -> {
+            throw new TidewaterException(ErrorCode.CORRUPT, fault);
+        });
+    }
+
+    /** The same, without the tables of damaged shards, each of which is described to {@code faults}. */
+    public List<Reply.Table> tables(Consumer<String> faults) {
+        Witness witness = Evidence.positions(store, roots);
         var tables = new ArrayList<Reply.Table>();
-        forEachManifest(manifest -> manifest.tablets().stream()
-                .filter(tablet -> tablet.isHome() && !tablet.isDropped())
-                .map(views(manifest)::table)
-                .forEach(tables::add));
+        for (long position = 0;
+                position < HashSpace.SIZE;
+                position = map.shardAt(position).end()) {
+            try {
+                Manifest manifest = wholeManifestAt(position, witness);
+                manifest.tablets().stream()
+                        .filter(tablet -> tablet.isHome() && !tablet.isDropped())
+                        .map(views(manifest)::table)
+                        .forEach(tables::add);
+            } catch (TidewaterException e) {
+                if (e.code() != ErrorCode.CORRUPT) {
+                    throw e;
+                }
+                faults.accept(e.getMessage());
+            }
+        }
         tables.sort(Comparator.comparing(table -> table.definition().name()));
         return tables;
     }
 
     public Reply.TabletView tablet(TableName table, int index) {
-        Manifest manifest = manifestAt(HashSpace.positionOf(table, index));
+        Manifest manifest = wholeManifestAt(HashSpace.positionOf(table, index), Evidence.positions(store, roots));
         var ref = new TabletRef(table, null, index);
         Tablet tablet = manifest.find(ref);
         if (tablet == null) {
             throw Manifest.noSuchTable(ref).toException();
         }
         return views(manifest).tablet(tablet, false, false, null);
+    }
+
+    /** A short log replays to an old version, which would pass for the current one. */
+    private Manifest wholeManifestAt(long position, Witness witness) {
+        Manifest manifest = manifestAt(position);
+        long reached = witness.reached(manifest.shard());
+        if (manifest.position() < reached) {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    "the log in " + Keys.logOf(manifest.shard()) + " ends at position " + manifest.position()
+                            + ", but had reached " + reached + ". " + Takeover.AFTER_A_LOSS);
+        }
+        return manifest;
     }
 
     private Manifest manifestAt(long position) {

@@ -6,16 +6,16 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.Environment;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
-import io.tidewater.store.MissingObjectException;
+import io.tidewater.core.manifest.Needs;
 import java.time.Duration;
-import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
 
 /**
  * Stores a log's objects, and notices when the store has lost earlier ones, as a bucket does that is restored under
- * running nodes. Put-if-absent cannot: the next position is free either way. A write that comes a second or more after
- * the last check reads back a byte of the log beside it. One write at a time.
+ * running nodes. Put-if-absent cannot: the next position is free either way. So each write reads back a byte of the two
+ * objects before it, of which the later may itself have landed just after the loss. One write at a time.
  */
 final class Continuity {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
@@ -31,56 +31,70 @@ final class Continuity {
 
     private final Environment env;
     private final ShardId shard;
-    private volatile long checkedNanos;
 
-    /** Stored before the last check began. A later object proves nothing, since it may have been written after a loss. */
+    /** The claim. What lies before it was seen by the replay. */
+    private final long first;
+
+    /** A restore that takes a while deletes what it listed at its start, which by its end is well behind the log's. */
     private volatile long anchor;
+
+    private volatile long anchoredNanos;
 
     Continuity(Environment env, ShardId shard, long position) {
         this.env = env;
         this.shard = shard;
-        this.checkedNanos = env.loop().nanoTime();
+        this.first = position;
         this.anchor = position;
+        this.anchoredNanos = env.loop().nanoTime();
     }
 
-    /** Like {@link ObjectStore#create}, and fails as {@link Broken} if the object would not follow on. */
+    /**
+     * Like {@link ObjectStore#create}, and fails as {@link Broken} if the object would not follow on. A read that fails
+     * fails the write too, which can be repeated.
+     */
     CompletableFuture<Optional<byte[]>> create(long position, byte[] bytes) {
+        long began = env.loop().nanoTime();
         CompletableFuture<Optional<byte[]>> created = env.store().create(Keys.log(shard, position), bytes);
-        CompletableFuture<?> beside = checkIfOlderThan(INTERVAL, position - 1);
+        CompletableFuture<?> beside = checkBefore(position);
         // A write that was slow may have waited out the very outage in which the bucket was put back.
         return created.thenCompose(rival -> rival.isPresent()
                 ? created
-                : beside.thenCompose(_ -> checkIfOlderThan(INTERVAL.multipliedBy(2), position - 1))
+                : beside.thenCompose(_ -> isLongAgo(began) ? checkBefore(position) : Futures.done())
                         .thenApply(_ -> rival));
     }
 
-    private CompletableFuture<?> checkIfOlderThan(Duration age, long last) {
-        long now = env.loop().nanoTime();
-        if (now - checkedNanos < age.toNanos()) {
-            return Futures.done();
-        }
+    private CompletableFuture<Void> checkBefore(long position) {
+        long last = position - 1;
+        boolean due = isLongAgo(anchoredNanos);
         CompletableFuture<?> checked =
-                anchor == last ? check(last) : CompletableFuture.allOf(check(anchor), check(last));
-        checkedNanos = now;
-        anchor = last;
-        return checked;
-    }
-
-    /** Only a loss counts. A read that fails or is slow must not hold up a log that can be written. */
-    private CompletableFuture<Void> check(long position) {
-        String key = Keys.log(shard, position);
-        CompletableFuture<Boolean> lost = env.store()
-                .getRange(key, 0, 1)
-                .thenApply(_ -> false)
-                .exceptionallyCompose(failure -> TidewaterException.from(failure) instanceof MissingObjectException
-                        ? env.store()
-                                .list(Keys.snapshotsOf(shard), Keys.snapshot(shard, position), 1)
-                                .thenApply(List::isEmpty)
-                        : CompletableFuture.completedFuture(false));
-        return env.loop().cancelAfter(INTERVAL, lost).exceptionally(_ -> false).thenAccept(gone -> {
-            if (gone) {
-                throw new Broken(key);
+                CompletableFuture.allOf(LongStream.of(last, Math.max(first, last - 1), due ? anchor : last)
+                        .distinct()
+                        .mapToObj(earlier -> check(earlier, last))
+                        .toArray(CompletableFuture[]::new));
+        return checked.thenRun(() -> {
+            if (due) {
+                anchor = last;
+                anchoredNanos = env.loop().nanoTime();
             }
         });
+    }
+
+    private boolean isLongAgo(long nanos) {
+        return env.loop().nanoTime() - nanos >= INTERVAL.toNanos();
+    }
+
+    /** A trim explains a missing object, but a snapshot beyond the log's end is not this owner's. */
+    private CompletableFuture<Void> check(long position, long last) {
+        String key = Keys.log(shard, position);
+        return Needs.isMissing(env.store(), key)
+                .thenCompose(missing -> !missing
+                        ? Futures.done()
+                        : env.store()
+                                .list(Keys.snapshotsOf(shard), Keys.snapshot(shard, position), 1)
+                                .thenAccept(later -> {
+                                    if (later.isEmpty() || Keys.numberIn(later.getFirst()) > last) {
+                                        throw new Broken(key);
+                                    }
+                                }));
     }
 }

@@ -6,6 +6,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
+import io.tidewater.core.layout.Keys;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
@@ -241,9 +242,12 @@ public final class ShardLog {
 
     /** A position is never skipped: after an unknown outcome the same bytes go again. */
     private void store(LogObject object, byte[] bytes) {
-        continuity
-                .create(object.position(), bytes)
-                .handleAsync(
+        // A successor's claim acknowledges nothing, and the successor lists the log itself. A node that is giving a
+        // shard up because its reads fail must still be able to write it.
+        var created = object.holdsClaim()
+                ? env.store().create(Keys.log(manifest.shard(), object.position()), bytes)
+                : continuity.create(object.position(), bytes);
+        created.handleAsync(
                         (rival, failure) -> {
                             if (isClosed()) {
                                 return null;

@@ -106,7 +106,7 @@ public final class Generations {
                         && generation.logged.getFirst().leftOut());
     }
 
-    /** See {@link Mending#forgetMissingRows}. */
+    /** See {@link Mending}. */
     void forgetMissingRows() {
         for (Unmerged generation : unmerged) {
             if (!generation.logged.isEmpty() && generation.logged.getFirst().leftOut()) {
@@ -211,6 +211,12 @@ public final class Generations {
             retiredThrough = published;
             open = Math.max(open, published + 1);
         }
+    }
+
+    /** The base table has lost the generations after {@code published}, and takes no later one until it has those. */
+    void publishAgainAsEmpty(int tablet, long published) {
+        merges.addFirst(new Merge(tablet, published + 1, retiredThrough, List.of()));
+        retiredThrough = published;
     }
 
     /** Lets go of everything, because the table was dropped. */

@@ -254,7 +254,7 @@ public final class Manifest {
     }
 
     /** A tablet that is still here has not been removed, so a tombstone with its id is another table's. */
-    void install(LogRecord.Install install) {
+    private void install(LogRecord.Install install) {
         TableDefinition definition = install.definition();
         if (!tombstones.contains(definition.id()) || named(definition.name(), install.index()) != null) {
             install(definition, install.index(), install.firstSchemaId());
@@ -262,7 +262,7 @@ public final class Manifest {
     }
 
     /** A home keeps a dropped table's name until every tablet is removed, so no other table can be in the way. */
-    private void install(TableDefinition definition, int index, int first) {
+    void install(TableDefinition definition, int index, int first) {
         Tablet tablet = named(definition.name(), index);
         if (tablet == null && first == 0) {
             add(Tablet.empty(definition, index, holdings, null));

@@ -3,24 +3,53 @@ package io.tidewater.core.manifest;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.record.LogRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 
 /**
  * Makes a whole cluster's manifests agree again after some have lost the end of their logs. It is the one change to a
- * manifest that is no record, and is made with every node stopped.
+ * manifest that is no record. Each tablet is fitted to facts of the others that mending leaves alone, so it can be done
+ * again when only some of its results were stored.
  */
 public final class Mending {
     /** Positions, epochs and tokens leap by this, so that none that the lost part gave out is given out again. */
-    private static final long LEAP = 1_000_000;
+    public static final long LEAP = 1_000_000;
 
     private final List<Manifest> manifests;
+    private final Set<ShardId> woundBack;
+    private final long nowMillis;
+    private final Map<ShardId, Garbage> earlierGarbage = new HashMap<>();
+    private final Set<String> packsInUse = new HashSet<>();
+    private final Set<TableName> vanished = new TreeSet<>();
     private final Set<TableName> holed = new TreeSet<>();
+    private final Set<TableName> ahead = new TreeSet<>();
 
-    public Mending(List<Manifest> manifests) {
+    /** Changes the manifests, of which those of the {@code woundBack} shards may lack their ends. */
+    public Mending(List<Manifest> manifests, Set<ShardId> woundBack, long nowMillis) {
         this.manifests = manifests;
+        this.woundBack = woundBack;
+        this.nowMillis = nowMillis;
+        for (Manifest manifest : manifests) {
+            Garbage garbage = manifest.garbage();
+            earlierGarbage.put(manifest.shard(), new Garbage(garbage.packs(), garbage.files()));
+            manifest.holdings().packs().forEach(pack -> packsInUse.add(pack.key()));
+            manifest.tablets().forEach(this::forgetMissingRows);
+        }
+        manifests.forEach(this::matchHomes);
+        manifests.stream()
+                .flatMap(manifest -> manifest.tablets().stream())
+                .filter(tablet -> tablet.isHome() && !tablet.isDropped())
+                .toList()
+                .forEach(this::level);
     }
 
     /** Whether the log lacks records that packed or merged rows which its snapshot left out. */
@@ -29,71 +58,131 @@ public final class Mending {
                 .anyMatch(tablet -> tablet.generations().lacksRows());
     }
 
-    /** Gives those rows up, and names their tables. Their streams' offsets still count them. */
-    public static List<TableName> forgetMissingRows(Manifest manifest) {
-        List<Tablet> lacking = manifest.tablets().stream()
-                .filter(tablet -> tablet.generations().lacksRows())
-                .toList();
-        lacking.forEach(tablet -> tablet.generations().forgetMissingRows());
-        return lacking.stream().map(tablet -> tablet.ref().table()).toList();
+    /** Whether the shard has been mended at some time, which no count of ordinary claims explains. */
+    public static boolean wasMended(Manifest manifest) {
+        return manifest.epoch() >= LEAP;
     }
 
-    /**
-     * The lost part may have committed files that a base table in another shard now holds. So the ledger no longer proves
-     * any of that epoch's uploads to be orphans (rule R12), and they are left alone.
-     */
-    public static void forgetUploads(Manifest manifest) {
-        manifest.ledger().forgetCurrentEpoch();
+    /** The tables of which only some tablets were left. */
+    public Set<TableName> vanished() {
+        return vanished;
     }
 
-    /** Carries the shard on from beyond any position that it is known to have reached. */
-    public static void leap(Manifest manifest, long reached) {
-        manifest.leap(Math.max(reached, manifest.position()) + LEAP, manifest.epoch() + LEAP);
-        manifest.tablets().forEach(tablet -> tablet.streams().skipTokens(LEAP));
-    }
-
-    /**
-     * Brings each table's tablets level with whichever of them remembers most.
-     *
-     * @return the tables whose homes have lost versions with other tablets' rows, which those tablets' offsets still count
-     */
-    public Set<TableName> reconcile() {
-        for (Manifest manifest : manifests) {
-            for (Tablet tablet : List.copyOf(manifest.tablets())) {
-                TableDefinition table = tablet.definition();
-                Tablet home = holderOf(table, 0).named(table.name(), 0);
-                if (home == null || !home.definition().id().equals(table.id())) {
-                    manifest.remove(new LogRecord.Remove(table.name(), table.id(), tablet.index(), List.of()));
-                } else {
-                    holderOf(table, 0).install(new LogRecord.Install(table, 0, 0));
-                }
-            }
-        }
-        manifests.stream()
-                .flatMap(manifest -> manifest.tablets().stream())
-                .filter(tablet -> tablet.isHome() && !tablet.isDropped())
-                .toList()
-                .forEach(this::level);
+    /** The tables that have lost rows which their streams' offsets count. Those streams are stopped. */
+    public Set<TableName> holed() {
         return holed;
     }
 
-    /** A tablet that numbered new rows as generations that are published already would see them retired unmerged. */
+    /** The tables that hold rows which their streams' offsets do not count. Those streams are stopped. */
+    public Set<TableName> ahead() {
+        return ahead;
+    }
+
+    /**
+     * The state from which a shard carries on, with no owner, once its log is barred at position {@code bar}. What mending
+     * let go of is not garbage, since it may be the last copy of a row.
+     */
+    public Snapshot stateOf(Manifest manifest, long bar, long lastEpoch, List<Long> fences) {
+        boolean lost = woundBack.contains(manifest.shard());
+        if (lost) {
+            // The lost part may have committed files that a base table in another shard holds, so the ledger no longer
+            // proves any of that epoch's uploads to be orphans (rule R12).
+            manifest.ledger().forgetCurrentEpoch();
+        } else {
+            manifest.ledger().endEpoch(nowMillis, !manifest.tablets().isEmpty());
+        }
+        Snapshot mended = manifest.snapshot();
+        Garbage garbage = Objects.requireNonNull(earlierGarbage.get(manifest.shard()));
+        return new Snapshot(
+                mended.shard(),
+                lost ? bar + LEAP : bar,
+                // Two restores of one backup must not give their uploads the same keys.
+                lastEpoch + nowMillis % LEAP,
+                null,
+                false,
+                mended.writtenAtMillis(),
+                mended.ration(),
+                fences,
+                mended.tombstones(),
+                mended.estates(),
+                mended.uploads(),
+                garbage.packs().stream()
+                        .filter(key -> !packsInUse.contains(key))
+                        .toList(),
+                garbage.files(),
+                mended.packs(),
+                mended.schemas(),
+                mended.tablets());
+    }
+
+    private void forgetMissingRows(Tablet tablet) {
+        if (tablet.generations().lacksRows()) {
+            tablet.generations().forgetMissingRows();
+            noteHole(tablet);
+        }
+    }
+
+    /** Nothing says whose rows are gone, and later batches of the same streams may be there, so no offset can be put right. */
+    private void noteHole(Tablet tablet) {
+        holed.add(tablet.ref().table());
+        tablet.streams().stopThoseWithRows();
+    }
+
+    private void matchHomes(Manifest manifest) {
+        for (Tablet tablet : List.copyOf(manifest.tablets())) {
+            TableDefinition table = tablet.definition();
+            Tablet home = holderOf(table, 0).named(table.name(), 0);
+            if (home == null || !home.definition().id().equals(table.id())) {
+                vanished.add(table.name());
+                manifest.remove(new LogRecord.Remove(table.name(), table.id(), tablet.index(), List.of()));
+            } else {
+                holderOf(table, 0).install(table, 0, 0);
+            }
+        }
+    }
+
     private void level(Tablet home) {
         TableDefinition table = home.definition();
+        var tablets = new ArrayList<>(List.of(home));
         for (int index = 1; index < table.tablets(); index++) {
             Manifest holder = holderOf(table, index);
-            holder.install(new LogRecord.Install(table, index, 0));
-            Tablet tablet = holder.named(table.name(), index);
-            if (tablet == null) {
-                // Its tombstone shows that the home has lost a drop.
+            // A tombstone may be another table's, so it shows a drop only where the home may have lost one.
+            if (holder.named(table.name(), index) == null
+                    && holder.hasTombstone(table.id())
+                    && !woundBack.contains(holder.shard())
+                    && woundBack.contains(holderOf(table, 0).shard())) {
+                vanished.add(table.name());
                 home.drop();
                 return;
             }
-            tablet.generations().skipThrough(home.home().published().get(index));
-            if (tablet.generations().retiredThrough() > home.home().published().get(index)) {
-                holed.add(table.name());
-            }
-            home.assumePublished(index, tablet.generations().retiredThrough());
+            holder.install(table, index, 0);
+            Tablet tablet = Objects.requireNonNull(holder.named(table.name(), index));
+            level(tablet, home.home().published().get(index));
+            tablets.add(tablet);
+        }
+        List<Tablet> lost = tablets.stream()
+                .filter(tablet ->
+                        woundBack.contains(holderOf(table, tablet.index()).shard()))
+                .toList();
+        lost.forEach(tablet -> tablet.streams().replaceTokens(LEAP));
+        Numbering latest = tablets.stream()
+                .map(Tablet::numbering)
+                .max(Comparator.comparingLong(Numbering::base))
+                .orElseThrow();
+        tablets.forEach(tablet -> tablet.renumber(lost.isEmpty() ? latest : latest.next(nowMillis)));
+    }
+
+    /** A tablet that numbered new rows as generations that are published already would see them retired unmerged. */
+    private void level(Tablet tablet, long published) {
+        Generations generations = tablet.generations();
+        if (published > generations.sealedThrough()) {
+            ahead.add(tablet.ref().table());
+            tablet.streams().stopAll(tablet.index(), tablet.definition().tablets());
+        }
+        generations.skipThrough(published);
+        if (generations.retiredThrough() > published) {
+            generations.publishAgainAsEmpty(tablet.index(), published);
+            noteHole(tablet);
         }
     }
 

@@ -29,7 +29,8 @@ record SavedTablet(
         long retiredThrough,
         List<Merge> merges,
         List<Generation> generations,
-        long openGeneration) {
+        long openGeneration,
+        @Nullable Long ticketBase) {
     static SavedTablet of(Tablet tablet, Map<Schema, Integer> schemaIndexes) {
         TableDefinition table = tablet.definition();
         Generations rows = tablet.generations();
@@ -51,7 +52,10 @@ record SavedTablet(
                 rows.retiredThrough(),
                 List.copyOf(rows.merges()),
                 rows.unmerged(),
-                rows.open());
+                rows.open(),
+                tablet.numbering().equals(Numbering.FIRST)
+                        ? null
+                        : tablet.numbering().base());
     }
 
     SavedTablet withoutRows() {
@@ -70,17 +74,22 @@ record SavedTablet(
                 retiredThrough,
                 merges,
                 generations.stream().map(Generation::withoutRows).toList(),
-                openGeneration);
+                openGeneration,
+                ticketBase);
     }
 
     Tablet restore(List<Schema> allSchemas, Holdings holdings) {
         var definition = new TableDefinition(
                 table, tableId, tablets, schemas.stream().map(allSchemas::get).toList(), partitionBy, folderSalt);
-        return new Tablet(
+        var tablet = new Tablet(
                 definition,
                 index,
                 new Streams(streams, formerWriters, lastToken),
                 new Generations(holdings, retiredThrough, merges, generations, openGeneration),
                 home);
+        if (ticketBase != null) {
+            tablet.renumber(new Numbering(ticketBase));
+        }
+        return tablet;
     }
 }

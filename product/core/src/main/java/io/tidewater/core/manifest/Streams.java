@@ -1,12 +1,16 @@
 package io.tidewater.core.manifest;
 
 import io.tidewater.api.Limits;
+import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.table.StreamState;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.record.LogRecord;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** One tablet's streams, and the checks that make each batch count once (rule R2). */
@@ -15,6 +19,11 @@ public final class Streams {
 
     /** Cursors are counted in steps, so that one that gains a digit is hardly ever refused for it. */
     private static final int CURSOR_STEP = 256;
+
+    /** A stopped stream has this writer, at an epoch that fences all others. */
+    private static final String STOPPER = "accept-loss";
+
+    private static final String STAND_IN = "lost-streams-";
 
     /**
      * @param writer names the open that got the token
@@ -30,6 +39,14 @@ public final class Streams {
             @Nullable String cursor) {
         StreamState state() {
             return new StreamState(name, token, nextOffset, cursor, epoch);
+        }
+
+        Entry heldBy(String newWriter, long newToken, long newEpoch) {
+            return new Entry(name, newWriter, newToken, newEpoch, nextOffset, savedAt, cursor);
+        }
+
+        boolean isStopped() {
+            return epoch == Long.MAX_VALUE && writer.equals(STOPPER);
         }
 
         long sizeBytes() {
@@ -83,12 +100,66 @@ public final class Streams {
         return entries.values().stream().map(Entry::state).toList();
     }
 
+    /** With their {@link Tokens} as clients hold them. */
+    public List<StreamState> shownStates() {
+        return entries.values().stream()
+                .map(entry -> Tokens.shown(entry.state(), entry.writer()))
+                .toList();
+    }
+
+    /** The counter that a client's token stands for. Any other is left as it is, for the log to judge. */
+    public long counterOf(String stream, long token) {
+        Entry entry = entries.get(stream);
+        return entry != null && Tokens.shown(entry.token(), entry.writer()) == token ? entry.token() : token;
+    }
+
     List<Entry> entries() {
         return List.copyOf(entries.values());
     }
 
-    void skipTokens(long count) {
-        lastToken += count;
+    /** Fences every writer, and leaves out the next {@code skipped} tokens. See {@link Mending}. */
+    void replaceTokens(long skipped) {
+        lastToken += skipped;
+        entries().forEach(entry -> put(entry.heldBy(entry.writer(), ++lastToken, entry.epoch())));
+    }
+
+    /** For a tablet that lacks rows which these offsets count. */
+    void stopThoseWithRows() {
+        entries().stream().filter(entry -> entry.nextOffset() > 0).forEach(this::stop);
+    }
+
+    /**
+     * For a tablet that holds rows of streams whose opens may be lost too. A stream of no rows stands for all those, so
+     * that an operator can let them in by deleting it.
+     */
+    void stopAll(int tablet, int tablets) {
+        String standIn = IntStream.iterate(1, n -> n + 1)
+                .mapToObj(n -> STAND_IN + n)
+                .filter(name -> HashSpace.tabletOf(name, tablets) == tablet)
+                .findFirst()
+                .orElseThrow();
+        entries().forEach(this::stop);
+        stop(entries.getOrDefault(standIn, new Entry(standIn, STOPPER, 0, 0, 0, new Place(0, 0), null)));
+    }
+
+    private void stop(Entry entry) {
+        put(entry.heldBy(STOPPER, ++lastToken, Long.MAX_VALUE));
+    }
+
+    /** Why a writer that resumed this stream from its offset might skip or double rows, if it might. */
+    public Optional<String> whyStopped(TableName table, String stream) {
+        Entry entry = entries.get(stream);
+        Optional<Entry> stopped = entry != null
+                ? Optional.of(entry).filter(Entry::isStopped)
+                : entries.subMap(STAND_IN, STAND_IN + Character.MAX_VALUE).values().stream()
+                        .filter(Entry::isStopped)
+                        .findFirst();
+        return stopped.map(cause -> "stream \"" + stream + "\" of " + table + " was stopped by accept-loss, because "
+                + (entry == null
+                        ? "the table holds rows of streams that it no longer knows, and this may be one"
+                        : "its offset, " + entry.nextOffset() + ", may not match the rows that the table holds")
+                + ". Find out which rows are there, run `tidewater stream delete " + table + " " + cause.name()
+                + "`, and send only the others");
     }
 
     long lastToken() {

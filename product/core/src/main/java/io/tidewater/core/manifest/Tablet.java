@@ -16,6 +16,7 @@ public final class Tablet {
     private final Generations generations;
     private TableDefinition definition;
     private @Nullable Home home;
+    private Numbering numbering = Numbering.FIRST;
     private boolean removed;
 
     Tablet(TableDefinition definition, int index, Streams streams, Generations generations, @Nullable Home home) {
@@ -55,6 +56,10 @@ public final class Tablet {
         return generations;
     }
 
+    public Numbering numbering() {
+        return numbering;
+    }
+
     public boolean isHome() {
         return home != null;
     }
@@ -91,11 +96,8 @@ public final class Tablet {
     }
 
     /** See {@link Mending}. */
-    void assumePublished(int tablet, long through) {
-        Home old = home();
-        var published = new ArrayList<>(old.published());
-        published.set(tablet, Math.max(through, published.get(tablet)));
-        home = new Home(old.base(), List.copyOf(published), old.installedSchemas(), old.dropped());
+    void renumber(Numbering next) {
+        numbering = next;
     }
 
     void drop() {

@@ -3,6 +3,7 @@ package io.tidewater.core.manifest;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.Merge;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.ObjectStore;
@@ -31,7 +32,7 @@ public final class Views {
                 store.locationOf(base.metadataKey()),
                 base.snapshotId(),
                 manifest.writtenAtMillis() + retention.toMillis(),
-                home.home().published());
+                home.numbering().shown(home.home().published()));
     }
 
     public Reply.Table table(Tablet home) {
@@ -41,11 +42,19 @@ public final class Views {
     public Reply.TabletView tablet(
             Tablet tablet, boolean withRows, boolean withoutSchemas, Reply.@Nullable Progress progress) {
         Generations rows = tablet.generations();
+        Numbering numbering = tablet.numbering();
         List<Generation> generations = rows.unmerged().stream()
-                .map(all -> withRows
-                        ? all
-                        : new Generation(
-                                all.number(), all.rows(), all.bytes(), all.openedAtMillis(), all.packed(), List.of()))
+                .map(all -> new Generation(
+                        numbering.shown(all.number()),
+                        all.rows(),
+                        all.bytes(),
+                        all.openedAtMillis(),
+                        all.packed(),
+                        withRows ? all.logged() : List.of()))
+                .toList();
+        List<Merge> merges = rows.merges().stream()
+                .map(merge -> new Merge(
+                        merge.tablet(), numbering.shown(merge.from()), numbering.shown(merge.to()), merge.files()))
                 .toList();
         LogRecord.Claim claim = manifest.claim();
         return new Reply.TabletView(
@@ -54,10 +63,10 @@ public final class Views {
                 manifest.shard().name(),
                 manifest.epoch(),
                 claim == null ? "" : claim.address(),
-                rows.retiredThrough(),
-                List.copyOf(rows.merges()),
+                numbering.shown(rows.retiredThrough()),
+                merges,
                 generations,
-                rows.open(),
+                numbering.shown(rows.open()),
                 tablet.isHome() ? table(tablet) : null,
                 progress);
     }

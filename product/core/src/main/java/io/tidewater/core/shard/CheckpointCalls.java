@@ -67,7 +67,7 @@ final class CheckpointCalls {
                         return new Reply.Sealed(
                                 sealed.tableId(),
                                 sealed.tablets(),
-                                sealed.generation(),
+                                tablet.numbering().shown(sealed.generation()),
                                 tablet.isHome() ? views.receipt(tablet) : null);
                     });
         });
@@ -85,23 +85,31 @@ final class CheckpointCalls {
     CompletableFuture<Reply> watch(Call.Watch call, CompletableFuture<?> abandoned) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
         long proof = tenure.log().nextUnsent();
-        return lookup.expected(ref, tablet -> wasSealed(tablet, call.generations()))
+        return lookup.expected(ref, tablet -> isCurrent(tablet, call) && wasSealed(tablet, generationsOf(tablet, call)))
                 .thenCompose(tablet -> {
-                    if (!wasSealed(tablet, call.generations())) {
+                    if (!isCurrent(tablet, call)) {
+                        throw new TidewaterException(
+                                ErrorCode.BAD_TICKET,
+                                "the ticket was sealed before " + call.table()
+                                        + " was restored or lost part of its log,"
+                                        + " so its rows may be gone. Let writers resume, and take a new checkpoint");
+                    }
+                    List<Long> generations = generationsOf(tablet, call);
+                    if (!wasSealed(tablet, generations)) {
                         throw new TidewaterException(
                                 ErrorCode.BAD_TICKET,
                                 "the ticket names generations " + call.generations() + ", but " + call.table() + " has "
                                         + tablet.definition().tablets() + " tablets and tablet " + tablet.index()
                                         + " is sealed through "
-                                        + tablet.generations().sealedThrough());
+                                        + tablet.numbering()
+                                                .shown(tablet.generations().sealedThrough()));
                     }
-                    long own = call.generations().get(tablet.index());
+                    long own = generations.get(tablet.index());
                     if (own > tablet.generations().mergedThrough()) {
                         merger.trigger(tablet);
                     }
                     publisher.want(tablet, own);
-                    CompletableFuture<Void> woken =
-                            waiters.until(tablet, () -> isPublished(tablet, call.generations()));
+                    CompletableFuture<Void> woken = waiters.until(tablet, () -> isPublished(tablet, generations));
                     Scheduler.Timer expiry = tenure.env()
                             .loop()
                             .schedule(Duration.ofMillis(call.waitMillis()), () -> woken.complete(null));
@@ -110,19 +118,18 @@ final class CheckpointCalls {
                     return woken.whenComplete((_, _) -> expiry.cancel()).thenCompose(_ -> {
                         // A receipt says how long it stays readable, and an expired watch may be waiting at a stale
                         // owner.
-                        boolean proven =
-                                tenure.manifest().position() >= proof && isPublished(tablet, call.generations());
+                        boolean proven = tenure.manifest().position() >= proof && isPublished(tablet, generations);
                         return proven
                                 ? Futures.done()
-                                : tenure.log()
-                                        .barrier(isPublished(tablet, call.generations()) ? Pace.NOW : Pace.GATHER);
+                                : tenure.log().barrier(isPublished(tablet, generations) ? Pace.NOW : Pace.GATHER);
                     });
                 })
                 .thenApply(_ -> {
                     Tablet tablet = lookup.existing(ref);
-                    return isPublished(tablet, call.generations())
+                    List<Long> generations = generationsOf(tablet, call);
+                    return isPublished(tablet, generations)
                             ? new Progress(Progress.State.DONE, 0, null, tablet.isHome() ? views.receipt(tablet) : null)
-                            : merger.progressOf(tablet, call.generations().get(tablet.index()));
+                            : merger.progressOf(tablet, generations.get(tablet.index()));
                 });
     }
 
@@ -147,6 +154,14 @@ final class CheckpointCalls {
         return rows.retiredThrough() == rows.sealedThrough() || merger.isResting(tablet)
                 ? null
                 : merger.progressOf(tablet, rows.sealedThrough());
+    }
+
+    private static boolean isCurrent(Tablet tablet, Call.Watch call) {
+        return tablet.numbering().includes(call.generations());
+    }
+
+    private static List<Long> generationsOf(Tablet tablet, Call.Watch call) {
+        return tablet.numbering().stored(call.generations());
     }
 
     private static boolean wasSealed(Tablet tablet, List<Long> generations) {

@@ -40,6 +40,7 @@ public final class Shard {
     private final Merger merger;
     private final Patrol patrol;
     private final Packer packer;
+    private final Lacks lacks;
     private final Reinstaller reinstaller;
     private final TableCalls tables;
     private final StreamCalls streams;
@@ -67,6 +68,8 @@ public final class Shard {
         tenure.repeat(tenure.settings().sweepInterval(), tenure::lookForSuccessor);
         new EstateSettler(tenure).start();
         new Arrears(tenure, merger).start();
+        lacks = new Lacks(tenure);
+        lacks.start();
 
         var intents = new Intents(tenure);
         var lookup = new Lookup(tenure, intents);
@@ -191,7 +194,8 @@ public final class Shard {
     private @Nullable String problem() {
         return Stream.concat(
                         streams.refusal().or(waiting::problem).stream(),
-                        merger.causes().stream().limit(1))
+                        Stream.concat(merger.causes().stream(), lacks.problem().stream())
+                                .limit(1))
                 .reduce((refusal, cause) -> refusal + "; " + cause)
                 .orElse(null);
     }

@@ -8,6 +8,7 @@ import io.tidewater.core.Counters;
 import io.tidewater.core.log.ShardLog.Pace;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.manifest.Tokens;
 import io.tidewater.core.merge.Patrol;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
@@ -15,6 +16,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opening, appending to, listing and deleting streams. */
@@ -31,6 +33,10 @@ final class StreamCalls {
     private final Patrol patrol;
     private final LargeBatches batches;
     private final OfferedLoad load;
+
+    /** A node of the last release takes only bare counters for tokens, and may be the shard's next owner. */
+    private final BooleanSupplier oldPeers;
+
     private boolean provingClaim;
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
@@ -44,27 +50,48 @@ final class StreamCalls {
         this.patrol = patrol;
         this.batches = new LargeBatches(tenure, backlog, node.pool());
         this.load = load;
+        this.oldPeers = node.oldPeers();
     }
 
     CompletableFuture<Reply> open(Call.OpenStream call) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        Optional.ofNullable(tenure.manifest().find(ref)).ifPresent(checker::remember);
-        return tenure.log().submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), Pace.NOW);
+        Optional<Tablet> known = Optional.ofNullable(tenure.manifest().find(ref));
+        known.ifPresent(checker::remember);
+        if (known.flatMap(tablet -> whyStopped(tablet, call)).isEmpty()) {
+            return logOpen(ref, call);
+        }
+        return lookup.confirmed(ref)
+                .thenCompose(tablet -> whyStopped(tablet, call)
+                        .map(why -> CompletableFuture.<Reply>completedFuture(
+                                Reply.Failure.of(ErrorCode.STREAM_FENCED, why)))
+                        .orElseGet(() -> logOpen(ref, call)));
+    }
+
+    private static Optional<String> whyStopped(Tablet tablet, Call.OpenStream call) {
+        return tablet.streams().whyStopped(call.table(), call.stream());
+    }
+
+    private CompletableFuture<Reply> logOpen(TabletRef ref, Call.OpenStream call) {
+        return tenure.log()
+                .submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), Pace.NOW)
+                .thenApply(outcome -> outcome instanceof Reply.Opened opened && !oldPeers.getAsBoolean()
+                        ? new Reply.Opened(Tokens.shown(opened.stream(), call.writer()))
+                        : outcome);
     }
 
     CompletableFuture<Reply> list(Call.ListStreams call) {
         return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
-                .thenApply(tablet -> new Reply.Streams(tablet.streams().states()));
+                .thenApply(tablet -> new Reply.Streams(
+                        oldPeers.getAsBoolean()
+                                ? tablet.streams().states()
+                                : tablet.streams().shownStates()));
     }
 
     CompletableFuture<Reply> delete(Call.DeleteStream call) {
-        return tenure.log()
-                .submit(
-                        new LogRecord.Delete(
-                                new TabletRef(call.table(), call.tableId(), call.tablet()),
-                                call.stream(),
-                                call.token()),
-                        Pace.NOW);
+        var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
+        Tablet tablet = tenure.manifest().find(ref);
+        long token = tablet == null ? call.token() : tablet.streams().counterOf(call.stream(), call.token());
+        return tenure.log().submit(new LogRecord.Delete(ref, call.stream(), token), Pace.NOW);
     }
 
     /** @param checked the record, if the rows were checked before the call reached the loop */
@@ -106,7 +133,17 @@ final class StreamCalls {
         });
     }
 
-    private CompletableFuture<Reply> log(LogRecord.Append record, Tablet tablet) {
+    private CompletableFuture<Reply> log(LogRecord.Append sent, Tablet tablet) {
+        var record = new LogRecord.Append(
+                sent.tablet(),
+                sent.stream(),
+                tablet.streams().counterOf(sent.stream(), sent.token()),
+                sent.offset(),
+                sent.sequence(),
+                sent.schemaId(),
+                sent.cursor(),
+                sent.rows(),
+                sent.batch());
         return batches.submit(record, tablet).thenApply(outcome -> {
             if (outcome instanceof Reply.Appended) {
                 tenure.counters().increment(Counters.Count.APPENDS);

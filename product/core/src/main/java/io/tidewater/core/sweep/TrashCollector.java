@@ -2,8 +2,10 @@ package io.tidewater.core.sweep;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
+import io.tidewater.core.claim.Witness;
 import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.Envelope;
+import io.tidewater.core.layout.Filing;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.TableFolders;
@@ -59,22 +61,26 @@ public final class TrashCollector {
             return Futures.done();
         }
         Duration retention = tenure.settings().retention();
-        return tenure.resume(CompletableFuture.allOf(
-                        file(packs, tenure.settings().packRetention()),
-                        file(files, retention.plus(retention.dividedBy(MARGIN_DIVISOR)))))
+        long position = tenure.manifest().position();
+        // A log that lost this position would use these objects again. With the mark it is refused instead.
+        return tenure.resume(new Witness(store).keep(shard.name(), position))
+                .thenCompose(_ -> tenure.resume(CompletableFuture.allOf(
+                        file(packs, tenure.settings().packRetention(), position),
+                        file(files, retention.plus(retention.dividedBy(MARGIN_DIVISOR)), position))))
                 .thenCompose(_ ->
                         tenure.log().commit(new LogRecord.Filed(packs.size(), files.size()), ShardLog.Pace.GATHER));
     }
 
-    private CompletableFuture<Void> file(List<String> keys, Duration wait) {
+    private CompletableFuture<Void> file(List<String> keys, Duration wait, long position) {
         if (keys.isEmpty()) {
             return Futures.done();
         }
-        String key = Keys.trash(
+        String key = Filing.key(
                 shard,
                 tenure.env().loop().wallMillis() + wait.toMillis(),
                 tenure.manifest().epoch(),
-                filed++);
+                filed++,
+                position);
         return tenure.env()
                 .offload(() -> Envelope.TRASH.write(new Trash(keys)))
                 .thenCompose(bytes -> store.upload(key, bytes));

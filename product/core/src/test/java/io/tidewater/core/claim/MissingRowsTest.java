@@ -68,8 +68,10 @@ class MissingRowsTest {
     void withoutItTheShardIsRefusedUntilTheLossIsAccepted() {
         assertThatThrownBy(this::replay).hasMessageContaining(Keys.log(SHARD, 4) + " is missing");
 
-        var salvage = new Salvage(store);
-        assertThat(salvage.accept(salvage.losses())).containsExactly(TABLE.name());
+        var salvage = new Salvage(store, false, 0);
+        Salvage.Plan plan = salvage.plan();
+        assertThat(plan.holed()).containsExactly(TABLE.name());
+        salvage.accept(plan);
 
         assertThat(replay().find(TABLET).generations().unmerged())
                 .singleElement()

@@ -15,6 +15,7 @@ import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
 import java.util.List;
+import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -59,7 +60,9 @@ class MendingTest {
 
         reconcile();
 
-        assertThat(home.find(HOME).home().published()).containsExactly(0L, 1L);
+        assertThat(home.find(HOME).home().published()).containsExactly(0L, 0L);
+        assertThat(away.find(AWAY).generations().merges()).containsExactly(new Merge(1, 1, 1, List.of()));
+        assertThat(away.find(AWAY).streams().whyStopped(NAME, STREAM)).isPresent();
     }
 
     @Test
@@ -76,8 +79,17 @@ class MendingTest {
         assertThat(away.tablets()).isEmpty();
     }
 
+    @Test
+    void anotherTablesTombstoneDoesNotDropASoundHome() {
+        log(home, new LogRecord.Create(TABLE, base("v0"), 0));
+        log(away, new LogRecord.Remove(TableName.parse("web.other"), TABLE.id(), 1, List.of()));
+        reconcile();
+        assertThat(home.find(HOME)).isNotNull();
+        assertThat(away.find(AWAY)).isNotNull();
+    }
+
     private void reconcile() {
-        new Mending(List.of(home, away)).reconcile();
+        var _ = new Mending(List.of(home, away), Set.of(), 0);
     }
 
     private void create() {

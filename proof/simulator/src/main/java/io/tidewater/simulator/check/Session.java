@@ -1,6 +1,7 @@
 package io.tidewater.simulator.check;
 
 import io.tidewater.api.table.StreamState;
+import io.tidewater.core.manifest.Tokens;
 import org.jspecify.annotations.Nullable;
 
 /** One writer's use of a stream, under one token. */
@@ -17,7 +18,8 @@ public final class Session {
     }
 
     boolean precedes(Session other) {
-        return opened.name().equals(other.opened.name()) && opened.token() < other.opened.token();
+        return opened.name().equals(other.opened.name())
+                && Tokens.counterIn(opened.token()) < Tokens.counterIn(other.opened.token());
     }
 
     @Override

@@ -56,8 +56,10 @@ class FollowingTest {
         story.awaitOwnerOtherThan(old);
         story.await(writer.append(1));
         long end = story.manifest().position();
+        var owner = story.owner().host();
         var log = story.when(
-                reading(Keys.logOf(story.manifest().shard())).and(request -> Keys.numberIn(request.key()) <= end),
+                reading(Keys.logOf(story.manifest().shard()))
+                        .and(request -> !request.sender().equals(owner) && Keys.numberIn(request.key()) <= end),
                 Fate.SUCCEEDS);
 
         story.pass(15);

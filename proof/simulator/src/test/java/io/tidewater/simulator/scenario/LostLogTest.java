@@ -85,9 +85,11 @@ class LostLogTest {
     @Test
     void anIdleOwnerDoesNotCoverTheLossWithASnapshot() {
         try (var idle = new Story()) {
-            var reads =
-                    idle.hold(request -> request.key().contains("/log/") && request.verb() == StoreRequest.Verb.GET);
             idle.write(5);
+            // From the record that packs the rows on, so the read that is held is the one before their snapshot.
+            var reads = idle.hold(request -> request.key().contains("/log/")
+                    && request.verb() == StoreRequest.Verb.GET
+                    && !idle.manifest().holdings().packs().isEmpty());
             idle.until(() -> !idle.manifest().holdings().packs().isEmpty());
             idle.pass(2);
             var log = new HashMap<>(idle.cluster.store().objects());

@@ -1,0 +1,62 @@
+package io.tidewater.core.claim;
+
+import static io.tidewater.api.time.Futures.await;
+
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.core.cluster.Heartbeat;
+import io.tidewater.core.layout.Filing;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.Origin;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.TableFolders;
+import io.tidewater.store.ObjectStore;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+
+/** What a store shows, outside the logs, of how far they had come. For commands: its methods block. */
+final class Evidence {
+    private Evidence() {}
+
+    static List<NodeStatus> heartbeats(ObjectStore store) {
+        return await(store.list(Keys.NODES)).stream()
+                .flatMap(key -> await(Heartbeat.fetch(store, Keys.addressOf(key))).stream())
+                .map(Heartbeat::status)
+                .toList();
+    }
+
+    /** The positions in heartbeats, marks and the names of trash lists. */
+    static Witness positions(ObjectStore store, List<ShardId> roots) {
+        var witness = new Witness(store);
+        for (NodeStatus status : heartbeats(store)) {
+            witness.saw(status);
+            // A child shows its parent's split even before it has a position of its own.
+            status.shards().stream()
+                    .map(NodeStatus.ShardStatus::id)
+                    .filter(id -> roots.stream().noneMatch(root -> root.name().equals(id)))
+                    .forEach(child -> witness.saw(child, 1));
+        }
+        roots.forEach(root -> await(witness.readMarks(root)));
+        await(store.list(Keys.TRASH)).stream()
+                .flatMap(key -> Filing.of(key).stream())
+                .forEach(filing -> witness.saw(filing.shard(), filing.position()));
+        return witness;
+    }
+
+    /** By shard, the last epoch that has uploaded anything. */
+    static Map<String, Long> uploadEpochs(ObjectStore store, List<ShardId> roots) {
+        var epochs = new ConcurrentHashMap<String, Long>();
+        await(CompletableFuture.allOf(Stream.concat(
+                        roots.stream().map(root -> Keys.UPLOADS + root),
+                        IntStream.range(0, 16).mapToObj(digit -> TableFolders.ALL + Integer.toHexString(digit)))
+                .map(prefix -> store.list(prefix)
+                        .thenAccept(keys -> keys.stream()
+                                .flatMap(key -> Origin.of(key).stream())
+                                .forEach(origin -> epochs.merge(origin.shard(), origin.epoch(), Math::max))))
+                .toArray(CompletableFuture[]::new)));
+        return epochs;
+    }
+}

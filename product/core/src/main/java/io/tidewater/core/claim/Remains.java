@@ -1,0 +1,138 @@
+package io.tidewater.core.claim;
+
+import static io.tidewater.api.time.Futures.await;
+
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.manifest.Estate;
+import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Mending;
+import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
+import io.tidewater.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** One reading of every shard's history, whatever is missing from it. It blocks, and changes nothing. */
+final class Remains {
+    private static final int OBJECTS_AT_ONCE = 24;
+
+    /** The state that a shard without a snapshot starts from, and whether that is all that it should start from. */
+    private record Start(Snapshot state, boolean whole) {}
+
+    private final ObjectStore store;
+    private final Witness witness;
+    private final Map<String, Long> uploadEpochs;
+    private final List<Remnant> unsplit = new ArrayList<>();
+    private final List<Remnant> unclosed = new ArrayList<>();
+    private final List<Snapshot> closings = new ArrayList<>();
+
+    /** The evidence must be older than this reading, or a log that has only grown would look short. */
+    Remains(ObjectStore store, List<ShardId> roots, Witness witness, Map<String, Long> uploadEpochs) {
+        this.store = store;
+        this.witness = witness;
+        this.uploadEpochs = uploadEpochs;
+        roots.forEach(root -> descend(root, new Start(Snapshot.empty(root), true)));
+    }
+
+    /** Together they cover the hash space. */
+    List<Remnant> unsplit() {
+        return unsplit;
+    }
+
+    /** A closing snapshot for each shard whose children are known although its own log no longer leads to them. */
+    List<Snapshot> closings() {
+        return closings;
+    }
+
+    /** Every log that an owner could still write to. */
+    Stream<Remnant> open() {
+        return Stream.concat(unclosed.stream(), unsplit.stream()).filter(left -> !left.isBarred());
+    }
+
+    private void descend(ShardId shard, Start start) {
+        // Nodes never forget a split that they have heard of, so one that is known stands even if nothing is left of
+        // it.
+        boolean hasChildren = shard.children().stream()
+                .anyMatch(child -> witness.reached(child) > 0
+                        || !await(store.list(Keys.SHARDS + child.name(), "", 1)).isEmpty());
+        Remnant left = read(shard, start, hasChildren ? 0 : witness.reached(shard));
+        Manifest manifest = left.manifest();
+        if (!manifest.isSplit() && !hasChildren) {
+            unsplit.add(left);
+            return;
+        }
+        if (!manifest.isSplit()) {
+            long end = Math.max(
+                    manifest.position(),
+                    left.beyond().isEmpty() ? 0 : left.beyond().getLast().position());
+            closings.add(Snapshot.marker(new Estate(shard, end, left.fences(), List.of())));
+            unclosed.add(left);
+        }
+        Snapshot last = manifest.snapshot();
+        boolean closed = last.split() && !last.canBequeath();
+        for (ShardId child : shard.children()) {
+            descend(child, new Start(closed ? Snapshot.empty(child) : last.childState(child), last.canBequeath()));
+        }
+    }
+
+    private Remnant read(ShardId shard, Start start, long witnessed) {
+        while (true) {
+            Optional<String> newest = newestSnapshot(shard);
+            Optional<Remnant> left = newest.isEmpty()
+                    ? Optional.of(follow(start, witnessed))
+                    : await(store.find(newest.get()))
+                            .map(bytes -> follow(new Start(Snapshot.decode(newest.get(), bytes), true), witnessed));
+            // A running owner's trim looks like a hole, but comes only after a newer snapshot.
+            if (left.isPresent() && newestSnapshot(shard).equals(newest)) {
+                return left.get();
+            }
+        }
+    }
+
+    private Remnant follow(Start start, long witnessed) {
+        var manifest = new Manifest(start.state());
+        ShardId shard = manifest.shard();
+        var stored = new TreeSet<Long>();
+        await(store.list(Keys.logOf(shard))).forEach(key -> stored.add(Keys.numberIn(key)));
+        var beyond = new ArrayList<LogObject>();
+        stored.tailSet(manifest.position(), false).stream()
+                .gather(Gatherers.mapConcurrent(OBJECTS_AT_ONCE, position -> fetch(shard, position)))
+                .flatMap(Optional::stream)
+                .forEachOrdered(object -> {
+                    if (start.whole() && manifest.isContinuedBy(object) && !Remnant.isBar(object)) {
+                        manifest.apply(object);
+                    } else {
+                        beyond.add(object);
+                    }
+                });
+
+        long lastEpoch = Math.max(manifest.epoch(), uploadEpochs.getOrDefault(shard.name(), 0L));
+        boolean lacksEnd = !start.whole() || Mending.lacksRows(manifest) || lastEpoch > manifest.epoch();
+        long reached = Math.max(witnessed, manifest.position() + (lacksEnd ? 1 : 0));
+        var fences = new TreeSet<>(manifest.snapshot().fences());
+        fences.retainAll(stored);
+        for (LogObject object : beyond) {
+            reached = Math.max(reached, object.position() - (Remnant.isBar(object) ? 1 : 0));
+            lastEpoch = Math.max(lastEpoch, object.epoch());
+            if (object.records().stream().anyMatch(LogRecord.Fence.class::isInstance)) {
+                fences.add(object.position());
+            }
+        }
+        return new Remnant(manifest, reached, beyond, List.copyOf(fences), lastEpoch);
+    }
+
+    private Optional<LogObject> fetch(ShardId shard, long position) {
+        return await(store.find(Keys.log(shard, position))).map(bytes -> LogObject.decode(shard, position, bytes));
+    }
+
+    private Optional<String> newestSnapshot(ShardId shard) {
+        return await(store.list(Keys.snapshotsOf(shard))).stream().reduce((_, later) -> later);
+    }
+}

@@ -1,0 +1,70 @@
+package io.tidewater.core.claim;
+
+import io.tidewater.api.table.TableName;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Mending;
+import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * What is left of one shard's history.
+ *
+ * @param manifest its last whole state
+ * @param reached how far its log is known to have come
+ * @param beyond the stored objects that no replay gets to, in order
+ * @param fences the positions of all its claims that are still stored
+ * @param lastEpoch the highest that anything stored shows
+ */
+record Remnant(Manifest manifest, long reached, List<LogObject> beyond, List<Long> fences, long lastEpoch) {
+    private static final LogRecord.Claim AFTER_A_LOSS = new LogRecord.Claim("accept-loss", "loss");
+    private static final LogRecord.Claim AFTER_A_RESTORE = new LogRecord.Claim("accept-loss", "restore");
+
+    static boolean isBar(LogObject object) {
+        return object.records().contains(AFTER_A_LOSS) || object.records().contains(AFTER_A_RESTORE);
+    }
+
+    ShardId shard() {
+        return manifest.shard();
+    }
+
+    boolean isShort() {
+        return manifest.position() < reached;
+    }
+
+    /**
+     * A claim at the log's next position, with an epoch that does not follow. It deposes the owner like any other, but no
+     * replay gets past it, so nobody can claim the shard until a snapshot covers it.
+     */
+    LogObject bar(boolean restored, long nowMillis) {
+        return new LogObject(
+                shard().name(),
+                reached + 1,
+                lastEpoch + Mending.LEAP,
+                nowMillis,
+                List.of(restored ? AFTER_A_RESTORE : AFTER_A_LOSS));
+    }
+
+    boolean isBarred() {
+        return !beyond.isEmpty() && isBar(beyond.getLast()) && beyond.getLast().position() > reached;
+    }
+
+    /** Whether a run that was told of a restore has been cut short before this shard. */
+    boolean awaitsRestore() {
+        return isBarred() && beyond.getLast().records().contains(AFTER_A_RESTORE);
+    }
+
+    /** The tables that the objects beyond the hole speak of. */
+    Stream<TableName> tablesBeyond() {
+        return beyond.stream().flatMap(object -> object.records().stream()).flatMap(record -> {
+            if (record instanceof LogRecord.Create create) {
+                return Stream.of(create.definition().name());
+            }
+            return record instanceof LogRecord.Append || record instanceof LogRecord.Uploaded
+                    ? Stream.of(((LogRecord.OfTablet) record).tablet().table())
+                    : Stream.empty();
+        });
+    }
+}

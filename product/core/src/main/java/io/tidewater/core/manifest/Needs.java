@@ -1,0 +1,42 @@
+package io.tidewater.core.manifest;
+
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.Generation;
+import io.tidewater.store.MissingObjectException;
+import io.tidewater.store.ObjectStore;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** The uploads that a manifest names, and without which a table cannot be read. A torn copy lacks the newest of them. */
+public final class Needs {
+    private Needs() {}
+
+    /** Away from the home a merge may be published already, and its files replaced. */
+    public static Stream<String> of(Tablet tablet) {
+        if (tablet.isDropped()) {
+            return Stream.empty();
+        }
+        Stream<String> packs = tablet.generations().unmerged().stream()
+                .flatMap(generation -> generation.packed().stream())
+                .map(Generation.PackRange::key);
+        if (!tablet.isHome()) {
+            return packs;
+        }
+        BaseTable base = tablet.home().base();
+        Stream<String> merged = tablet.generations().merges().stream()
+                .flatMap(merge -> merge.files().stream())
+                .map(DataFile::key);
+        return Stream.of(Stream.of(base.metadataKey()), Stream.ofNullable(base.manifestListKey()), merged, packs)
+                .flatMap(keys -> keys);
+    }
+
+    public static CompletableFuture<Boolean> isMissing(ObjectStore store, String key) {
+        return store.getRange(key, 0, 1)
+                .thenApply(_ -> false)
+                .exceptionallyCompose(failure -> TidewaterException.from(failure) instanceof MissingObjectException
+                        ? CompletableFuture.completedFuture(true)
+                        : CompletableFuture.failedFuture(failure));
+    }
+}

@@ -1,0 +1,284 @@
+package io.tidewater.core.claim;
+
+import static io.tidewater.api.time.Futures.await;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.rows.RowBatchBuilder;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.ThreadScheduler;
+import io.tidewater.core.layout.ClusterFile;
+import io.tidewater.core.layout.Envelope;
+import io.tidewater.core.layout.Filing;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.layout.ShardMap;
+import io.tidewater.core.layout.Trash;
+import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.record.TabletRef;
+import io.tidewater.store.MemoryBucket;
+import io.tidewater.store.ObjectStore;
+import io.tidewater.store.RetryingStore;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/** A table has a tablet in each of two shards, and the one away from its home holds a row. */
+class SalvageTest {
+    private static final TableName NAME = TableName.parse("web.clicks");
+    private static final TableDefinition TABLE =
+            new TableDefinition(NAME, "id", 2, List.of(Schema.parse("id long")), List.of());
+    private static final TabletRef HOME = new TabletRef(NAME, "id", 0);
+    private static final TabletRef AWAY = new TabletRef(NAME, "id", 1);
+    private static final String STREAM = IntStream.range(0, 99)
+            .mapToObj(i -> "s" + i)
+            .filter(name -> HashSpace.tabletOf(name, 2) == 1)
+            .findFirst()
+            .orElseThrow();
+    private static final long NOW = 1_800_000_000_000L;
+
+    @AutoClose
+    private final ThreadScheduler timers = new ThreadScheduler("store", Throwable::printStackTrace);
+
+    private final MemoryBucket bucket = new MemoryBucket("s3://lake/test");
+    private final ObjectStore store = new RetryingStore(bucket, timers);
+    private final Manifest home = new Manifest(Snapshot.empty(shardOf(HOME)));
+    private final Manifest away = new Manifest(Snapshot.empty(shardOf(AWAY)));
+    private int appended;
+
+    @BeforeEach
+    void write() {
+        await(ClusterFile.openOrCreate(store, 2));
+        bucket.put("metadata", new byte[1]);
+        log(home, new LogRecord.Claim("http://node", "run"));
+        log(home, new LogRecord.Create(TABLE, new BaseTable("metadata", null, null, false), 0));
+        log(away, new LogRecord.Claim("http://node", "run"));
+        log(away, new LogRecord.Install(TABLE, 1, 0));
+        log(away, new LogRecord.Open(AWAY, STREAM, "writer", 0));
+        append();
+    }
+
+    @Test
+    void aPlanChangesNothingAndNamesTheTableThatWouldVanish() {
+        log(home, new LogRecord.Seal(HOME));
+        bucket.delete(List.of(Keys.log(home.shard(), 2)));
+        var before = new TreeMap<>(bucket.objects());
+
+        Salvage.Plan plan = new Salvage(store, false, NOW).plan();
+
+        assertThat(plan.losses()).containsExactly(new Salvage.Loss(home.shard().name(), 1, 3));
+        assertThat(plan.vanished()).containsExactly(NAME);
+        assertThat(bucket.objects()).isEqualTo(before);
+    }
+
+    @Test
+    void itCanBeKilledAtAnyWriteAndRunAgain() {
+        loseTheHomesEnd();
+        var damaged = new TreeMap<>(bucket.objects());
+        int survived = 0;
+        for (boolean killed = true; killed; survived++) {
+            bucket.delete(List.copyOf(bucket.objects().keySet()));
+            damaged.forEach(bucket::put);
+            var left = new AtomicInteger(survived);
+            killed = catchThrowable(() -> accept(beforeEachWrite(() -> {
+                        if (left.getAndDecrement() <= 0) {
+                            throw new IllegalStateException("killed");
+                        }
+                    })))
+                    != null;
+
+            accept(store);
+
+            assertThat(rowsAway()).isEqualTo(1);
+            assertThat(stored(HOME).numbering()).isEqualTo(stored(AWAY).numbering());
+            assertThat(stored(HOME).numbering().base()).isPositive();
+            assertThat(new Salvage(store, false, NOW).plan().barred()).isEmpty();
+        }
+        assertThat(survived).isGreaterThan(4);
+    }
+
+    @Test
+    void anOwnerThatWritesAllTheWhileKeepsWhatItStoredAndThenIsFenced() {
+        loseTheHomesEnd();
+        var turns = new AtomicInteger(5);
+
+        accept(beforeEachWrite(() -> {
+            if (turns.getAndDecrement() > 0) {
+                append();
+            }
+        }));
+
+        assertThat(appended).isGreaterThan(1);
+        assertThat(rowsAway()).isEqualTo(appended);
+        assertThat(bucket.objects()).containsKey(Keys.log(away.shard(), away.position() + 1));
+    }
+
+    @Test
+    void noNodeCanClaimAShardBetweenItsBarAndItsNewState() {
+        loseTheHomesEnd();
+        String bar = Keys.log(away.shard(), away.position() + 1);
+        assertThatThrownBy(
+                () -> accept(beforeEachWrite(() -> assertThat(bucket.objects()).doesNotContainKey(bar))));
+
+        assertThatThrownBy(() -> stored(AWAY)).hasMessageContaining("accept-loss");
+    }
+
+    @Test
+    void trashIsSetAsideIfTheLostPartFiledIt() {
+        String sound = trash(home.shard(), home.position(), "old");
+        String unsound = trash(home.shard(), home.position() + 1, "metadata");
+
+        accept(store);
+
+        assertThat(bucket.objects())
+                .containsKeys(sound, Salvage.GIVEN_UP + NOW + "/" + unsound)
+                .doesNotContainKey(unsound);
+    }
+
+    @Test
+    void trashIsSetAsideIfASiblingFiledAnInheritedPackThatIsInUseAgain() {
+        String pack = Keys.upload(Keys.uploadsOf(away.shard(), 1), 0) + "rows.pack";
+        log(away, new LogRecord.Packed(pack, 0, 9, 9, List.of(), List.of(new LogRecord.PackEntry(AWAY, 1, 0, 9))));
+        log(away, new LogRecord.Split());
+        var children = new ArrayList<>(away.shard().children());
+        ShardId holder = children.remove(children.getFirst().contains(HashSpace.positionOf(NAME, 1)) ? 0 : 1);
+        String trash = trash(children.getFirst(), away.position(), pack);
+        await(new Witness(store).keep(holder.name(), away.position() + 5));
+
+        accept(store);
+
+        assertThat(bucket.objects()).doesNotContainKey(trash);
+    }
+
+    @Test
+    void aChildWithoutASnapshotStartsFromWhatIsLeftOfAParentThatLostItsSplit() {
+        log(away, new LogRecord.Split());
+        ShardId other = away.shard().children().stream()
+                .filter(child -> !child.contains(HashSpace.positionOf(NAME, 1)))
+                .findAny()
+                .orElseThrow();
+        Snapshot first = away.snapshot().childState(other);
+        bucket.put(first.key(), first.encode());
+        bucket.delete(List.of(Keys.log(away.shard(), away.position())));
+
+        accept(store);
+
+        assertThat(rowsAway()).isEqualTo(1);
+    }
+
+    @Test
+    void aSplitThatIsKnownStandsThoughNothingIsLeftOfIt() {
+        await(new Witness(store).keep(away.shard() + "a", away.position() + 2));
+
+        accept(store);
+
+        var shards = new ArrayList<ShardId>();
+        new StoredCluster(store).forEachManifest(manifest -> shards.add(manifest.shard()));
+        assertThat(shards).containsAll(away.shard().children());
+        assertThat(rowsAway()).isEqualTo(1);
+        assertThat(bucket.objects()).containsKey(Keys.log(away.shard(), away.position() + 1));
+    }
+
+    @Test
+    void foldersThatACopyingToolLeftAreNoDamage() {
+        List.of(Keys.logOf(away.shard()), Keys.snapshotsOf(away.shard()), Keys.NODES)
+                .forEach(folder -> bucket.put(folder, new byte[0]));
+
+        assertThat(new Salvage(store, false, NOW).plan().losses()).isEmpty();
+        assertThat(rowsAway()).isEqualTo(1);
+    }
+
+    @Test
+    void readingTheStoreNamesAShortLogAndGivesTheOtherShardsTables() {
+        await(new Witness(store).keep(away.shard().name(), away.position() + 1));
+        var faults = new ArrayList<String>();
+
+        assertThat(new StoredCluster(store).tables(faults::add)).hasSize(1);
+        assertThat(faults).singleElement().asString().contains(Keys.logOf(away.shard()), "had reached");
+    }
+
+    private void loseTheHomesEnd() {
+        log(home, new LogRecord.Seal(HOME));
+        log(home, new LogRecord.Seal(HOME));
+        bucket.delete(List.of(Keys.log(home.shard(), 3)));
+    }
+
+    private static void accept(ObjectStore objects) {
+        var salvage = new Salvage(objects, false, NOW);
+        salvage.accept(salvage.plan());
+    }
+
+    private ObjectStore beforeEachWrite(Runnable action) {
+        return (ObjectStore) Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
+                    if (Set.of("create", "upload", "delete").contains(method.getName())) {
+                        synchronized (this) {
+                            action.run();
+                        }
+                    }
+                    return method.invoke(store, arguments);
+                });
+    }
+
+    private String trash(ShardId filer, long position, String doomed) {
+        String key = Filing.key(filer, NOW, 1, 0, position);
+        bucket.put(key, Envelope.TRASH.write(new Trash(List.of(doomed))));
+        return key;
+    }
+
+    private long rowsAway() {
+        return stored(AWAY).generations().unmerged().stream()
+                .mapToLong(Generation::rows)
+                .sum();
+    }
+
+    private Tablet stored(TabletRef ref) {
+        var found = new ArrayList<Tablet>();
+        new StoredCluster(store).forEachManifest(manifest -> found.addAll(manifest.tablets()));
+        return found.stream()
+                .filter(tablet -> tablet.ref().equals(ref))
+                .findAny()
+                .orElseThrow();
+    }
+
+    private void append() {
+        RowBatchBuilder batch = RowBatch.builder(TABLE.schema());
+        batch.addRow((long) appended);
+        var append = new LogRecord.Append(AWAY, STREAM, 1, appended, 0, 0, null, 1, BatchCodec.encode(batch.build()));
+        appended += log(away, append) ? 1 : 0;
+    }
+
+    /** As an owner does: the record counts only if its position was free. */
+    private boolean log(Manifest manifest, LogRecord record) {
+        var object = new LogObject(manifest.shard().name(), manifest.position() + 1, 1, 0, List.of(record));
+        boolean stored = await(store.create(Keys.log(manifest.shard(), object.position()), object.encode()))
+                .isEmpty();
+        if (stored) {
+            manifest.apply(object);
+        }
+        return stored;
+    }
+
+    private static ShardId shardOf(TabletRef tablet) {
+        return new ShardMap(2).shardAt(HashSpace.positionOf(NAME, tablet.index()));
+    }
+}

@@ -1,0 +1,83 @@
+"""What the tests of lost logs and of restores do to a cluster."""
+
+import json
+import signal
+import urllib.error
+import urllib.request
+from typing import Any
+
+from frail import FrailCluster
+from harness import PATIENCE_S
+
+TABLE = "kept.notes"
+NO_PACKS = ("--pack-interval", "1000d")
+
+
+def post(cluster: FrailCluster, path: str, body: bytes = b"", patience: float = PATIENCE_S) -> dict[str, Any]:
+    """The reply, or the error."""
+    request = urllib.request.Request(f"{cluster.urls[0]}/v1/tables/{path}", body, method="POST")
+    try:
+        return json.load(urllib.request.urlopen(request, timeout=patience))
+    except urllib.error.HTTPError as refusal:
+        return json.load(refusal)
+
+
+class Writer:
+    """One open of one stream."""
+
+    def __init__(self, cluster: FrailCluster, stream: str = "job", table: str = TABLE):
+        self.cluster = cluster
+        self.path = f"{table}/streams/{stream}"
+        opened = post(cluster, f"{self.path}/open")
+        assert "handle" in opened, opened
+        self.handle, self.offset = opened["handle"], opened["next_offset"]
+
+    def attempt(self, note: str, patience: float = PATIENCE_S) -> dict[str, Any]:
+        row = json.dumps({"note": note}).encode()
+        return post(self.cluster, f"{self.path}/append?handle={self.handle}&offset={self.offset}", row, patience)
+
+    def append(self, note: str) -> None:
+        reply = self.attempt(note)
+        assert "code" not in reply, reply
+        self.offset += 1
+
+
+def create(cluster: FrailCluster, *flags: str, table: str = TABLE) -> list[str]:
+    """Gives the shard of each tablet."""
+    cluster.run("table", "create", table, "--columns", "note string", *flags)
+    return shards_of(cluster, table)
+
+
+def shards_of(cluster: FrailCluster, table: str = TABLE) -> list[str]:
+    return [tablet["shard"] for tablet in cluster.json("status", table)["tablets"]]
+
+
+def notes(cluster: FrailCluster, table: str = TABLE) -> list[str]:
+    return sorted(cluster.scan(table)["note"].to_pylist())
+
+
+def signal_nodes(cluster: FrailCluster, how: signal.Signals) -> None:
+    for node in cluster.nodes:
+        node.send_signal(how)
+
+
+def stop_nodes(cluster: FrailCluster) -> None:
+    signal_nodes(cluster, signal.SIGTERM)
+    for node in cluster.nodes:
+        node.wait()
+
+
+def delete(cluster: FrailCluster, keys: set[str] | list[str]) -> None:
+    for key in keys:
+        cluster.on_object("DELETE", key)
+
+
+def copy(cluster: FrailCluster, pattern: str = "") -> dict[str, bytes]:
+    return {key: cluster.on_object("GET", key) for key in cluster.keys(pattern)}
+
+
+def put_back(cluster: FrailCluster, objects: dict[str, bytes]) -> None:
+    """Leaves exactly these."""
+    delete(cluster, cluster.keys(""))
+    for key, content in objects.items():
+        cluster.on_object("PUT", key, content)
