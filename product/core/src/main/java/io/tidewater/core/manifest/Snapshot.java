@@ -116,6 +116,9 @@ public record Snapshot(
 
     public static Snapshot decode(String key, byte[] bytes) {
         Snapshot snapshot = Envelope.SNAPSHOT.read(key, bytes, Snapshot.class);
+        if (snapshot.shard() == null) {
+            throw new TidewaterException(ErrorCode.CORRUPT, "object " + key + " names no shard");
+        }
         if (!snapshot.key().equals(key)) {
             throw new TidewaterException(ErrorCode.CORRUPT, "object " + key + " holds " + snapshot.key());
         }
