@@ -46,7 +46,7 @@ public sealed interface Call<R extends Reply> {
     record CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy)
             implements ToTablet<Reply.Table> {}
 
-    /** @param withMerges for a reader of the base table: gives a version that holds every merged row, or a retry signal */
+    /** With {@code withMerges}, for a reader of the base table, it gives every merged row or a retry signal. */
     @JsonTypeName("describe_table")
     record DescribeTable(TableName table, @Nullable Boolean withMerges) implements ToTablet<Reply.Table> {
         public DescribeTable(TableName table) {
