@@ -5,6 +5,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
+import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
+import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.tidewater.api.frame.Frame;
 import io.tidewater.api.frame.FrameCodec;
@@ -84,6 +86,25 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     }
 
     @Override
+    public void channelRead(ChannelHandlerContext context, Object message) {
+        if (message instanceof TextWebSocketFrame text) {
+            text.release();
+            closeWith(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
+        } else {
+            super.channelRead(context, message);
+        }
+    }
+
+    @Override
+    public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
+        if (thrown instanceof CorruptedWebSocketFrameException broken) {
+            closeWith(broken.closeStatus());
+        } else {
+            context.fireExceptionCaught(thrown);
+        }
+    }
+
+    @Override
     public void channelWritabilityChanged(ChannelHandlerContext context) {
         paceReading();
     }
@@ -133,8 +154,12 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
 
     private void hangUp(RuntimeException why) {
         LoggerFactory.getLogger(ClientSocket.class).debug("A connection broke the protocol", why);
+        closeWith(WebSocketCloseStatus.PROTOCOL_ERROR);
+    }
+
+    private void closeWith(WebSocketCloseStatus status) {
         session().closed();
-        context().writeAndFlush(new CloseWebSocketFrame(WebSocketCloseStatus.PROTOCOL_ERROR));
+        context().writeAndFlush(new CloseWebSocketFrame(status));
         close();
     }
 
