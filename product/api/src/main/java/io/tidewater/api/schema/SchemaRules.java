@@ -3,10 +3,12 @@ package io.tidewater.api.schema;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /** Which schemas a table can have, and which may follow which. */
 final class SchemaRules {
@@ -20,7 +22,31 @@ final class SchemaRules {
     private final Set<Integer> ids = new HashSet<>();
 
     /** Iceberg indexes fields by dotted path, and Spark ignores case, so paths must differ by more than that. */
-    private final Set<String> paths = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+    private final Set<Path> paths = new TreeSet<>(
+            Comparator.comparingLong(Path::hash).thenComparing(Path::toString, String.CASE_INSENSITIVE_ORDER));
+
+    /**
+     * A dotted path, with an FNV-1a hash that ignores case. It is spelt out only when needed, since the paths of a deep
+     * schema are hundreds of times as long as the schema.
+     */
+    private record Path(@Nullable Path parent, String name, long hash) {
+        static Path of(@Nullable Path parent, String name) {
+            long hash = parent == null ? 0xcbf29ce484222325L : extend(parent.hash, '.');
+            for (int at = 0; at < name.length(); at = name.offsetByCodePoints(at, 1)) {
+                hash = extend(hash, name.codePointAt(at));
+            }
+            return new Path(parent, name, hash);
+        }
+
+        private static long extend(long hash, int character) {
+            return (hash ^ Character.toLowerCase(Character.toUpperCase(character))) * 0x100000001b3L;
+        }
+
+        @Override
+        public String toString() {
+            return parent == null ? name : parent + "." + name;
+        }
+    }
 
     private SchemaRules() {}
 
@@ -28,7 +54,7 @@ final class SchemaRules {
         if (schema.fields().isEmpty()) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "a table needs at least one column");
         }
-        new SchemaRules().check("", schema.fields(), 0);
+        new SchemaRules().check(null, schema.fields(), 0);
     }
 
     static void checkCount(int fields) {
@@ -46,11 +72,11 @@ final class SchemaRules {
         }
     }
 
-    private void check(String prefix, List<Field> fields, int depth) {
+    private void check(@Nullable Path parent, List<Field> fields, int depth) {
         checkDepth(depth);
         for (Field field : fields) {
-            String path = prefix + field.name();
-            checkName(path, field.name());
+            Path path = Path.of(parent, field.name());
+            checkName(path);
             if (!paths.add(path)) {
                 throw refuse(path, "appears twice (letter case does not tell names apart)");
             }
@@ -65,22 +91,23 @@ final class SchemaRules {
                 if (field.type().children().isEmpty()) {
                     throw refuse(path, "is a struct without fields, which Parquet cannot store");
                 }
-                check(path + ".", field.type().children(), depth + 1);
+                check(path, field.type().children(), depth + 1);
             }
         }
     }
 
-    private static void checkName(String path, String name) {
+    private static void checkName(Path path) {
+        String name = path.name();
         if (name.length() > Limits.MAX_COLUMN_NAME_LENGTH) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED,
-                    "column " + Lexer.show(path) + " has a name longer than " + Limits.MAX_COLUMN_NAME_LENGTH
+                    "column " + Lexer.show(path.toString()) + " has a name longer than " + Limits.MAX_COLUMN_NAME_LENGTH
                             + " characters");
         }
         if (name.isEmpty()) {
             throw refuse(path, "has an empty name");
         }
-        if (RESERVED_NAMES.contains(path)) {
+        if (path.parent() == null && RESERVED_NAMES.contains(name)) {
             throw refuse(path, "has a name that Iceberg reserves, so Spark could not read it: choose another");
         }
         if (name.codePoints().anyMatch(c -> Character.isISOControl(c) || Character.getType(c) == Character.SURROGATE)) {
@@ -123,6 +150,10 @@ final class SchemaRules {
             throw refuse(path, "is new, so its ids must be above " + highestOldId);
         }
         field.type().children().forEach(child -> checkUnused(path, child, highestOldId));
+    }
+
+    private static TidewaterException refuse(Path path, String reason) {
+        return refuse(path.toString(), reason);
     }
 
     private static TidewaterException refuse(String path, String reason) {
