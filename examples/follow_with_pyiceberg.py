@@ -42,4 +42,7 @@ if __name__ == "__main__":
     rows, reached = rows_since(loaded, int(saved.read_text()) if saved.exists() else None)
     print(f"PyIceberg read {rows.num_rows} new rows")
     if reached is not None:
-        saved.write_text(str(reached))
+        draft = saved.with_name(saved.name + ".new")
+        draft.write_text(str(reached))
+        # In one step, so that a kill cannot leave half a position.
+        draft.replace(saved)

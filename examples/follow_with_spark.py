@@ -21,9 +21,13 @@ def follow(spark: SparkSession, table: str, folder: Path) -> None:
         whole = spark.read.option("versionAsOf", newest.snapshot_id).table(table)
         whole.write.parquet(str(folder / "rows" / "first"), mode="overwrite")
         # No two snapshots of a table have the same time.
-        start.write_text(str(newest.millis + 1))
+        draft = folder / "start.new"
+        draft.write_text(str(newest.millis + 1))
+        # In one step, so that a kill cannot leave half a position.
+        draft.replace(start)
     later = spark.readStream.format("iceberg").option("stream-from-timestamp", start.read_text()).load(table)
-    sink = later.writeStream.trigger(availableNow=True).option("checkpointLocation", str(folder / "state"))
+    # With availableNow, Iceberg looks up the query's first snapshot at every start, and that one expires.
+    sink = later.writeStream.trigger(once=True).option("checkpointLocation", str(folder / "state"))
     sink.start(str(folder / "rows" / "later"), "parquet").awaitTermination()
 
 

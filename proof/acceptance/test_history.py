@@ -1,8 +1,12 @@
 """Stock consumers that follow a table: they resume after many commits, and never miss rows in silence."""
 
+import itertools
 import os
+import shutil
+import subprocess
+import sys
 import time
-from collections.abc import Iterator
+from collections.abc import Callable, Iterator
 from pathlib import Path
 
 import pytest
@@ -15,7 +19,7 @@ from pyspark.errors import StreamingQueryException
 from pyspark.sql import SparkSession
 
 from conftest import running
-from harness import SPARK_ENV, Cluster, DevCluster, iceberg_jars, wait_until
+from harness import CLEAN_ENV, ROOT, SPARK_ENV, Cluster, DevCluster, iceberg_jars, wait_until
 
 HISTORY_S = 1
 
@@ -122,3 +126,60 @@ def test_past_the_history_a_plain_stream_fails_and_the_recipes_get_every_row(
     commit(forgetful, "history.old", range(6, 7))
     follow(spark, "forgetful.history.old", tmp_path)
     assert copied(spark, tmp_path) == [*range(7)]
+
+
+def outlive(cluster: Cluster, table: str, first: int, run: Callable[[], object]) -> int:
+    """Commits and runs a consumer in turn until the first commit after this call has expired. Gives the rows so far."""
+    catalog = RestCatalog("forgetful", **properties_of(cluster))
+    doomed = None
+    for number in itertools.count(first):
+        commit(cluster, table, range(number, number + 1))
+        run()
+        loaded = catalog.load_table(table)
+        doomed = doomed or loaded.metadata.current_snapshot_id
+        if loaded.snapshot_by_id(doomed or 0) is None:
+            break
+        time.sleep(HISTORY_S)
+    run()
+    return number + 1
+
+
+def test_the_spark_recipe_outlives_the_snapshot_that_its_stream_began_at(
+    forgetful: Cluster, spark: SparkSession, tmp_path: Path
+) -> None:
+    commit(forgetful, "history.long", range(1))
+    follow(spark, "forgetful.history.long", tmp_path)
+    # As if the next commit had landed during the first copy, so that the stream's first position names a snapshot.
+    shutil.rmtree(tmp_path / "state")
+    shutil.rmtree(tmp_path / "rows" / "later")
+
+    rows = outlive(forgetful, "history.long", 1, lambda: follow(spark, "forgetful.history.long", tmp_path))
+
+    assert copied(spark, tmp_path) == [*range(rows)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N53: availableNow looks up the query's first snapshot")
+def test_available_now_outlives_the_snapshot_that_it_began_at(
+    forgetful: Cluster, spark: SparkSession, tmp_path: Path
+) -> None:
+    def run() -> None:
+        sink = spark.readStream.format("iceberg").load("forgetful.history.now").writeStream.trigger(availableNow=True)
+        try:
+            sink.start(format="noop", checkpointLocation=str(tmp_path)).awaitTermination()
+        except StreamingQueryException as failure:
+            assert "expired" not in str(failure)
+            raise
+
+    outlive(forgetful, "history.now", 0, run)
+
+
+def test_a_position_is_never_written_in_place(usual: Cluster, tmp_path: Path) -> None:
+    position, before = tmp_path / "position", tmp_path / "before"
+    command = [sys.executable, f"{ROOT}/examples/follow_with_pyiceberg.py", "history.saved", str(position)]
+    commit(usual, "history.saved", range(1))
+    subprocess.run(command, env={**CLEAN_ENV, **usual.env}, check=True)
+    before.hardlink_to(position)
+    commit(usual, "history.saved", range(1, 2))
+    subprocess.run(command, env={**CLEAN_ENV, **usual.env}, check=True)
+
+    assert before.read_text() != position.read_text()

@@ -15,13 +15,14 @@ import read_with_polars
 import read_with_pyiceberg
 import read_with_spark
 import tidewater
-from pyiceberg.expressions import EqualTo, IsNull
+from pyiceberg.expressions import EqualTo, GreaterThanOrEqual, IsNull, LessThan
 from pyiceberg.manifest import ManifestEntryStatus
 from pyiceberg.table.snapshots import Snapshot
 from pyspark.sql import SparkSession
 from pyspark.sql import functions as F
 from tidewater import Client, Receipt
 
+import filter_model as model
 from conftest import running
 from edge_rows import NESTED, PRIMITIVES, Row, comparable, rows_of, schema_of
 from harness import SPARK_ENV, Cluster, DevCluster, MinioCluster, iceberg_jars, wait_until
@@ -292,3 +293,114 @@ def test_spark_sees_unmerged_rows_through_the_fresh_catalog(tw: Client, spark: S
             stream.append([{"id": count}]).result()
 
             assert spark.sql(f"select * from fresh.{table}").count() == count
+
+
+def has_been_maintained(tw: Client, table: str) -> bool:
+    snapshots = read_with_pyiceberg.pinned(tw.checkpoint(table)).snapshots()
+    return any(snapshot.summary and snapshot.summary.operation.value == "replace" for snapshot in snapshots)
+
+
+@pytest.fixture(scope="module", params=["as merged", "widened and compacted"])
+def modelled(request: pytest.FixtureRequest, tw: Client) -> tuple[Receipt, list[Row]]:
+    table = create(tw, model.SCHEMA)
+    rows = model.file_of(0, model.EARLY | model.LATE)
+    store(tw, table, rows)
+    tw.add_column(table, "added", model.ADDED["added"][0])
+    for number in range(1, 5):
+        store(tw, table, file := model.file_of(number, model.COLUMNS))
+        rows += file
+    if request.param != "as merged":
+        for column, wider in model.WIDENED.items():
+            tw.widen_column(table, column, wider)
+        wait_until(lambda: has_been_maintained(tw, table), "a round of maintenance")
+    return tw.checkpoint(table), rows
+
+
+def in_spark_sql(value: Any, kind: str) -> str:
+    return f"X'{value.hex()}'" if isinstance(value, bytes) else f"cast('{value}' as {kind})"
+
+
+def test_spark_filters_as_the_model_does(modelled: tuple[Receipt, list[Row]], spark: SparkSession) -> None:
+    receipt, rows = modelled
+    frame = read_with_spark.pinned(spark, receipt)
+    frame.createOrReplaceTempView("t")
+    kinds = dict(zip(model.paths(), (kind for _, kind in frame.select(*model.paths()).dtypes), strict=True))
+    # Spark takes a while over each scan, and has no fault of its own with the other types.
+    tests = [test for test in model.filters() if kinds[test.path] in ("float", "double") or "visit" in test.path]
+    scans = [
+        f"select {n} test, id from t where {path} {comparison} {in_spark_sql(value, kinds[path])}"
+        for n, (path, comparison, value) in enumerate(tests)
+    ]
+    found = sorted(spark.sql(" union all ".join(scans)).collect())
+    assert [test for n, test in enumerate(tests) if [i for m, i in found if m == n] != test.finds(rows)] == []
+
+
+def test_spark_aggregates_as_the_model_does(modelled: tuple[Receipt, list[Row]], spark: SparkSession) -> None:
+    receipt, rows = modelled
+    read_with_spark.pinned(spark, receipt).createOrReplaceTempView("t")
+    for path in ("wide", "loss", "huge", "debt", "inner.debt", "large", "grown", "late_wide", "added"):
+        held = [value for row in rows if (value := model.at(row, path)) is not None]
+        [answer] = spark.sql(f"select min({path}), max({path}), count({path}) from t").collect()
+        expected = (min(held), max(held), len(held))
+        assert [(n, math.copysign(1, n)) for n in answer] == [(n, math.copysign(1, n)) for n in expected], path
+
+
+def test_pyiceberg_filters_as_the_model_does(modelled: tuple[Receipt, list[Row]]) -> None:
+    receipt, rows = modelled
+    table = read_with_pyiceberg.pinned(receipt)
+    expressions: dict[str, Any] = {"<": LessThan, "=": EqualTo, ">=": GreaterThanOrEqual}
+
+    def found(test: model.Filter) -> list[int]:
+        scan = table.scan(expressions[test.comparison](test.path, test.value), selected_fields=("id",))
+        return sorted(scan.to_arrow()["id"].to_pylist())
+
+    # Arrow has no order for UUIDs, and says so.
+    tests = [test for test in model.filters() if "visit" not in test.path]
+    assert [test for test in tests if found(test) != test.finds(rows)] == []
+
+
+def test_polars_filters_as_the_model_does(modelled: tuple[Receipt, list[Row]]) -> None:
+    receipt, rows = modelled
+
+    def found(test: model.Filter) -> list[int]:
+        value = test.value.bytes if test.path == "visit" else test.value
+        keep = model.COMPARISONS[test.comparison](pl.col(test.path), value)
+        return sorted(read_with_polars.pinned(receipt).filter(keep).select("id").collect()["id"])
+
+    # It fails on any filter on a struct that holds a decimal or a date: see test_known_readers.py.
+    tests = [test for test in model.filters() if "." not in test.path]
+    assert [test for test in tests if found(test) != test.finds(rows)] == []
+
+
+def test_filters_on_columns_widened_after_a_merge(tw: Client) -> None:
+    table = create(tw, pa.schema({"n": pa.int32(), "x": pa.float32(), "d": pa.decimal128(9, 2)}))
+    store(tw, table, [{"n": 5, "x": 0.5, "d": -1}])
+    for column, wider in {"n": "long", "x": "double", "d": "decimal(38,2)"}.items():
+        tw.widen_column(table, column, wider)
+
+    def is_listed_again() -> bool:
+        stored = read_with_pyiceberg.pinned(tw.checkpoint(table))
+        return all(len(task.file.lower_bounds) == 3 for task in stored.scan().plan_files())
+
+    wait_until(is_listed_again, "bounds for the widened decimal")
+    receipt = tw.checkpoint(table)
+
+    assert read_with_pyiceberg.pinned(receipt).scan("n = 5 and x > 0.25 and d < 0.00").to_arrow().num_rows == 1
+    assert read_with_polars.pinned(receipt).filter(pl.col("n") == 5).select("n").collect().height == 1
+    with pytest.raises(pl.exceptions.SchemaError):  # It cannot widen a decimal, but must not skip the file in silence.
+        read_with_polars.pinned(receipt).filter(pl.col("d") < 0).collect()
+
+
+def test_two_partition_columns_of_one_decimal_type(tw: Client, read: Reader) -> None:
+    cents = pa.decimal128(9, 2)
+    rows = [{"id": 1, "a": Decimal("1.50"), "b": Decimal("2.50")}]
+    table = create(tw, pa.schema({"id": pa.int64(), "a": cents, "b": cents}), partition_by=["a", "b"])
+
+    assert comparable(read(store(tw, table, rows))) == rows
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K10: Iceberg's truncate wraps the filter's own literal")
+def test_spark_finds_rows_above_nearly_the_lowest_integer(tw: Client, spark: SparkSession) -> None:
+    receipt = store_a_file_each(tw, pa.schema({"n": "int32"}), [[5]], partition_by=["truncate(10, n)"])
+
+    assert len(read_with_spark.pinned(spark, receipt).where(f"n > {-(2**31) + 1}").collect()) == 1

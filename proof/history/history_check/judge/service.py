@@ -47,8 +47,12 @@ def lost_claim_commits_nothing(facts: Facts) -> Cases:
         "the owner", (((each.reply["shard"], each.reply["epoch"]), each, each.reply["owner"]) for each in answers)
     )
     # Two owners that both published would fork the table's history.
-    snapshots = {(table_id, each["sequence"], each["id"]): event for table_id, event, each in snapshots_seen(facts)}
-    yield from never_differs("the snapshot", ((key[:2], event, key[2]) for key, event in snapshots.items()))
+    # The overwrite that stands for an expired history has an id of its own, so it is compared with its like.
+    snapshots = {
+        (table_id, each["sequence"], each["parent"] is None and each["operation"] == "overwrite", each["id"]): event
+        for table_id, event, each in snapshots_seen(facts)
+    }
+    yield from never_differs("the snapshot", ((key[:3], event, key[3]) for key, event in snapshots.items()))
 
 
 def splits_stick(facts: Facts) -> Cases:

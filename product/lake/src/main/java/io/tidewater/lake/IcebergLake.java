@@ -153,7 +153,7 @@ public final class IcebergLake implements Lake {
         return commits.after(parent, table, keyPrefix, nowMillis, commit -> {
             // A new column may have taken the name of a partition field, which is better refused now than at a merge.
             specs.of(table);
-            return commit.finish(parent.wantsMaintenance());
+            return commit.finish(parent.wantsMaintenance() || Policy.hasStale(table, commit.manifests()));
         });
     }
 

@@ -3,13 +3,19 @@ package io.tidewater.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.lake.history.History;
+import io.tidewater.lake.iceberg.Metadata;
+import io.tidewater.lake.object.LakeStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.function.Supplier;
+import org.apache.iceberg.IncrementalAppendScan;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** What a consumer finds through the catalog, as Iceberg's own library reads it. */
 class HistoryTest {
@@ -55,7 +61,7 @@ class HistoryTest {
         Duration interval = Duration.ofMinutes(minutesApart);
         commitFor(History.DEFAULT_KEEP.multipliedBy(2).plus(interval.multipliedBy(30)), interval);
 
-        assertThat(snapshots().getFirst().parentId()).isNotNull();
+        assertThat(snapshots().getFirst().sequenceNumber()).isGreaterThan(1);
         assertThat(snapshots().getFirst().operation()).isEqualTo("overwrite");
         assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
         assertThat(table.lake.keysOf(table.base).join())
@@ -78,11 +84,89 @@ class HistoryTest {
         assertThat(table.lake.audit(table.base.metadataKey()).problems()).anyMatch(problem -> problem.contains(lost));
     }
 
+    @Test
+    void anIncrementalScanFromAnyCommitGivesEveryLaterRowOrFails() {
+        var ids = new ArrayList<Long>();
+        for (int day = 0; day < 8; day++) {
+            table.advance(Duration.ofDays(1));
+            commitOne();
+            ids.add(table.base.snapshotId());
+            table.maintain();
+            for (int from = 0; from < day; from++) {
+                long id = ids.get(from);
+                var after = table.stock().table.newIncrementalAppendScan();
+                assertGivesOrFails(() -> after.fromSnapshotExclusive(id), day - from);
+                assertGivesOrFails(() -> after.fromSnapshotInclusive(id), day - from + 1);
+            }
+        }
+        assertThat(table.stock().table.snapshot(ids.getFirst())).isNull();
+    }
+
+    private static void assertGivesOrFails(Supplier<IncrementalAppendScan> scan, int files) {
+        try {
+            assertThat(scan.get().planFiles()).hasSize(files);
+        } catch (IllegalArgumentException e) {
+            assertThat(e).hasMessageMatching(".*(not a parent ancestor|Cannot find the starting snapshot).*");
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 60, 1440})
+    void theLastAppendBeforeAQuietSpellOutlivesTheNextCommit(int minutesApart) {
+        for (int spell = 0; spell < 6; spell++) {
+            do {
+                table.advance(Duration.ofMinutes(minutesApart));
+                commitOne();
+            } while (!table.base.wantsMaintenance());
+            long stoppedAt = table.base.snapshotId();
+            table.maintain();
+
+            table.advance(Duration.ofDays(1));
+            commitOne();
+            table.finish(table.startRewrite());
+
+            assertThat(snapshots())
+                    .filteredOn(snapshot -> snapshot.snapshotId() == stoppedAt)
+                    .extracting(Snapshot::operation)
+                    .containsExactly("append");
+        }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K30: a new stream cannot start once history has expired",
+            withExceptions = AssertionError.class)
+    void theAppendsThatAreServedAddEveryRow() {
+        commitFor(Duration.ofDays(8), Duration.ofDays(1));
+
+        assertThat(snapshots())
+                .filteredOn(each -> each.operation().equals("append"))
+                .hasSize(commits);
+    }
+
+    @Test
+    @ExpectedToFail(value = "K30: the cap on snapshots cuts the history short", withExceptions = AssertionError.class)
+    void noSegmentExpiresBeforeItsTimeHoweverManySnapshotsFollow() {
+        commitFor(Duration.ofMinutes(1), Duration.ofSeconds(1));
+        var stored = Metadata.parse(table.base.metadataKey(), table.store.objects.get(table.base.metadataKey()));
+        String oldest = stored.properties().get("tidewater.history").split(",", -1)[0];
+        String listed = oldest + ",later:40000:" + table.nowMillis;
+        var history = new History(new LakeStore(table.store), History.DEFAULT_KEEP, Runnable::run);
+
+        var change = history.tidy(stored.with("", Map.of("tidewater.history", listed)), table.nextPrefix());
+
+        assertThat(change.join().properties().get("tidewater.history")).startsWith(oldest);
+    }
+
+    private void commitOne() {
+        int id = commits++;
+        table.append(Rows.of(table.schema(), 1, _ -> List.of(id)));
+    }
+
     private void commitFor(Duration time, Duration interval) {
         for (long left = time.dividedBy(interval); left > 0; left--) {
             table.advance(interval);
-            int id = commits++;
-            table.append(Rows.of(table.schema(), 1, _ -> List.of(id)));
+            commitOne();
             table.maintain();
         }
     }

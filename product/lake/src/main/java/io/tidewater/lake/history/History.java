@@ -3,6 +3,7 @@ package io.tidewater.lake.history;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
+import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.object.LakeStore;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -16,8 +17,8 @@ import java.util.stream.IntStream;
  * Keeps a table's snapshots for a time, at no cost to its commits. A round of maintenance moves all but the newest out
  * of the metadata file into segments, and expires the oldest. {@link WholeHistory} puts them back for readers.
  *
- * <p>A snapshot's age runs from when its child replaced it, because until then a consumer could have stopped at it. One
- * more is kept than that needs, since a stream cannot go on from the oldest. Thread-safe.
+ * <p>A snapshot's age runs from the next append, because until then a consumer could have stopped at it: Spark's position
+ * never moves onto a round of maintenance. One more is kept than that needs, to stand for all that has expired. Thread-safe.
  */
 public final class History {
     /** A consumer that is away for six hours has one more in which to catch up. */
@@ -26,6 +27,7 @@ public final class History {
     /** The default time at a commit a second. It bounds a load from the catalog at about 14 MB. */
     private static final int MOST_SNAPSHOTS = 30_000;
 
+    private static final long NOT_YET = Long.MAX_VALUE;
     private static final int LEFT_IN_FILE = 2;
     private static final int SMALLEST_SEGMENT = 8;
     private static final int LARGEST_SEGMENT = 2048;
@@ -72,7 +74,9 @@ public final class History {
             Segment.before(line.subList(0, 2)).keys(store).forEach(obsolete::add);
             line.removeFirst();
         }
-        int moved = line.size() - LEFT_IN_FILE < SMALLEST_SEGMENT ? 0 : line.size() - LEFT_IN_FILE;
+        long firstReplacedAt = replacedAt(line, 0);
+        int movable = firstReplacedAt == NOT_YET ? 0 : line.size() - LEFT_IN_FILE;
+        int moved = movable < SMALLEST_SEGMENT ? 0 : movable;
         List<SegmentRef> joined = moved == 0 ? List.of() : takeJoinable(segments, moved, table.lastUpdatedMs());
         joined.forEach(segment -> obsolete.add(segment.key()));
         return keysOf(expired)
@@ -89,7 +93,7 @@ public final class History {
                                         uploads.getFirst().key(),
                                         count(joined) + moved,
                                         joined.isEmpty()
-                                                ? line.get(1).timestampMs()
+                                                ? firstReplacedAt
                                                 : joined.getFirst().replacedAtMillis()));
                             }
                             long first = line.isEmpty() ? 0 : line.get(moved).sequenceNumber();
@@ -131,8 +135,16 @@ public final class History {
         if (segments.size() > 1) {
             return segments.get(1).replacedAtMillis();
         }
-        int child = segments.isEmpty() ? 2 : 1;
-        return child < line.size() ? line.get(child).timestampMs() : Long.MAX_VALUE;
+        return replacedAt(line, segments.isEmpty() ? 1 : 0);
+    }
+
+    private static long replacedAt(List<Snapshot> line, int index) {
+        return line.stream()
+                .skip(index + 1L)
+                .filter(later -> Summary.of(later).isAppend())
+                .mapToLong(Snapshot::timestampMs)
+                .findFirst()
+                .orElse(NOT_YET);
     }
 
     private static int count(List<SegmentRef> segments) {

@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * What a metadata file says of one {@link Segment}, which is enough to plan expiry without reading it.
  *
- * @param replacedAtMillis when its first snapshot stopped being current
+ * @param replacedAtMillis the time of the first append after its first snapshot
  */
 record SegmentRef(String key, int snapshots, long replacedAtMillis) {
     private static final String PROPERTY = "tidewater.history";

@@ -9,7 +9,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
-import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.object.LakeStore;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
@@ -24,18 +23,32 @@ import java.util.concurrent.Executor;
  * is given in parts which all its readers, and those of later versions, share. Thread-safe.
  */
 public final class WholeHistory {
-    /** Some snapshots as JSON: the first apart, and then the rest of each array, with a comma before each item. */
-    private record Run(Snapshot first, byte[] laterSnapshots, byte[] laterLog) {
+    /** Some snapshots: the first two apart, and then the rest of each array as JSON, with a comma before each item. */
+    private record Run(List<Snapshot> first, byte[] laterSnapshots, byte[] laterLog) {
         static Run of(List<Snapshot> snapshots) {
             var later = new ByteArrayOutputStream();
             var log = new ByteArrayOutputStream();
-            for (Snapshot snapshot : snapshots.subList(1, snapshots.size())) {
+            int apart = Math.min(2, snapshots.size());
+            for (Snapshot snapshot : snapshots.subList(apart, snapshots.size())) {
                 later.write(',');
                 later.writeBytes(Metadata.toJson(snapshot));
                 log.write(',');
                 log.writeBytes(Metadata.toJson(snapshot.logEntry()));
             }
-            return new Run(snapshots.getFirst(), later.toByteArray(), log.toByteArray());
+            return new Run(List.copyOf(snapshots.subList(0, apart)), later.toByteArray(), log.toByteArray());
+        }
+
+        /**
+         * Where older snapshots have expired, a history that began with an append would pass for the whole table's, and
+         * a new stream would miss their rows in silence. So it begins with one overwrite that stands for them all.
+         * Readers refuse to stream that, and to resume from any commit that it covers.
+         */
+        Run asOldest() {
+            if (first.size() < 2 || first.getFirst().parentSnapshotId() == null) {
+                return this;
+            }
+            Snapshot root = first.getFirst().squashed();
+            return new Run(List.of(root, first.getLast().after(root)), laterSnapshots, laterLog);
         }
     }
 
@@ -67,10 +80,11 @@ public final class WholeHistory {
             var runs = new ArrayList<Run>();
             found.forEach(run -> run.ifPresentOrElse(runs::add, runs::clear));
             runs.add(newest);
+            runs.set(0, runs.getFirst().asOldest());
             return join(
                     table,
                     runs,
-                    onlyCurrent ? List.of(Run.of(List.of(table.snapshots().getLast()))) : marked(runs));
+                    onlyCurrent ? List.of(Run.of(List.of(table.snapshots().getLast()))) : runs);
         });
     }
 
@@ -84,35 +98,23 @@ public final class WholeHistory {
         });
     }
 
-    /**
-     * Spark starts a new stream at the oldest snapshot, and reads only what that one added. Where earlier ones have
-     * expired it would miss their rows in silence, but it refuses to stream an overwrite.
-     */
-    private static List<Run> marked(List<Run> runs) {
-        Run oldest = runs.getFirst();
-        var all = new ArrayList<>(runs);
-        if (oldest.first.parentSnapshotId() != null) {
-            all.set(
-                    0,
-                    new Run(
-                            oldest.first.with(Summary.of(oldest.first).asOverwrite()),
-                            oldest.laterSnapshots,
-                            oldest.laterLog));
-        }
-        return all;
-    }
-
     private static List<byte[]> join(Metadata table, List<Run> logged, List<Run> listed) {
         var parts = new ArrayList<byte[]>();
         String before = "{\"snapshots\":[";
         for (Run run : listed) {
-            parts.addAll(List.of(before.getBytes(UTF_8), Metadata.toJson(run.first), run.laterSnapshots));
-            before = ",";
+            for (Snapshot snapshot : run.first) {
+                parts.addAll(List.of(before.getBytes(UTF_8), Metadata.toJson(snapshot)));
+                before = ",";
+            }
+            parts.add(run.laterSnapshots);
         }
         before = "],\"snapshot-log\":[";
         for (Run run : logged) {
-            parts.addAll(List.of(before.getBytes(UTF_8), Metadata.toJson(run.first.logEntry()), run.laterLog));
-            before = ",";
+            for (Snapshot snapshot : run.first) {
+                parts.addAll(List.of(before.getBytes(UTF_8), Metadata.toJson(snapshot.logEntry())));
+                before = ",";
+            }
+            parts.add(run.laterLog);
         }
         parts.add("]".getBytes(UTF_8));
         byte[] rest = table.with(table.location(), SegmentRef.listedIn(table, List.of()))

@@ -6,6 +6,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.Map;
 import java.util.TreeMap;
@@ -49,8 +50,34 @@ final class AvroFormat {
 
     AvroFormat(String name, StructType type) {
         Schema schema = AvroSchemaUtil.convert(type, name);
-        schemaJson = schema.toString();
+        schemaJson = withEachDecimalDefined(schema, new HashMap<>()).toString();
         rowWriter = InternalWriter.create(schema);
+    }
+
+    /** Avro prints only the name of a type that it has printed before, and PyIceberg cannot look a name up. */
+    private static Schema withEachDecimalDefined(Schema schema, Map<String, Integer> uses) {
+        return switch (schema.getType()) {
+            case RECORD ->
+                Schema.createRecord(
+                        schema.getName(),
+                        null,
+                        null,
+                        false,
+                        schema.getFields().stream()
+                                .map(field -> new Schema.Field(field, withEachDecimalDefined(field.schema(), uses)))
+                                .toList());
+            case UNION ->
+                Schema.createUnion(schema.getTypes().stream()
+                        .map(option -> withEachDecimalDefined(option, uses))
+                        .toList());
+            case FIXED -> {
+                int use = uses.merge(schema.getName(), 1, Integer::sum);
+                Schema own = Schema.createFixed(schema.getName() + "_" + use, null, null, schema.getFixedSize());
+                own.addAllProps(schema);
+                yield use == 1 ? schema : own;
+            }
+            default -> schema;
+        };
     }
 
     /** Avro's names are ASCII. Iceberg's library escapes all else but letters and digits, which Avro's C reader refuses. */

@@ -8,68 +8,77 @@ import java.util.Map;
 import java.util.Objects;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.Schema;
+import org.apache.iceberg.types.Conversions;
+import org.apache.iceberg.types.Type;
 import org.apache.iceberg.types.Types;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A file's statistics as a manifest lists them. The specification lets any be loosened or left out, as we do with those by which
- * a stock reader would skip a file that holds matching rows.
+ * A file's statistics as a manifest lists them. Each bound is true, but need not be a value of the file: one by which a
+ * stock reader would skip matching rows is left out, or is the type's own where the reader takes an absent one for zero.
+ * {@link Metadata#with} tells engines not to answer from them.
  */
 record ListedStatistics(
-        @Nullable Map<Integer, Long> nullCounts,
-        @Nullable Map<Integer, Long> nanCounts,
-        @Nullable Map<Integer, ByteBuffer> lowerBounds,
-        @Nullable Map<Integer, ByteBuffer> upperBounds) {
+        Map<Integer, Long> nullCounts,
+        Map<Integer, Long> nanCounts,
+        Map<Integer, ByteBuffer> lowerBounds,
+        Map<Integer, ByteBuffer> upperBounds) {
     static ListedStatistics of(DataFile file, Schema schema) {
-        var nulls = file.nullValueCounts();
-        var nans = file.nanValueCounts();
-        var lower = file.lowerBounds();
-        var upper = file.upperBounds();
-        for (int id : orNone(file.lowerBounds()).keySet()) {
-            if (!isNegative(lower, id) || !(schema.findType(id) instanceof Types.DecimalType decimal)) {
-                continue;
+        var listed = new ListedStatistics(
+                copyOf(file.nullValueCounts()),
+                copyOf(file.nanValueCounts()),
+                copyOf(file.lowerBounds()),
+                copyOf(file.upperBounds()));
+        Map<Integer, Long> values = Objects.requireNonNullElse(file.valueCounts(), Map.of());
+        // Spark and Polars put NaN above every number, yet their planners skip a file of only NaNs for x > 5.
+        listed.nanCounts.entrySet().removeIf(count -> count.getValue().equals(values.get(count.getKey())));
+        listed.lowerBounds.replaceAll((id, bound) -> widened(schema.findType(id), bound));
+        listed.upperBounds.replaceAll((id, bound) -> widened(schema.findType(id), bound));
+        // Polars prunes only by top-level columns.
+        for (Types.NestedField column : schema.columns()) {
+            if (column.type() instanceof Types.DecimalType decimal) {
+                Long nulls = listed.nullCounts.get(column.fieldId());
+                if (nulls == null || nulls < file.recordCount()) {
+                    listed.encloseDecimals(column.fieldId(), decimal.precision());
+                }
             }
-            // Polars pads a bound with zeros to 16 bytes, and reads an absent one as 0.
-            byte[] least = BigInteger.ONE
-                    .subtract(BigInteger.TEN.pow(decimal.precision()))
-                    .toByteArray();
+        }
+        return listed;
+    }
+
+    /** Polars pads a decimal bound with zeros to 16 bytes, and reads an absent one as 0. */
+    private void encloseDecimals(int id, int precision) {
+        BigInteger greatest = BigInteger.TEN.pow(precision).subtract(BigInteger.ONE);
+        ByteBuffer upper = upperBounds.get(id);
+        if (upper == null || isNegative(upper)) {
+            upperBounds.put(id, ByteBuffer.wrap((upper == null ? greatest : BigInteger.ZERO).toByteArray()));
+        }
+        ByteBuffer lower = lowerBounds.get(id);
+        if (lower == null || isNegative(lower)) {
+            byte[] least = greatest.negate().toByteArray();
             if (least.length == Layout.WIDE_BYTES) {
-                lower = with(lower, id, least);
-                upper = isNegative(upper, id) ? with(upper, id, new byte[1]) : upper;
+                lowerBounds.put(id, ByteBuffer.wrap(least));
             } else {
                 // It compares narrower decimals through a cast, and then prunes only if it has a null count.
-                nulls = without(nulls, id);
-                lower = without(lower, id);
-                upper = isNegative(upper, id) ? without(upper, id) : upper;
+                lowerBounds.remove(id);
+                nullCounts.remove(id);
             }
         }
-        for (var count : orNone(file.nanValueCounts()).entrySet()) {
-            // Spark and Polars put NaN above every number, yet their planners skip a file of only NaNs for x > 5.
-            if (count.getValue().equals(orNone(file.valueCounts()).get(count.getKey()))) {
-                nans = without(nans, count.getKey());
-            }
-        }
-        return new ListedStatistics(nulls, nans, lower, upper);
     }
 
-    private static boolean isNegative(@Nullable Map<Integer, ByteBuffer> bounds, int id) {
-        ByteBuffer bound = orNone(bounds).get(id);
-        return bound != null && bound.hasRemaining() && bound.get(bound.position()) < 0;
+    /** PyIceberg and Polars decode a bound as the column's present type, whatever its length. */
+    private static ByteBuffer widened(@Nullable Type type, ByteBuffer bound) {
+        boolean wide = type instanceof Types.LongType || type instanceof Types.DoubleType;
+        return wide && bound.remaining() < Long.BYTES
+                ? Conversions.toByteBuffer(type, Conversions.fromByteBuffer(type, bound))
+                : bound;
     }
 
-    private static Map<Integer, ByteBuffer> with(@Nullable Map<Integer, ByteBuffer> bounds, int id, byte[] bound) {
-        var changed = new HashMap<>(orNone(bounds));
-        changed.put(id, ByteBuffer.wrap(bound));
-        return changed;
+    private static boolean isNegative(ByteBuffer bound) {
+        return bound.hasRemaining() && bound.get(bound.position()) < 0;
     }
 
-    private static <V> Map<Integer, V> without(@Nullable Map<Integer, V> statistics, int id) {
-        var rest = new HashMap<>(orNone(statistics));
-        rest.remove(id);
-        return rest;
-    }
-
-    private static <V> Map<Integer, V> orNone(@Nullable Map<Integer, V> statistics) {
-        return Objects.requireNonNullElse(statistics, Map.of());
+    private static <V> Map<Integer, V> copyOf(@Nullable Map<Integer, V> statistics) {
+        return statistics == null ? new HashMap<>() : new HashMap<>(statistics);
     }
 }

@@ -61,7 +61,9 @@ public final class Manifests {
             return entry;
         });
         Upload upload = CheckedKeys.name(
-                keyPrefix + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m"),
+                keyPrefix
+                        + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
+                        + spec.schema().schemaId(),
                 kind.extension,
                 formats.get(spec).write(noted));
         LongSummaryStatistics added = rowCounts(entries, Status.ADDED);

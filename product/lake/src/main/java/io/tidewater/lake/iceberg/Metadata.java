@@ -16,9 +16,11 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
+import org.apache.iceberg.TableProperties;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -106,7 +108,13 @@ public record Metadata(
         return with(allSchemas, specs, highestColumnId, retained, log, timestampMs);
     }
 
+    /**
+     * Whatever the properties, the result also tells engines to rely only on counts. Spark would otherwise answer
+     * {@code min} and {@code max} from bounds, which enclose a file's values but need not be among them.
+     */
     public Metadata with(String otherLocation, Map<String, String> otherProperties) {
+        var properties = new TreeMap<>(otherProperties);
+        properties.put(TableProperties.DEFAULT_WRITE_METRICS_MODE, "counts");
         return new Metadata(
                 formatVersion,
                 tableUuid,
@@ -121,7 +129,7 @@ public record Metadata(
                 lastPartitionId,
                 defaultSortOrderId,
                 sortOrders,
-                otherProperties,
+                properties,
                 currentSnapshotId,
                 refs,
                 snapshots,

@@ -17,6 +17,23 @@ public record Snapshot(
                 sequenceNumber, snapshotId, parentSnapshotId, timestampMs, other.entries(), manifestList, schemaId);
     }
 
+    /** A first snapshot that holds what this one does. It is not this commit, so it does not answer to this id. */
+    public Snapshot squashed() {
+        return new Snapshot(
+                sequenceNumber,
+                SnapshotIds.ofSquashed(snapshotId),
+                null,
+                timestampMs,
+                Summary.of(this).squashed().entries(),
+                manifestList,
+                schemaId);
+    }
+
+    public Snapshot after(Snapshot parent) {
+        return new Snapshot(
+                sequenceNumber, snapshotId, parent.snapshotId, timestampMs, summary, manifestList, schemaId);
+    }
+
     public Metadata.LogEntry logEntry() {
         return new Metadata.LogEntry(timestampMs, snapshotId);
     }

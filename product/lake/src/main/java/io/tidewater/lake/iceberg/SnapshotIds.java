@@ -23,6 +23,11 @@ public final class SnapshotIds {
         return at(base, base.lastSequenceNumber()) | REWRITE_BIT;
     }
 
+    /** The bit is among those that every commit of a table shares, so none of them has this id. */
+    static long ofSquashed(long snapshotId) {
+        return snapshotId ^ (REWRITE_BIT >> 1);
+    }
+
     /** A compacted file's data sequence number is that of the version that its round read, and so below its own. */
     static long thatAdded(DataFile file, Metadata table) {
         long sequence = file.dataSequenceNumber();

@@ -111,11 +111,15 @@ public record Summary(Map<String, String> entries) {
         return new Summary(kept);
     }
 
-    /** Any change of files may be called an overwrite. It only promises less. */
-    public Summary asOverwrite() {
-        var changed = new LinkedHashMap<>(entries);
-        changed.put("operation", "overwrite");
-        return new Summary(changed);
+    /** For this snapshot and all before it as one step, which both added rows and removed files. */
+    Summary squashed() {
+        var kept = new LinkedHashMap<>(Map.of("operation", "overwrite"));
+        kept.put(TOTAL_GENERATIONS, entries.getOrDefault(TOTAL_GENERATIONS, ""));
+        return new Summary(kept);
+    }
+
+    public boolean isAppend() {
+        return "append".equals(entries.get("operation"));
     }
 
     public Amount total() {

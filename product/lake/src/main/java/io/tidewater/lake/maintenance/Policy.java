@@ -6,6 +6,7 @@ import io.tidewater.lake.iceberg.Manifest.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
@@ -44,7 +45,13 @@ public final class Policy {
     public static boolean isDue(TableDefinition table, List<Manifest> manifests, int merges) {
         int period = MIN_COMMITS_PER_ROUND
                 + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
-        return merges >= period * table.tablets() || countFresh(ofBusiestSpec(manifests)) >= period;
+        return merges >= period * table.tablets()
+                || countFresh(ofBusiestSpec(manifests)) >= period
+                || hasStale(table, manifests);
+    }
+
+    public static boolean hasStale(TableDefinition table, List<Manifest> manifests) {
+        return !StaleManifests.among(manifests, table).isEmpty();
     }
 
     /** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */
@@ -58,14 +65,21 @@ public final class Policy {
         return manifests.stream().filter(manifest -> manifest.is(Kind.FRESH)).count();
     }
 
-    /** The working manifest, and the oldest fresh ones that fit in a round. */
-    static List<Manifest> manifestsToFold(List<Manifest> all) {
-        List<Manifest> manifests = ofBusiestSpec(all);
+    /** The working manifest, and the oldest fresh or stale ones that fit in a round. */
+    static List<Manifest> manifestsToFold(TableDefinition table, List<Manifest> all) {
+        var stale = new LinkedHashSet<>(StaleManifests.among(all, table));
+        List<Manifest> manifests = stale.isEmpty()
+                ? ofBusiestSpec(all)
+                : all.stream()
+                        .filter(manifest ->
+                                manifest.partitionSpecId() == stale.getFirst().partitionSpecId())
+                        .toList();
         var chosen = new ArrayList<Manifest>();
         manifests.stream().filter(manifest -> manifest.is(Kind.WORKING)).forEach(chosen::add);
         long bytes = bytesOf(chosen);
         for (Manifest manifest : manifests) {
-            if (manifest.is(Kind.FRESH) && chosen.size() < ROUND_MANIFESTS && bytes < 2 * WORKING_MANIFEST_BYTES) {
+            boolean wanted = manifest.is(Kind.FRESH) || (manifest.is(Kind.SETTLED) && stale.contains(manifest));
+            if (wanted && chosen.size() < ROUND_MANIFESTS && bytes < 2 * WORKING_MANIFEST_BYTES) {
                 chosen.add(manifest);
                 bytes += manifest.length();
             }

@@ -55,7 +55,7 @@ record PreparedRewrite(
                         commit.parentSummary().afterRewrite(added, removed, replacedKeys));
             }
             commit.apply(history);
-            return commit.finish(more || Policy.isDue(table, kept, 0));
+            return commit.finish(more || Policy.isDue(table, kept, 0) || Policy.hasStale(table, newManifests));
         });
     }
 }

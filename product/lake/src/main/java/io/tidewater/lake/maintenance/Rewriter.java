@@ -62,7 +62,7 @@ public final class Rewriter {
             throw new TidewaterException(
                     ErrorCode.SCHEMA_CONFLICT, "rewriting " + table.name() + " in an old schema would lose columns");
         }
-        List<Manifest> folded = Policy.manifestsToFold(base.manifests());
+        List<Manifest> folded = Policy.manifestsToFold(table, base.manifests());
         int specId = folded.isEmpty() ? spec.specId() : folded.getFirst().partitionSpecId();
         var round = new Round(table, DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix);
         return manifests.fetchFiles(round.folded, spec).thenComposeAsync(round::run, executor);

@@ -1,6 +1,7 @@
 package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.Varint;
+import io.tidewater.api.schema.Type;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -139,7 +140,6 @@ final class ChunkWriter {
         out.write(work.pages.array(), dataBytes, dictionaryBytes);
         out.write(work.pages.array(), 0, dataBytes);
 
-        List<PageEncodingStats> pageCounts = pageCounts();
         var encodings = new ArrayList<>(List.of(Encoding.RLE, Encoding.PLAIN));
         var chunk = new ColumnMetaData(
                 leaf.element().type,
@@ -154,7 +154,16 @@ final class ChunkWriter {
             encodings.add(Encoding.RLE_DICTIONARY);
             chunk.setDictionary_page_offset(offset);
         }
-        return chunk.setEncoding_stats(pageCounts).setStatistics(statistics());
+        if (readersAgreeOnOrder()) {
+            chunk.setEncoding_stats(pageCounts());
+        }
+        return chunk.setStatistics(statistics());
+    }
+
+    /** Iceberg's Java library searches a dictionary with -0.0 below 0.0 and with UUIDs signed. Its engines do neither. */
+    private boolean readersAgreeOnOrder() {
+        Type.Kind kind = leaf.type().kind();
+        return kind != Type.Kind.FLOAT && kind != Type.Kind.DOUBLE && kind != Type.Kind.UUID;
     }
 
     Bounds bounds() {

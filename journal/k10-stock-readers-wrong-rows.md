@@ -1,0 +1,10 @@
+# K10: stock readers give wrong rows with no error
+
+These were known from the project's own tests of the readers.
+
+**Fixed.** Spark's `min` of 0.0, with [N28](n28-min-and-max-from-bounds.md).
+
+**Open,** each with an expected-to-fail test in `test_known_readers.py` or `test_stock_readers.py`: Polars on a negative narrow decimal with a
+typed literal, Spark on `truncate` near the lowest value, a `float` against infinity, and PyIceberg on a null list of structs.
+All four showed on tables that Iceberg's own writer made through Spark (infinity was tried in PyIceberg only).
+[What was tried](stock-readers.md) is from earlier, and nothing new was. Data files of 0.1.0 are not rewritten.

@@ -1,0 +1,20 @@
+# N27: Spark's incremental scan left out a whole commit
+
+An independent model-run test of the Python client and the stock readers found it. A scan from the snapshot that had expired last gave 200 rows of 300.
+
+**Cause.** The catalog called the oldest kept commit an `overwrite`, to stop new streams. Iceberg accepts an expired start
+that is a kept snapshot's parent, and then passes over whatever is not an `append`.
+
+**Fix.** No commit is relabelled. Where history has expired, the catalog serves in place of the oldest a root with an id of
+its own and no parent, which stands for every commit up to there. That step did add rows and remove files, so it is an
+overwrite. Nobody holds its id as a commit's, so a scan from any commit gives every later row or is refused. Nothing stored
+changes, so old tables are right at once.
+
+**Rejected.** True labels alone: a new plain stream would start at the oldest and miss earlier rows in silence. Only leaving
+out the parent: a scan that starts *at* the relabelled commit, inclusively, would still skip it. Neither was run.
+
+**Test.** `HistoryTest.anIncrementalScanFromAnyCommitGivesEveryLaterRowOrFails`. The script now says right. The history check's
+fork test compares such roots only with each other.
+
+**Cost.** The oldest kept commit, which is already past `history`, cannot be read by its own id. The same holds for the oldest of
+the few that a pinned name lists.

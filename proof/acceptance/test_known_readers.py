@@ -1,0 +1,115 @@
+"""Faults of PyIceberg and Polars on legal tables."""
+
+import math
+from collections.abc import Callable, Iterator
+from datetime import date
+from decimal import Decimal
+from typing import Any
+
+import polars as pl
+import pyarrow as pa
+import pytest
+import read_with_polars
+import read_with_pyiceberg
+import tidewater
+from pyiceberg.expressions import EqualTo
+from tidewater import Client, Receipt
+
+from conftest import running
+from harness import Cluster, DevCluster
+
+
+def known(reason: str) -> pytest.MarkDecorator:
+    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+
+
+@pytest.fixture(scope="module")
+def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+    yield from running(DevCluster(tmp_path_factory.mktemp("cluster")))
+
+
+@pytest.fixture
+def tw(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Iterator[Client]:
+    for name, value in cluster.env.items():
+        monkeypatch.setenv(name, value)
+    with tidewater.connect() as client:
+        yield client
+
+
+def store(tw: Client, table: str, rows: list[dict[str, Any]], columns: dict[str, Any] | None = None) -> Receipt:
+    if columns:
+        tw.create_table(table, pa.schema(columns))
+    with tw.stream(table, "job") as stream:
+        stream.append(rows)
+    return tw.checkpoint(table)
+
+
+def in_polars(receipt: Receipt, test: pl.Expr) -> int:
+    return read_with_polars.pinned(receipt).filter(test).collect().height
+
+
+def in_pyiceberg(receipt: Receipt, test: Any) -> int:
+    return read_with_pyiceberg.pinned(receipt).scan(test).to_arrow().num_rows
+
+
+def unless_it_raises(kind: type[BaseException], count: Callable[[], int]) -> int | BaseException:
+    try:
+        return count()
+    except kind as failure:
+        return failure
+
+
+@known("N32: PyIceberg takes null != 'ok' for true in a file that lacks the column")
+def test_pyiceberg_leaves_rows_older_than_a_column_out_of_not_equal(tw: Client) -> None:
+    store(tw, "known.added", [{"id": 1}], {"id": pa.int64()})
+    tw.add_column("known.added", "status", "string")
+
+    assert in_pyiceberg(store(tw, "known.added", [{"id": 2, "status": "bad"}]), "status != 'ok'") == 1
+
+
+@known("N65: Polars panics on the statistics of a date in a struct")
+def test_polars_filters_on_a_date_in_a_struct(tw: Client) -> None:
+    day = date(2030, 1, 1)
+    receipt = store(tw, "known.dated", [{"s": {"day": day}}], {"s": pa.struct({"day": pa.date32()})})
+    test = pl.col("s").struct.field("day") == day
+
+    assert unless_it_raises(pl.exceptions.PanicException, lambda: in_polars(receipt, test)) == 1
+
+
+@known("N65: Polars looks for a struct's new field in older files")
+def test_polars_filters_on_a_field_added_to_a_struct(tw: Client) -> None:
+    store(tw, "known.grown", [{"s": {"a": 1}}], {"s": pa.struct({"a": pa.int64()})})
+    tw.add_column("known.grown", "s.b", "long")
+    receipt = store(tw, "known.grown", [{"s": {"a": 2, "b": 3}}])
+    test = pl.col("s").struct.field("b") == 3
+
+    assert unless_it_raises(pl.exceptions.StructFieldNotFoundError, lambda: in_polars(receipt, test)) == 1
+
+
+@known("K10: Polars misreads a negative bound, and reads an absent one as 0")
+def test_polars_finds_a_negative_decimal_by_a_typed_literal(tw: Client) -> None:
+    receipt = store(tw, "known.typed", [{"d": Decimal("-1.50")}], {"d": pa.decimal128(9, 2)})
+
+    assert in_polars(receipt, pl.col("d") < pl.lit(Decimal("-1.00"), dtype=pl.Decimal(9, 2))) == 1
+
+
+@known("K10: PyIceberg takes infinity to be above every float")
+def test_pyiceberg_finds_an_infinite_float(tw: Client) -> None:
+    receipt = store(tw, "known.infinite", [{"x": math.inf}], {"x": pa.float32()})
+
+    assert in_pyiceberg(receipt, EqualTo("x", math.inf)) == 1  # type: ignore
+
+
+@known("K10: PyIceberg drops the nulls of a list of structs")
+def test_pyiceberg_reads_a_null_list_of_structs(tw: Client) -> None:
+    receipt = store(tw, "known.listed", [{"l": None}], {"l": pa.list_(pa.struct({"a": pa.int64()}))})
+
+    assert read_with_pyiceberg.pinned(receipt).scan().to_arrow().to_pylist() == [{"l": None}]
+
+
+@known("K30: PyIceberg takes a dot in a name for a step into a struct")
+def test_pyiceberg_filters_on_a_dotted_name(tw: Client) -> None:
+    receipt = store(tw, "known.dotted", [{"a.b": 1}], {"a.b": pa.int64()})
+    test = EqualTo("a.b", 1)  # type: ignore
+
+    assert unless_it_raises(pa.ArrowInvalid, lambda: in_pyiceberg(receipt, test)) == 1
