@@ -6,7 +6,7 @@ It was a known issue, and an independent model-run test of the clients reproduce
 `posix._exit`, and only once a stream had been opened.
 
 **Fix.** `OpenWriters` knows every Java writer with a batch under way or a failure that nobody has seen. `close()` waits for them or
-throws, and a shutdown hook waits for them or halts with status 1. A blocking append from a later hook waits by itself. Python wraps
+throws, and a shutdown hook waits for them or halts with status 1. A later hook's appends are covered too: see `new-exit-hook-fights-the-programs-own.md`. Python wraps
 both names when it is imported. Both clients still give up when nothing is acknowledged for the connect timeout, but that is a
 failure which says how far the stream is stored.
 

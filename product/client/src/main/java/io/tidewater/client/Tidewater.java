@@ -32,7 +32,6 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Consumer;
 import java.util.function.UnaryOperator;
 import org.jspecify.annotations.Nullable;
 
@@ -138,10 +137,7 @@ public final class Tidewater implements AutoCloseable {
     }
 
     public TableWriter stream(String table, String name, StreamOptions options) {
-        return new TableWriter(
-                await(async.streams().open(TableName.parse(table), name, options)),
-                waiter,
-                () -> awaitWriters(OpenWriters::awaitIfJvmIsEnding));
+        return new TableWriter(await(async.streams().open(TableName.parse(table), name, options)), waiter, writers);
     }
 
     public List<StreamState> listStreams(String table) {
@@ -203,7 +199,7 @@ public final class Tidewater implements AutoCloseable {
     @Override
     public void close() {
         try {
-            awaitWriters(OpenWriters::await);
+            awaitWriters();
         } finally {
             async.router().close();
             transport.close();
@@ -211,9 +207,9 @@ public final class Tidewater implements AutoCloseable {
     }
 
     /** A callback cannot wait. Batches that fail for that are reported when the JVM ends. */
-    private void awaitWriters(Consumer<OpenWriters> wait) {
+    private void awaitWriters() {
         if (writers != null && !transport.onOwnThread()) {
-            wait.accept(writers);
+            writers.await();
         }
     }
 

@@ -11,32 +11,21 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
 
 /** Keeps a client, or its JVM, from ending well while rows that its writers took are not stored. Thread-safe. */
 public final class OpenWriters {
     /** Writers with a batch under way, or with a failure that the application has not seen. */
     private static final Map<StreamWriter, OpenWriters> UNSETTLED = new ConcurrentHashMap<>();
 
-    private static boolean hooked;
-    private static volatile boolean jvmIsEnding;
+    private static final JvmEnd END = new JvmEnd(OpenWriters::storeOrFail);
 
     private final Duration patience;
 
     /** A wait is given up once no batch has been acknowledged for {@code patience}. */
     public OpenWriters(Duration patience) {
         this.patience = patience;
-        hook();
-    }
-
-    private static synchronized void hook() {
-        if (!hooked) {
-            hooked = true;
-            try {
-                Runtime.getRuntime().addShutdownHook(new Thread(OpenWriters::storeOrFail, "tidewater-exit"));
-            } catch (IllegalStateException alreadyEnding) {
-                jvmIsEnding = true;
-            }
-        }
     }
 
     void track(StreamWriter writer, boolean unsettled) {
@@ -49,10 +38,14 @@ public final class OpenWriters {
 
     /** Waits for the batches so far, and throws if any may not be stored and the application does not know. */
     public void await() {
+        await(() -> false);
+    }
+
+    private void await(BooleanSupplier leftToApplication) {
         List<StreamWriter> writers = UNSETTLED.keySet().stream()
                 .filter(writer -> equals(UNSETTLED.get(writer)))
                 .toList();
-        awaitOrStop(writers);
+        awaitOrStop(writers, leftToApplication);
         List<TidewaterException> failures = writers.stream()
                 .map(StreamWriter::takeUnseenFailure)
                 .filter(Objects::nonNull)
@@ -63,14 +56,17 @@ public final class OpenWriters {
         }
     }
 
-    /** Another shutdown hook may append after this class's own has run, which leaves no later chance to wait. */
-    public void awaitIfJvmIsEnding() {
-        if (jvmIsEnding) {
-            await();
-        }
+    /** Another shutdown hook may append after this class's own has run. */
+    void appended() {
+        END.checkAgainBeforeThisThreadEnds();
     }
 
-    private void awaitOrStop(List<StreamWriter> writers) {
+    /** Runs a wait of the application for a writer. One that a shutdown hook begins is not cut short. */
+    public <T> T whileApplicationWaits(Supplier<T> wait) {
+        return END.during(wait);
+    }
+
+    private void awaitOrStop(List<StreamWriter> writers, BooleanSupplier leftToApplication) {
         var all = CompletableFuture.allOf(
                 writers.stream().map(StreamWriter::flush).toArray(CompletableFuture<?>[]::new));
         String why = "no batch was acknowledged for " + patience.toMillis() / 1000.0 + " s";
@@ -90,6 +86,11 @@ public final class OpenWriters {
                 // It goes on for as long as batches are acknowledged.
             }
         } while (acknowledgedBy(writers) > before);
+        if (leftToApplication.getAsBoolean()) {
+            // Nothing tells whether the waiting thread is a hook. If it is not, the JVM ends now.
+            System.err.println("tidewater: rows are not stored yet, and the program is waiting for them: " + why);
+            return;
+        }
         var cause = new TidewaterException(ErrorCode.UNAVAILABLE, why);
         writers.forEach(writer -> writer.stop(cause));
     }
@@ -100,11 +101,10 @@ public final class OpenWriters {
 
     /** Only a halt can still change the exit status. */
     private static void storeOrFail() {
-        jvmIsEnding = true;
         boolean failed = false;
         for (OpenWriters client : UNSETTLED.values().stream().distinct().toList()) {
             try {
-                client.await();
+                client.await(END::applicationIsWaiting);
             } catch (TidewaterException failure) {
                 failed = true;
                 System.err.println("tidewater: " + failure.getMessage());

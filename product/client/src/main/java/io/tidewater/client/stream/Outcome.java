@@ -2,6 +2,7 @@ package io.tidewater.client.stream;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
@@ -66,28 +67,71 @@ final class Outcome<T> extends CompletableFuture<T> {
 
     @Override
     public CompletableFuture<T> whenComplete(BiConsumer<? super T, ? super Throwable> action) {
-        return super.whenComplete((value, thrown) -> {
-            action.accept(value, thrown);
-            noteSeen();
-        });
+        return super.whenComplete(seenByAction(action));
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action) {
+        return whenCompleteAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> action, Executor executor) {
+        return super.whenCompleteAsync(seenByAction(action), executor);
     }
 
     @Override
     public <U> CompletableFuture<U> handle(BiFunction<? super T, Throwable, ? extends U> handler) {
-        return super.handle((value, thrown) -> {
-            U handled = handler.apply(value, thrown);
-            noteSeen();
-            return handled;
-        });
+        return super.handle(seenByHandler(handler));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> handler) {
+        return handleAsync(handler, defaultExecutor());
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(
+            BiFunction<? super T, Throwable, ? extends U> handler, Executor executor) {
+        return super.handleAsync(seenByHandler(handler), executor);
     }
 
     @Override
     public CompletableFuture<T> exceptionally(Function<Throwable, ? extends T> handler) {
-        return super.exceptionally(thrown -> {
+        return super.exceptionally(seenByFallback(handler));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> handler) {
+        return exceptionallyAsync(handler, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> handler, Executor executor) {
+        return super.exceptionallyAsync(seenByFallback(handler), executor);
+    }
+
+    private BiConsumer<T, Throwable> seenByAction(BiConsumer<? super T, ? super Throwable> action) {
+        return (value, thrown) -> {
+            action.accept(value, thrown);
+            noteSeen();
+        };
+    }
+
+    private <U> BiFunction<T, Throwable, U> seenByHandler(BiFunction<? super T, Throwable, ? extends U> handler) {
+        return (value, thrown) -> {
+            U handled = handler.apply(value, thrown);
+            noteSeen();
+            return handled;
+        };
+    }
+
+    private Function<Throwable, T> seenByFallback(Function<Throwable, ? extends T> handler) {
+        return thrown -> {
             T handled = handler.apply(thrown);
             noteSeen();
             return handled;
-        });
+        };
     }
 
     private void noteSeen() {

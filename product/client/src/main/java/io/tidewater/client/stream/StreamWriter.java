@@ -233,6 +233,9 @@ public final class StreamWriter {
             pipeline.submit(nextOffset, encoded, newCursor, stored);
             nextOffset += encoded.rowCount();
         }
+        if (writers != null) {
+            writers.appended();
+        }
         return Outcome.of(acknowledged, this::noteFailureSeen);
     }
 

@@ -1,0 +1,160 @@
+package io.tidewater.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.StreamState;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.client.fake.FakeNodes;
+import java.nio.charset.StandardCharsets;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Programs that see to their writers themselves, in hooks or handlers of their own. */
+@Timeout(120)
+class ShutdownHooksTest {
+    private static final String NODE = "http://127.0.0.1:1";
+    private static final TableDefinition TABLE =
+            new TableDefinition(TableName.parse("web.clicks"), "t1", 1, List.of(Schema.parse("id long")), List.of());
+    private static final List<Map<String, Integer>> ROW = List.of(Map.of("id", 1));
+    private static final int BATCHES = 3;
+    private static final Duration PATIENCE = Duration.ofSeconds(3);
+
+    enum Hook {
+        APPENDS_AND_CLOSES,
+        APPENDS_AND_ENDS,
+        APPENDS_ASYNCHRONOUSLY_AND_ENDS,
+        OUTWAITS_AN_OUTAGE
+    }
+
+    @ParameterizedTest
+    @EnumSource
+    void aHookGetsItsRowsStored(Hook hook) throws Exception {
+        String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
+        Process job = new ProcessBuilder(
+                        java, "-cp", System.getProperty("java.class.path"), Job.class.getName(), hook.name())
+                .redirectErrorStream(true)
+                .start();
+        String said = new String(job.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
+
+        assertThat(said + "exit " + job.waitFor())
+                .contains("stored up to " + BATCHES)
+                .endsWith("exit 0");
+    }
+
+    @Test
+    void aFailureThatAHandlerOnAnotherThreadTookIsNotRepeated() {
+        checkSeenBy(failed -> failed.handleAsync((offset, thrown) -> 0L));
+        checkSeenBy(failed -> failed.whenCompleteAsync((offset, thrown) -> {}));
+        checkSeenBy(failed -> failed.exceptionallyAsync(thrown -> 0L));
+    }
+
+    @Test
+    @ExpectedToFail(value = "allOf reads a future without calling it", withExceptions = AssertionError.class)
+    void norIsOneThatCameThroughAllOf() {
+        checkSeenBy(failed -> {
+            assertThatThrownBy(CompletableFuture.allOf(failed)::join).hasMessageContaining("fenced");
+            return CompletableFuture.completedFuture(0L);
+        });
+    }
+
+    private static void checkSeenBy(Function<CompletableFuture<Long>, CompletableFuture<Long>> handler) {
+        Tidewater client = connect(
+                Duration.ofSeconds(100),
+                append -> CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced")));
+        CompletableFuture<Long> handled =
+                handler.apply(client.stream("web.clicks", "job").append(ROW));
+        // This wait does not itself count as a look at the failure.
+        CompletableFuture.allOf(handled).exceptionally(thrown -> null).join();
+
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    private static Tidewater connect(Duration patience, Function<Call.Append, CompletableFuture<Reply>> appends) {
+        return Tidewater.builder(NODE)
+                .connectTimeout(patience)
+                .wrapTransport(unused -> (address, calls) -> {
+                    var replies = calls.stream()
+                            .map(call -> call instanceof Call.Append append
+                                    ? appends.apply(append)
+                                    : CompletableFuture.completedFuture(answer(call)))
+                            .toList();
+                    return CompletableFuture.allOf(replies.toArray(CompletableFuture<?>[]::new))
+                            .thenApply(all -> replies.stream()
+                                    .map(CompletableFuture::join)
+                                    .toList());
+                })
+                .build();
+    }
+
+    @SuppressWarnings("NullAway") // Opening a stream reads only the definition.
+    private static Reply answer(Call<?> call) {
+        if (call instanceof Call.GetRoutes) {
+            return FakeNodes.allOn(NODE);
+        }
+        return call instanceof Call.OpenStream
+                ? new Reply.Opened(new StreamState("job", 9, 0, null, 0))
+                : new Reply.Table(TABLE, null, null);
+    }
+
+    /** Its node answers only after the last append, so none may wait for its acknowledgement. */
+    static final class Job {
+        private Job() {}
+
+        public static void main(String[] arguments) {
+            Hook hook = Hook.valueOf(arguments[0]);
+            boolean outage = hook == Hook.OUTWAITS_AN_OUTAGE;
+            var answering = new CompletableFuture<Boolean>();
+            Tidewater client = connect(
+                    outage ? PATIENCE : PATIENCE.multipliedBy(10),
+                    append -> answering.thenApply(now -> {
+                        System.out.println("stored up to " + (append.offset() + 1));
+                        return new Reply.Appended(append.offset() + 1);
+                    }));
+            TableWriter writer = client.stream("web.clicks", "job");
+            Runnable appendAll = () -> {
+                for (int i = 0; i < BATCHES; i++) {
+                    if (hook == Hook.APPENDS_ASYNCHRONOUSLY_AND_ENDS) {
+                        writer.async().append(ROW, null);
+                    } else {
+                        writer.append(ROW);
+                    }
+                }
+            };
+            if (outage) {
+                appendAll.run();
+            }
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                if (!outage) {
+                    // The client's own hook goes first.
+                    after(Duration.ofMillis(500), new CompletableFuture<>()).join();
+                    appendAll.run();
+                }
+                after(outage ? PATIENCE.plusSeconds(2) : Duration.ofMillis(300), answering);
+                if (outage || hook == Hook.APPENDS_AND_CLOSES) {
+                    writer.close();
+                }
+            }));
+        }
+
+        private static CompletableFuture<Boolean> after(Duration delay, CompletableFuture<Boolean> event) {
+            return event.completeOnTimeout(true, delay.toMillis(), TimeUnit.MILLISECONDS);
+        }
+    }
+}
