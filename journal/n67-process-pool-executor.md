@@ -9,5 +9,5 @@ Found by an independent model-run test of the clients. The worker failed at its 
 **Test.** `test_a_task_of_a_process_pool_executor_hears_of_its_lost_rows` failed before the fix. The script that showed the bug
 passes with all three ways of starting a worker.
 
-**Cost.** Outside a `with` block, such a child has one batch under way at a time. That holds for a plain `Process` too, since
-nothing tells it from a pool's worker.
+**Cost.** Outside a `with` block, such a child has one batch under way at a time. A plain `Process` was later
+taken out of this again: see `new-appends-wait-in-a-plain-process.md`.

@@ -20,7 +20,11 @@ _ending = False
 def in_pool_worker() -> bool:
     """A pool kills its workers when it is done, or ignores their exit status, so a failure at exit would go unheard."""
     multiprocessing = if_imported("multiprocessing")
-    return multiprocessing is not None and multiprocessing.parent_process() is not None
+    if multiprocessing is None:
+        return False
+    process = multiprocessing.current_process()
+    # An executor's workers, and joblib's, are no daemons. Only what they run tells them from a plain `Process`.
+    return bool(process.daemon) or getattr(getattr(process, "_target", None), "__name__", "") == "_process_worker"
 
 
 def is_ending() -> bool:

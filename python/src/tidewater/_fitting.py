@@ -73,7 +73,7 @@ class Fitter:
             rows = rows.to_dicts()
         elif _frames.is_series_of_objects(rows):
             # Arrow would guess one type for each key, and force every value into it.
-            rows = list(rows)
+            rows = _frames.objects_of(rows)
         if _frames.is_frame_of("pandas", rows):
             frame = _frames.with_named_index(rows)
             parts, row_at = self._from_pandas(frame, rejected), lambda at: frame.iloc[[at]].to_dict("records")[0]

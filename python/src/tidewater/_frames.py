@@ -1,6 +1,7 @@
 """Lays Arrow columns out anew, and tells which already hold a table's values. It changes no value and refuses none."""
 
 from datetime import date
+from math import isnan
 from typing import Any
 
 import pyarrow as pa
@@ -14,6 +15,9 @@ _WITHOUT_VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.larg
 _FIRST_DAY, _LAST_DAY = ((day - date(1970, 1, 1)).days for day in (date.min, date.max))
 _MICROS_A_DAY = 86_400_000_000
 
+# A value may hold itself, which is refused later.
+_DEEPEST = 100
+
 
 def is_frame_of(library: str, rows: Any) -> bool:
     module = if_imported(library)
@@ -26,6 +30,24 @@ def is_series_of_objects(rows: Any) -> bool:
     if pandas is not None and isinstance(rows, pandas.Series):
         return bool(rows.dtype == object)
     return polars is not None and isinstance(rows, polars.Series) and is_beyond_arrow(rows.dtype)
+
+
+def objects_of(series: Any) -> list[Any]:
+    """To pandas, NaN is a missing value at any depth."""
+    pandas = if_imported("pandas")
+    if pandas is not None and isinstance(series, pandas.Series):
+        return [_without_nan(row, 0) for row in series]
+    return list(series)
+
+
+def _without_nan(value: Any, depth: int) -> Any:
+    if isinstance(value, float):
+        return None if isnan(value) else value
+    if isinstance(value, dict) and depth < _DEEPEST:
+        return {key: _without_nan(item, depth + 1) for key, item in value.items()}
+    if isinstance(value, list) and depth < _DEEPEST:
+        return [_without_nan(item, depth + 1) for item in value]
+    return value
 
 
 def is_beyond_arrow(polars_type: Any) -> bool:
