@@ -179,3 +179,12 @@ def test_rows_of_empty_cells_are_counted_or_kept(cluster: Cluster, columns: str,
 
     assert len(rows) == 1 and "skipped 1 row of empty cells, the first on line 3" in said
     assert [row[0] for row in load(cluster, "rows.csv", "--keep-empty-rows", columns=columns)] == [1, None]
+
+
+def test_a_description_of_a_data_set_makes_no_iceberg_table(cluster: Cluster) -> None:
+    save("project/exports/part.parquet", 1)
+    place("project/metadata/sales.metadata.json").touch()
+    assert load(cluster, "project/exports") == [(1, None)]
+
+    place("project/metadata/snap-1.avro").touch()
+    assert "Iceberg table" in refusal(cluster, "project/exports")

@@ -57,7 +57,13 @@ final class LakeTables {
             return false;
         }
         try (Stream<Path> files = Files.list(metadata)) {
-            return files.anyMatch(file -> file.toString().matches("(?s).*\\.metadata\\.json(\\.gz)?"));
+            List<String> names =
+                    files.map(file -> file.getFileName().toString()).toList();
+            // Data sets have descriptions with such names too, but no version numbers or manifests.
+            boolean hasManifests = names.stream().anyMatch(name -> name.endsWith(".avro"));
+            return names.stream()
+                    .filter(name -> name.matches("(?s).*\\.metadata\\.json(\\.gz)?"))
+                    .anyMatch(name -> hasManifests || name.matches("(?s)(v\\d+\\.|\\d{5,}-).*"));
         }
     }
 
