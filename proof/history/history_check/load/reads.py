@@ -143,7 +143,7 @@ def _snapshot(snapshot: Json) -> Json:
         "sequence": snapshot["sequence-number"],
         "made_millis": snapshot["timestamp-ms"],
         "operation": summary["operation"],
-        "added_rows": 0 if summary["operation"] == "overwrite" else int(summary["added-records"]),
+        "added_rows": int(summary.get("added-records", 0)),
         "totals": summary["tidewater.total-generations"],
     }
     if "total-records" not in summary:
