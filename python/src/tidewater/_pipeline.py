@@ -59,7 +59,11 @@ class Pipeline:
         table = await Tables(router).describe(name)
         tablet = tablet_of(stream, table.tablets)
         call = table.call("open_stream", tablet) | {"stream": stream, "writer": str(uuid.uuid4()), "epoch": epoch}
-        return cls(router, table, tablet, (await router.call(call))["stream"])
+        # Each attempt names the writer that it fences, so one that arrives late cannot fence a newer writer.
+        reply = await router.call(call | {"replaces": 0})
+        while reply.get("held"):
+            reply = await router.call(call | {"replaces": reply["stream"]["token"]})
+        return cls(router, table, tablet, reply["stream"])
 
     async def convert(self, fields: Message) -> Message:
         return await self._router.call(

@@ -16,7 +16,7 @@ public final class Counters {
         PASSES_QUEUED("Passes put on the queue"),
         PASSES("Passes whose merge committed"),
         PASSES_FAILED("Passes that failed and will be tried again"),
-        MERGED_ROWS("Rows in committed merges"),
+        MERGED_ROWS("Rows added to base tables"),
         PUBLISHES("Versions of base tables published"),
         REWRITES("Rounds of base-table maintenance committed"),
         PACKS("Packs written"),

@@ -371,6 +371,7 @@ components:
         stream: {type: string}
         writer: {type: string, minLength: 1, maxLength: 128}
         epoch: {type: integer, format: int64}
+        replaces: {type: integer, format: int64, description: 'The token of the only writer that it may fence, or 0 for none.'}
     AppendCall:
       type: object
       description: One atomic batch, whose first row is at the offset.
@@ -529,6 +530,7 @@ components:
       properties:
         result: {const: opened}
         stream: {$ref: '#/components/schemas/StreamState'}
+        held: {type: boolean, description: Nothing was opened. Send the open again with this stream's token as replaces.}
     StreamsReply:
       type: object
       required: [result, streams]

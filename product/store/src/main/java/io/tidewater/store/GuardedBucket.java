@@ -2,6 +2,7 @@ package io.tidewater.store;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -68,6 +69,11 @@ public final class GuardedBucket implements Bucket {
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
         return onceChecked(() -> bucket.delete(keys));
+    }
+
+    @Override
+    public OptionalLong listedAtMillis(String prefix) {
+        return bucket.listedAtMillis(prefix);
     }
 
     @Override

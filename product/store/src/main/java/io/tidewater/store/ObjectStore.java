@@ -4,6 +4,7 @@ import io.tidewater.api.error.TidewaterException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -45,6 +46,11 @@ public interface ObjectStore {
 
     /** Deletes any number of keys. Missing keys are no error. */
     CompletableFuture<Void> delete(List<String> keys);
+
+    /** The time on the store's own clock when the bucket with this prefix last answered a listing, if it said. */
+    default OptionalLong listedAtMillis(String prefix) {
+        return OptionalLong.empty();
+    }
 
     /** The URL under which outside readers find the key. */
     String locationOf(String key);

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -142,6 +143,11 @@ public final class RetryingStore implements ObjectStore {
                     _ -> run(new Plan<>(Purpose.DELETE, batch.getFirst(), 0, () -> bucket.delete(batch))));
         }
         return done;
+    }
+
+    @Override
+    public OptionalLong listedAtMillis(String prefix) {
+        return bucket.listedAtMillis(prefix);
     }
 
     @Override

@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -100,6 +101,12 @@ public final class StripedBucket implements Bucket {
         return all(buckets.group(keys).stream()
                 .map(group -> in(group.getFirst(), bucket -> bucket.delete(group)))
                 .toList());
+    }
+
+    @Override
+    public OptionalLong listedAtMillis(String prefix) {
+        return numbered(buckets.numberOf(prefix).orElseThrow(() -> unheardOf(prefix)))
+                .listedAtMillis(prefix);
     }
 
     @Override

@@ -77,10 +77,26 @@ public sealed interface Call<R extends Reply> {
      *
      * @param writer drawn at random for each open, so that a repeat of this call fences nobody
      * @param epoch the open is refused if the stream has seen a higher one; 0 for none
+     * @param replaces the token of the only writer that it may fence, or 0 for none. Without it, any writer
      */
     @JsonTypeName("open_stream")
-    record OpenStream(TableName table, String tableId, int tablet, String stream, String writer, long epoch)
-            implements ToTablet<Reply.Opened> {}
+    record OpenStream(
+            TableName table,
+            String tableId,
+            int tablet,
+            String stream,
+            String writer,
+            long epoch,
+            @Nullable Long replaces)
+            implements ToTablet<Reply.Opened> {
+        public OpenStream(TableName table, String tableId, int tablet, String stream, String writer, long epoch) {
+            this(table, tableId, tablet, stream, writer, epoch, null);
+        }
+
+        public OpenStream replacing(long token) {
+            return new OpenStream(table, tableId, tablet, stream, writer, epoch, token);
+        }
+    }
 
     @JsonTypeName("list_streams")
     record ListStreams(TableName table, String tableId, int tablet) implements ToTablet<Reply.Streams> {}

@@ -63,8 +63,13 @@ public sealed interface Reply {
     @JsonTypeName("tables")
     record Tables(List<TableName> tables, long end) implements Reply {}
 
+    /** With {@code held} nothing was opened, because the stream's token is not the one that the open replaces. */
     @JsonTypeName("opened")
-    record Opened(StreamState stream) implements Reply {}
+    record Opened(StreamState stream, @Nullable Boolean held) implements Reply {
+        public Opened(StreamState stream) {
+            this(stream, null);
+        }
+    }
 
     @JsonTypeName("streams")
     record Streams(List<StreamState> streams) implements Reply {}

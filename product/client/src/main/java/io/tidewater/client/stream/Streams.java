@@ -47,11 +47,24 @@ public final class Streams {
         var open = new Call.OpenStream(table.name(), table.id(), tablet, stream, Ids.draw(scheduler), options.epoch());
         return Operation.run(
                 caller,
-                operation -> operation.call(open).thenApply(opened -> {
-                    var pipeline = new Pipeline(
-                            caller, scheduler, open, opened.stream().token());
-                    return new StreamWriter(table, opened.stream(), options, pipeline, writers);
+                operation -> take(operation, open.replacing(0)).thenApply(opened -> {
+                    var pipeline = new Pipeline(caller, scheduler, open, opened.token());
+                    return new StreamWriter(table, opened, options, pipeline, writers);
                 }));
+    }
+
+    /** Opens a stream for a caller that sends its own batches. */
+    public CompletableFuture<StreamState> take(Call.OpenStream open) {
+        return Operation.run(caller, operation -> take(operation, open.replacing(0)));
+    }
+
+    /** Each attempt names the writer that it fences, so one that arrives late cannot fence a newer writer. */
+    private static CompletableFuture<StreamState> take(Operation operation, Call.OpenStream open) {
+        return operation
+                .call(open)
+                .thenCompose(reply -> Boolean.TRUE.equals(reply.held())
+                        ? take(operation, open.replacing(reply.stream().token()))
+                        : CompletableFuture.completedFuture(reply.stream()));
     }
 
     /** The table's streams, by name. */

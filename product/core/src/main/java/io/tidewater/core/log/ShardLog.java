@@ -48,6 +48,7 @@ public final class ShardLog {
     private final Environment env;
     private final Counters counters;
     private final Continuity continuity;
+    private final Duration retention;
     private final Supplier<Duration> gather;
     private final Deque<Entry> waiting = new ArrayDeque<>();
     private final CompletableFuture<Void> closed = new CompletableFuture<>();
@@ -61,11 +62,13 @@ public final class ShardLog {
     private long sentNanos;
     private long nextSendNanos;
 
-    public ShardLog(Manifest manifest, Environment env, Counters counters, Supplier<Duration> gather) {
+    public ShardLog(
+            Manifest manifest, Environment env, Counters counters, Duration retention, Supplier<Duration> gather) {
         this.manifest = manifest;
         this.env = env;
         this.counters = counters;
         this.continuity = new Continuity(env, manifest.shard(), manifest.position());
+        this.retention = retention;
         this.gather = gather;
         this.nextSendNanos = env.loop().nanoTime();
     }
@@ -219,6 +222,7 @@ public final class ShardLog {
                 manifest.position() + 1,
                 epoch,
                 env.loop().wallMillis(),
+                retention.toMillis(),
                 records);
         CompletableFuture.supplyAsync(object::encode, env.background())
                 .thenAccept(bytes -> store(object, bytes))

@@ -60,7 +60,7 @@ public final class Tenure {
             Stalls stalls,
             Supplier<Duration> gather) {
         this.manifest = manifest;
-        this.log = new ShardLog(manifest, env, counters, gather);
+        this.log = new ShardLog(manifest, env, counters, settings.retention(), gather);
         this.uploads = new Uploads(manifest, env.store().buckets());
         this.env = env;
         this.settings = settings;

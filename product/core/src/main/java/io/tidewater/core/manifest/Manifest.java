@@ -48,6 +48,8 @@ public final class Manifest {
     private long position;
     private long epoch;
     private long writtenAtMillis;
+    private @Nullable Long promisedUntilMillis;
+    private long rowsAdded;
     private LogRecord.@Nullable Claim claim;
     private boolean split;
     private @Nullable Long ration;
@@ -58,6 +60,7 @@ public final class Manifest {
         position = saved.position();
         epoch = saved.epoch();
         writtenAtMillis = saved.writtenAtMillis();
+        promisedUntilMillis = saved.promisedUntilMillis();
         claim = saved.claim();
         split = saved.split();
         ration = saved.ration();
@@ -85,6 +88,7 @@ public final class Manifest {
                 claim,
                 split,
                 writtenAtMillis,
+                promisedUntilMillis,
                 ration,
                 List.copyOf(fences),
                 List.copyOf(tombstones),
@@ -116,6 +120,9 @@ public final class Manifest {
         position = object.position();
         epoch = object.epoch();
         writtenAtMillis = object.writtenAtMillis();
+        if (object.retentionMillis() != null) {
+            promisedUntilMillis = Math.max(promisedUntilMillis(), writtenAtMillis + object.retentionMillis());
+        }
 
         var outcomes = new ArrayList<Reply>(object.records().size());
         for (LogRecord record : object.records()) {
@@ -227,6 +234,7 @@ public final class Manifest {
             case Streams.Fresh _ -> {
                 if (append.rows() > 0) {
                     addRows.run();
+                    rowsAdded += append.rows();
                 }
             }
         }
@@ -400,6 +408,16 @@ public final class Manifest {
     /** A wall time no later than the last instant at which this state was known to be the shard's newest. */
     public long writtenAtMillis() {
         return writtenAtMillis;
+    }
+
+    /** No receipt that any owner has given so far lasts longer, whatever that owner's clock and settings were. */
+    public long promisedUntilMillis() {
+        return promisedUntilMillis == null ? 0 : promisedUntilMillis;
+    }
+
+    /** The rows that appends have added since this was read from its snapshot. A repeat adds none. */
+    public long rowsAdded() {
+        return rowsAdded;
     }
 
     public LogRecord.@Nullable Claim claim() {

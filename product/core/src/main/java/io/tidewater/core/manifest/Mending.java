@@ -101,6 +101,7 @@ public final class Mending {
                 null,
                 false,
                 mended.writtenAtMillis(),
+                mended.promisedUntilMillis(),
                 mended.ration(),
                 fences,
                 mended.tombstones(),

@@ -14,6 +14,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exactly a manifest's state after {@code position}.
  *
+ * @param promisedUntilMillis see {@link Manifest#promisedUntilMillis}
  * @param ration see {@link LogRecord.Ration}
  * @param fences the positions of claims and of a split, which trimming must leave
  * @param tombstones the ids of the tables that were dropped last
@@ -25,6 +26,7 @@ public record Snapshot(
         LogRecord.@Nullable Claim claim,
         boolean split,
         long writtenAtMillis,
+        @Nullable Long promisedUntilMillis,
         @Nullable Long ration,
         List<Long> fences,
         List<String> tombstones,
@@ -50,8 +52,8 @@ public record Snapshot(
 
     private static Snapshot bare(ShardId shard, long position, boolean split, List<Long> fences) {
         return new Snapshot(
-                shard, position, 0, null, split, 0, null, fences, List.of(), List.of(), List.of(), List.of(), List.of(),
-                List.of(), List.of(), List.of());
+                shard, position, 0, null, split, 0, null, null, fences, List.of(), List.of(), List.of(), List.of(),
+                List.of(), List.of(), List.of(), List.of());
     }
 
     /** Whether this is a split shard's last state, from which its children start. */
@@ -73,6 +75,7 @@ public record Snapshot(
                 null,
                 false,
                 writtenAtMillis,
+                promisedUntilMillis,
                 ration,
                 List.of(),
                 tombstones,
@@ -94,6 +97,7 @@ public record Snapshot(
                 claim,
                 split,
                 writtenAtMillis,
+                promisedUntilMillis,
                 ration,
                 fences,
                 tombstones,

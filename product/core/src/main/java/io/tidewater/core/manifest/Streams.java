@@ -113,6 +113,10 @@ public final class Streams {
         return entry != null && Tokens.shown(entry.token(), entry.writer()) == token ? entry.token() : token;
     }
 
+    public Optional<StreamState> stateOf(String stream) {
+        return Optional.ofNullable(entries.get(stream)).map(Entry::state);
+    }
+
     List<Entry> entries() {
         return List.copyOf(entries.values());
     }

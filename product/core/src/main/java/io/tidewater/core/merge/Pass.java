@@ -140,9 +140,6 @@ final class Pass {
         CompletableFuture<Void> stored = CompletableFuture.allOf(uploads.toArray(CompletableFuture[]::new));
         return publisher
                 .commitMerge(tablet, new LogRecord.Merged(tablet.ref(), merge, upload), stored, due)
-                .thenRun(() -> {
-                    tenure.counters().increment(Counters.Count.PASSES);
-                    tenure.counters().add(Counters.Count.MERGED_ROWS, rows);
-                });
+                .thenRun(() -> tenure.counters().increment(Counters.Count.PASSES));
     }
 }

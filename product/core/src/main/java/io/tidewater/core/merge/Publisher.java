@@ -3,6 +3,7 @@ package io.tidewater.core.merge;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
@@ -218,7 +219,7 @@ public final class Publisher {
                                         .thenCompose(version -> {
                                             CompletableFuture<Void> merged =
                                                     tenure.log().commit(record, paceOf(tablet));
-                                            return version.map(ready -> swap(tablet, ready))
+                                            return version.map(ready -> swap(tablet, ready, merges))
                                                     .orElseGet(Futures::done)
                                                     .exceptionally(_ -> null)
                                                     .thenCompose(_ -> merged);
@@ -300,7 +301,8 @@ public final class Publisher {
     private CompletableFuture<Void> commit(Tablet home, Change change) {
         return tenure.uploads()
                 .withLot(
-                        home.definition(), lot -> store(home, change, lot).thenCompose(version -> swap(home, version)));
+                        home.definition(),
+                        lot -> store(home, change, lot).thenCompose(version -> swap(home, version, change.added())));
     }
 
     /** Builds a version and stores it, and gives the record that would publish it. */
@@ -321,9 +323,14 @@ public final class Publisher {
         });
     }
 
-    private CompletableFuture<Void> swap(Tablet home, LogRecord.Published version) {
+    private CompletableFuture<Void> swap(Tablet home, LogRecord.Published version, List<Merge> added) {
+        long rows = added.stream()
+                .flatMap(merge -> merge.files().stream())
+                .mapToLong(DataFile::rows)
+                .sum();
         return tenure.log().commit(version, waiters.paceFor(home)).thenRun(() -> {
             tenure.counters().increment(Counters.Count.PUBLISHES);
+            tenure.counters().add(Counters.Count.MERGED_ROWS, rows);
             waiters.changed(home);
         });
     }

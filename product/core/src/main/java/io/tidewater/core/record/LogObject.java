@@ -6,14 +6,27 @@ import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 
 /**
  * One position of a shard's log. An object without records only proves that its writer still owns the shard.
  *
  * @param epoch that of the claim under which it was written; a claim carries the epoch that it begins
  * @param writtenAtMillis the writer's wall time before it first sent the object
+ * @param retentionMillis how long after that time the receipts last that its writer gives on its strength
  */
-public record LogObject(String shard, long position, long epoch, long writtenAtMillis, List<LogRecord> records) {
+public record LogObject(
+        String shard,
+        long position,
+        long epoch,
+        long writtenAtMillis,
+        @Nullable Long retentionMillis,
+        List<LogRecord> records) {
+    /** An object on which no receipt rests. */
+    public LogObject(String shard, long position, long epoch, long writtenAtMillis, List<LogRecord> records) {
+        this(shard, position, epoch, writtenAtMillis, null, records);
+    }
+
     public byte[] encode() {
         return Envelope.LOG.write(this);
     }

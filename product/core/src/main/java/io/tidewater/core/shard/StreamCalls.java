@@ -37,6 +37,8 @@ final class StreamCalls {
     /** A node of the last release takes only bare counters for tokens, and may be the shard's next owner. */
     private final BooleanSupplier oldPeers;
 
+    private final Opens opens;
+    private long rowsCounted;
     private boolean provingClaim;
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
@@ -50,6 +52,8 @@ final class StreamCalls {
         this.patrol = patrol;
         this.batches = new LargeBatches(tenure, backlog, node.pool());
         this.load = load;
+        this.opens = new Opens(tenure, lookup);
+        this.rowsCounted = tenure.manifest().rowsAdded();
         this.oldPeers = node.oldPeers();
     }
 
@@ -72,11 +76,11 @@ final class StreamCalls {
     }
 
     private CompletableFuture<Reply> logOpen(TabletRef ref, Call.OpenStream call) {
-        return tenure.log()
-                .submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), Pace.NOW)
-                .thenApply(outcome -> outcome instanceof Reply.Opened opened && !oldPeers.getAsBoolean()
-                        ? new Reply.Opened(Tokens.shown(opened.stream(), call.writer()))
-                        : outcome);
+        return opens.submit(ref, call)
+                .thenApply(outcome ->
+                        outcome instanceof Reply.Opened opened && opened.held() == null && !oldPeers.getAsBoolean()
+                                ? new Reply.Opened(Tokens.shown(opened.stream(), call.writer()))
+                                : outcome);
     }
 
     CompletableFuture<Reply> list(Call.ListStreams call) {
@@ -147,12 +151,19 @@ final class StreamCalls {
         return batches.submit(record, tablet).thenApply(outcome -> {
             if (outcome instanceof Reply.Appended) {
                 tenure.counters().increment(Counters.Count.APPENDS);
-                tenure.counters().add(Counters.Count.ROWS, record.rows());
-                load.stored(record.rows());
+                countNewRows();
                 patrol.checkSize(tablet);
             }
             return outcome;
         });
+    }
+
+    /** A repeat gets the same reply as a new batch, so only the manifest knows what was stored. */
+    private void countNewRows() {
+        int added = Math.toIntExact(tenure.manifest().rowsAdded() - rowsCounted);
+        rowsCounted += added;
+        tenure.counters().add(Counters.Count.ROWS, added);
+        load.stored(added);
     }
 
     /** Why appends are being told to wait, if any are. */

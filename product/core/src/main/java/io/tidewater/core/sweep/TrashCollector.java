@@ -14,7 +14,6 @@ import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.ObjectStore;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -60,27 +59,24 @@ public final class TrashCollector {
         if (packs.isEmpty() && files.isEmpty()) {
             return Futures.done();
         }
-        Duration retention = tenure.settings().retention();
+        long now = tenure.env().loop().wallMillis();
+        long retention = tenure.settings().retention().toMillis();
+        long readUntil = Math.max(now + retention, tenure.manifest().promisedUntilMillis());
         long position = tenure.manifest().position();
         // A log that lost this position would use these objects again. With the mark it is refused instead.
         return tenure.resume(new Witness(store).keep(shard.name(), position))
                 .thenCompose(_ -> tenure.resume(CompletableFuture.allOf(
-                        file(packs, tenure.settings().packRetention(), position),
-                        file(files, retention.plus(retention.dividedBy(MARGIN_DIVISOR)), position))))
+                        file(packs, now + tenure.settings().packRetention().toMillis(), position),
+                        file(files, readUntil + retention / MARGIN_DIVISOR, position))))
                 .thenCompose(_ ->
                         tenure.log().commit(new LogRecord.Filed(packs.size(), files.size()), ShardLog.Pace.GATHER));
     }
 
-    private CompletableFuture<Void> file(List<String> keys, Duration wait, long position) {
+    private CompletableFuture<Void> file(List<String> keys, long dueMillis, long position) {
         if (keys.isEmpty()) {
             return Futures.done();
         }
-        String key = Filing.key(
-                shard,
-                tenure.env().loop().wallMillis() + wait.toMillis(),
-                tenure.manifest().epoch(),
-                filed++,
-                position);
+        String key = Filing.key(shard, dueMillis, tenure.manifest().epoch(), filed++, position);
         return tenure.env()
                 .offload(() -> Envelope.TRASH.write(new Trash(keys)))
                 .thenCompose(bytes -> store.upload(key, bytes));
@@ -100,7 +96,7 @@ public final class TrashCollector {
     /** One shard empties for all that have split from it, however many they are. A list that fails holds up no other. */
     private CompletableFuture<Void> emptyAfter(String start) {
         return tenure.resume(store.list(Keys.trashOf(shard), start, AT_ONCE)).thenCompose(keys -> {
-            long now = tenure.env().loop().wallMillis();
+            long now = surelyReachedMillis();
             List<String> due =
                     keys.stream().filter(key -> Keys.numberIn(key) <= now).toList();
             emptiedThrough = due.isEmpty() ? start : due.getLast();
@@ -112,6 +108,12 @@ public final class TrashCollector {
                             .thenCompose(_ -> emptyAfter(due.getLast()))
                             .thenCompose(_ -> page);
         });
+    }
+
+    /** This node's clock may be ahead, so the store's must have come as far. */
+    private long surelyReachedMillis() {
+        long own = tenure.env().loop().wallMillis();
+        return Math.min(own, store.listedAtMillis(Keys.trashOf(shard)).orElse(own));
     }
 
     private CompletableFuture<Void> empty(String key) {

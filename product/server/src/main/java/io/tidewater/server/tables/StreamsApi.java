@@ -59,7 +59,7 @@ public final class StreamsApi {
         TableDefinition table = describe(exchange);
         var open = new Call.OpenStream(
                 table.name(), table.id(), HashSpace.tabletOf(stream, table.tablets()), stream, client.drawId(), epoch);
-        StreamState state = exchange.await(client.caller(exchange).call(open)).stream();
+        StreamState state = exchange.await(client.streams(exchange).take(open));
         return Answer.json(new Opened(table.id() + "." + state.token(), state.nextOffset(), state.cursor()));
     }
 

@@ -17,6 +17,7 @@ import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -42,6 +43,8 @@ final class S3Bucket implements Bucket {
 
     /** A request for the bucket itself. Its path ends with a slash. */
     private final SdkHttpRequest root;
+
+    private volatile OptionalLong listedAt = OptionalLong.empty();
 
     private interface Reading<T> {
         T read(Answer answer) throws IOException;
@@ -110,6 +113,8 @@ final class S3Bucket implements Bucket {
         };
         return read(host.sendInBulk(prefix, request, NO_BODY), answer -> {
             XmlElement page = answer.expectXml("ListBucketResult");
+            Long date = answer.headers().getTimeMillis("date");
+            listedAt = date == null ? OptionalLong.empty() : OptionalLong.of(date);
             String truncated = text(page, "IsTruncated");
             String token = text(page, "NextContinuationToken");
             // A taker that took such a page for the last would miss a newer snapshot (rule R4).
@@ -156,6 +161,11 @@ final class S3Bucket implements Bucket {
             }
             return null;
         });
+    }
+
+    @Override
+    public OptionalLong listedAtMillis(String prefix) {
+        return listedAt;
     }
 
     @Override

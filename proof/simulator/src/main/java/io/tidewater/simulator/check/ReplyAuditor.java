@@ -111,13 +111,10 @@ final class ReplyAuditor implements Network.Observer, SimulatedStore.Observer {
 
     private void checkMayBeGone(String key) {
         Receipt receipt = longestReceiptByKey.get(key);
-        // One wrong clock may have given the receipt, and another may do the deleting.
-        long latestReading = Host.FIRST_WALL_MILLIS + world.nowNanos() / 1_000_000 + 2 * worstClockError.toMillis();
-        if (receipt != null
-                && latestReading < receipt.readableUntilMillis()
-                && !ledger.mayBeDropped(receipt.tableId())) {
-            world.fail(Promise.ReceiptsStayReadable.broken(key + " is gone "
-                    + (receipt.readableUntilMillis() - latestReading) + " ms before the end of " + receipt));
+        long now = Host.FIRST_WALL_MILLIS + world.nowNanos() / 1_000_000;
+        if (receipt != null && now < receipt.readableUntilMillis() && !ledger.mayBeDropped(receipt.tableId())) {
+            world.fail(Promise.ReceiptsStayReadable.broken(
+                    key + " is gone " + (receipt.readableUntilMillis() - now) + " ms before the end of " + receipt));
         }
     }
 }

@@ -113,7 +113,7 @@ public final class Client {
         return new Streams(eavesdropper, host)
                 .open(table, stream, StreamOptions.defaults())
                 .thenApply(writer -> new Writer(
-                        writer, auditors.ledger().opened(writer.table().id(), opened.getFirst()), began));
+                        writer, auditors.ledger().opened(writer.table().id(), opened.getLast()), began));
     }
 
     private static Call.Append withoutCursor(Call.Append call) {

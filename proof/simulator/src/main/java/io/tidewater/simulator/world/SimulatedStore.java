@@ -16,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -297,6 +298,11 @@ public final class SimulatedStore {
                 }
             }
             return true;
+        }
+
+        @Override
+        public OptionalLong listedAtMillis(String prefix) {
+            return OptionalLong.of(Host.FIRST_WALL_MILLIS + world.nowNanos() / 1_000_000);
         }
 
         @Override

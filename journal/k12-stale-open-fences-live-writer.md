@@ -1,0 +1,22 @@
+# K12: a stale open fenced a live writer
+
+**Found by** simulator seed 5019490, and the history check on real nodes. In the first, a dead client's open arrived
+late for the first time. In the second, a copy came after the tablet had forgotten its writer.
+
+**Cause.** An open fenced whoever had the stream when it arrived. Nothing in it said when it was sent.
+
+**Fix.** An open may carry `replaces`, the token of the only writer that it may fence. If the stream has another,
+nothing is logged, and the reply says `held` with the present token. A living client tries again with that, and a dead
+one cannot. Tokens are not reused, so no memory of former writers is needed for this. The owner decides before it logs,
+one open of a stream at a time, so that 81eacd9e replays the same log to the same state. Both clients and the table
+route open this way.
+
+**Test.** `LateOpenTest` has both cases, and both fail on the released build. Seed 5019490 fails there, and passes on
+that build with only this change and those for N34, N39 and K13, its checks unchanged. But any change gives a seed
+another history, so the scenarios are the better evidence. `open-names-its-predecessor.json` holds both clients to the
+exchange. The history check was not run again.
+
+**Cost.** Opening a stream that exists takes two round trips and two log writes. An open without `replaces`, as old
+clients send and old nodes forward, is exactly what a new writer of that kind sends, so it can still fence. So can a
+late HTTP request to the table route. The checkers still let an open get `stream_fenced` when a rival's overlaps it: it
+had the stream, its answer was lost, and the rival replaced it, so it fences nobody.
