@@ -36,7 +36,7 @@ public final class Directory {
      */
     public record Orphan(ShardId shard, String taker, Duration overdue) {}
 
-    private static final Duration REST = Duration.ofSeconds(30);
+    private static final Duration REST = Duration.ofSeconds(20);
 
     private static final Comparator<Holder> CREDIBILITY = Comparator.<Holder, Boolean>comparing(
                     holder -> holder.node().storeReachable())
@@ -57,10 +57,13 @@ public final class Directory {
     private List<Orphan> orphans = List.of();
     private long patientUntilNanos;
     private long changedNanos;
+    private long knownLoad;
+    private long loadKnownNanos;
 
     public Directory(@Nullable String cluster, ShardMap map, Scheduler loop, Timing timing) {
         this.cluster = cluster;
         this.map = map;
+        this.loadKnownNanos = loop.nanoTime();
         this.loop = loop;
         this.timing = timing;
         this.changedNanos = loop.nanoTime();
@@ -107,6 +110,25 @@ public final class Directory {
                         Duration.ofNanos(loop.nanoTime() - takeAtNanos.getOrDefault(deal.getKey(), 0L))))
                 .toList();
         publish(dealt, live);
+        noteLoad(holders.values().stream()
+                .mapToLong(holder -> holder.shard().load())
+                .sum());
+    }
+
+    /**
+     * A load that is still rising is not at rest, or shards would stay until it had stopped, and then all move for the last
+     * few percent. One that only creeps up, or fades and comes back, is not rising.
+     */
+    private void noteLoad(long load) {
+        long now = loop.nanoTime();
+        boolean rising = load > knownLoad + knownLoad / 10;
+        if (rising) {
+            changedNanos = now;
+        }
+        if (rising || now - loadKnownNanos > REST.toNanos()) {
+            knownLoad = Math.clamp(knownLoad, load, load + load / 2);
+            loadKnownNanos = now;
+        }
     }
 
     private Map<ShardId, String> deal(List<ShardId> unheld, Heirs heirs) {
@@ -192,7 +214,7 @@ public final class Directory {
         return holders.get(shard.name());
     }
 
-    /** Whether no route has changed for as long as a load takes to show. */
+    /** Whether for some time no route has changed and the load has not risen. */
     public boolean isAtRest() {
         return loop.nanoTime() - changedNanos > REST.toNanos();
     }

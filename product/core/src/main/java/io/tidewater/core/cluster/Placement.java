@@ -41,6 +41,12 @@ public final class Placement {
 
     private static final double NOISE_AT_REST = 1.2;
 
+    /** Once shards have come to rest, the slack is this many times as wide. */
+    private static final double SLACK_AT_REST = 3;
+
+    /** A node whose excess is above this is past its capacity by more than noise, and gets no slack. */
+    private static final double OVERLOADED = 1.05;
+
     /** One log carries about this load, with one write at a time. */
     private static final long HOT_LOAD = 120_000_000;
 
@@ -65,18 +71,34 @@ public final class Placement {
     private final int roots;
     private final double noise;
     private final double allCapacity;
+    private final double slack;
+    private final double hotLoad;
 
     /**
      * Places shards among these nodes.
      *
      * @param live every live node, in order of address
-     * @param atRest no shard has changed hands lately
+     * @param atRest lately no shard has changed hands, and the load has not risen
      */
     public Placement(List<NodeStatus> live, int roots, boolean atRest) {
         this.noise = atRest ? NOISE_AT_REST : NOISE_IN_MOTION;
         this.able = live.stream().filter(Placement::isAble).toList();
         this.roots = roots;
         this.allCapacity = able.stream().mapToDouble(Placement::capacityOf).sum();
+        double allLoad = able.stream()
+                .flatMap(node -> node.shards().stream())
+                .mapToDouble(ShardStatus::load)
+                .sum();
+        this.slack = Math.min(1, excess(allLoad, Math.max(1, allCapacity))) * (atRest ? SLACK_AT_REST : 1);
+        this.hotLoad = HOT_LOAD * (atRest ? PRICE : 1);
+    }
+
+    /**
+     * How much wider the band is for this node. In a busy cluster half of the nodes are above the mean whatever is done,
+     * and load is too lumpy to even out finely, so they would split and move shards without end.
+     */
+    private double slackOf(Seat giver) {
+        return excess(giver.node(), giver.burden()) < OVERLOADED ? slack : 0;
     }
 
     static boolean isAble(NodeStatus node) {
@@ -104,6 +126,9 @@ public final class Placement {
             Seat taker = takers.peekFirst();
             if (taker == null || giver.level() - taker.level() <= BAND) {
                 break;
+            }
+            if (giver.level() - taker.level() <= BAND + slackOf(giver)) {
+                continue;
             }
             bestShard(giver, taker)
                     .ifPresent(shard -> moves.add(new Move(
@@ -161,10 +186,10 @@ public final class Placement {
                                                     seat.burden().space(),
                                                     seat.burden().load() / noise))
                                     .level()
-                            > mean
+                            > mean + slackOf(seat) / 2
                     && excess(seat.node(), seat.burden()) > BAND
                     && bestShard(seat, seats.getFirst()).isEmpty();
-            double tooHeavy = stuck ? Math.min(HOT_LOAD, seat.burden().load() / 4) : HOT_LOAD;
+            double tooHeavy = stuck ? Math.min(HOT_LOAD, seat.burden().load() / 4) : hotLoad;
             seat.node().shards().stream()
                     .filter(shard -> seat.node().steady() && shard.load() > tooHeavy)
                     .forEach(shard ->
@@ -199,7 +224,11 @@ public final class Placement {
 
     /** 0 up to the free load, and 1 at capacity. */
     private static double excess(NodeStatus node, Burden burden) {
-        return Math.max(0, burden.load() / capacityOf(node) - FREE_LOAD) / (1 - FREE_LOAD);
+        return excess(burden.load(), capacityOf(node));
+    }
+
+    private static double excess(double load, double capacity) {
+        return Math.max(0, load / capacity - FREE_LOAD) / (1 - FREE_LOAD);
     }
 
     private Burden burdenOf(ShardStatus shard) {
