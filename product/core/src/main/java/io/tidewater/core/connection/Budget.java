@@ -77,6 +77,11 @@ public final class Budget {
         return bytes;
     }
 
+    public synchronized long bytesOf(Object owner) {
+        Account account = accounts.get(owner);
+        return account == null ? 0 : account.bytes;
+    }
+
     public synchronized long calls() {
         return calls;
     }

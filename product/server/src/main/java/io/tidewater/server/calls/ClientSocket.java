@@ -176,8 +176,8 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     }
 
     private void sendWithinBudget(int id, Reply reply, long bytes) {
-        Budget.Share share = ReplyMemory.shareOf(grant);
-        if (ReplyMemory.tryAdd(share, bytes)) {
+        Budget.Share share = ReplyMemory.shareOf(grant, this, reply);
+        if (ReplyMemory.tryAdd(share, this, bytes)) {
             encode(id, reply, share);
         } else if (reply instanceof Reply.Table && waiting < MOST_WAITING) {
             waiting++;

@@ -46,7 +46,8 @@ public final class LargeReplies {
             Object form,
             Function<Reply, byte[]> encoder,
             Executor encoding) {
-        Budget.Share share = ReplyMemory.shareOf(exchange.grant());
+        Budget.Share share =
+                ReplyMemory.shareOf(exchange.grant(), table.definition().name());
         long bytes = ReplyMemory.sizeOf(table);
         ReplyMemory.await(share, bytes <= ReplyMemory.FREE_BYTES ? 0 : bytes)
                 .thenAcceptAsync(

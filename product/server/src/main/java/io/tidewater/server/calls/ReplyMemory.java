@@ -8,10 +8,12 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.connection.Budget;
 import io.tidewater.server.access.Grant;
+import io.tidewater.server.access.Role;
 import io.tidewater.server.http.Exchange;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -32,9 +34,11 @@ public final class ReplyMemory {
     /** About what a field, a file, a stream or a batch takes besides its text. */
     private static final int ITEM_BYTES = 64;
 
-    /** A reply is held with its encoding and a copy or two of that. There is one budget because there is one heap. */
-    private static final Budget BUDGET =
-            new Budget(Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 24), 0);
+    /** A reply is held with its encoding and a copy or two of that. */
+    static final long MOST_BYTES = Math.min(256 << 20, Runtime.getRuntime().maxMemory() / 24);
+
+    /** There is one budget because there is one heap. */
+    private static final Budget BUDGET = new Budget(MOST_BYTES, 0);
 
     private static final LoadingCache<TableDefinition, Long> DEFINITION_BYTES = Caffeine.newBuilder()
             .weakKeys()
@@ -45,14 +49,29 @@ public final class ReplyMemory {
 
     private ReplyMemory() {}
 
-    /** One token's replies get half at most. */
+    /** Those of one token that are not descriptions get half at most. */
     static Budget.Share shareOf(Grant sender) {
-        return BUDGET.shareOf(sender);
+        return BUDGET.shareOf(sender).from(sender);
+    }
+
+    /** A table's descriptions get half at most, and wait in a queue of their own, so that they hold up no other's. */
+    static Budget.Share shareOf(Grant sender, TableName described) {
+        return BUDGET.shareOf(List.of(sender, described)).from(sender);
+    }
+
+    /** All nodes have one token, and what a frozen one has not read must leave room for the others. */
+    static Budget.Share shareOf(Grant sender, Object connection, Reply reply) {
+        if (reply instanceof Reply.Table table) {
+            return shareOf(sender, table.definition().name());
+        }
+        return sender.allows(Role.NODE, Grant.EVERYWHERE)
+                ? BUDGET.shareOf(connection).from(sender)
+                : shareOf(sender);
     }
 
     /** Blocks until the sender may hold this much, or fails as busy. The caller releases the share. */
-    public static Budget.Share take(Exchange exchange, long bytes) {
-        Budget.Share share = shareOf(exchange.grant());
+    public static Budget.Share take(Exchange exchange, TableName described, long bytes) {
+        Budget.Share share = shareOf(exchange.grant(), described);
         try {
             if (!exchange.await(await(share, bytes))) {
                 throw NO_ROOM.toException();
@@ -71,6 +90,12 @@ public final class ReplyMemory {
         } catch (TidewaterException noRoom) {
             return false;
         }
+    }
+
+    /** A peer stops at a quarter, because beside that the budget still takes one reply of any size. */
+    static boolean tryAdd(Budget.Share share, Object connection, long bytes) {
+        long unsent = BUDGET.bytesOf(connection);
+        return (unsent == 0 || unsent + bytes <= MOST_BYTES / 4) && tryAdd(share, bytes);
     }
 
     /** Whether the share got the bytes by a call's deadline. For a reply that many share, and that is cheap to keep waiting. */

@@ -92,7 +92,8 @@ final class LookUps {
                 "{\"metadata-location\":" + TextNode.valueOf(store.locationOf(key)) + ",\"config\":{},\"metadata\":";
         var parts = new ArrayList<>(List.of(head.getBytes(UTF_8)));
         boolean small = stored.length <= MetadataFiles.SMALL_BYTES;
-        Budget.Share sending = ReplyMemory.take(exchange, small ? 0 : stored.length);
+        Budget.Share sending =
+                ReplyMemory.take(exchange, nameIn(exchange.parameters()).table(), small ? 0 : stored.length);
         try {
             parts.addAll(exchange.await(MetadataFiles.inTurn(
                     key,
