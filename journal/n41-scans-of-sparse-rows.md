@@ -17,5 +17,5 @@ stopped once in the acceptance test. Its log was lost. A scan that waited for me
 `WideTablesTest.unmergedRowsThatAreLetGoCarryOnWhereTheyStopped`.
 Both scripts that showed it now end right.
 
-**Cost.** The charge is an upper bound, so fewer scans of unmerged rows run at once. For a table with lists it assumes the worst,
-up to 152 MiB for a generation of 1 MB or more.
+**Cost.** The charge is an upper bound, so fewer scans of unmerged rows run at once. For a table with lists it assumed the worst,
+which [held up small scans](new-small-scans-wait-for-tables-with-lists.md).

@@ -50,6 +50,14 @@ final class BatchInput {
         return position - (int) length;
     }
 
+    long sumLengths(long count) {
+        long total = 0;
+        for (long i = 0; i < count; i++) {
+            total += readVarint();
+        }
+        return total;
+    }
+
     int readVarint() {
         return position < end && bytes[position] >= 0 ? bytes[position++] : readLongVarint();
     }

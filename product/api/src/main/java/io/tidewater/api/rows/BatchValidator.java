@@ -61,7 +61,7 @@ final class BatchValidator {
         switch (type.kind()) {
             case INT, LONG, FLOAT, DOUBLE -> in.take((long) present * layout.slotBytes());
             case UUID -> in.take((long) present * Layout.WIDE_BYTES);
-            case BINARY -> in.take(sumLengths(present));
+            case BINARY -> in.take(in.sumLengths(present));
             case BOOLEAN -> checkRange(type, present, nulls, 0, 1);
             case DATE -> checkRange(type, present, nulls, Times.FIRST_DAY, Times.LAST_DAY);
             case TIMESTAMP, TIMESTAMPTZ -> checkRange(type, present, nulls, Times.FIRST_MICRO, Times.LAST_MICRO);
@@ -127,7 +127,7 @@ final class BatchValidator {
 
     private void checkStrings(int present, int nulls) {
         int lengthsStart = in.position();
-        int at = in.take(sumLengths(present));
+        int at = in.take(in.sumLengths(present));
         if (Utf8.isAscii(in.bytes, at, in.position())) {
             return;
         }
@@ -143,7 +143,7 @@ final class BatchValidator {
 
     private void checkRepeated(Type type, int present, int nulls) {
         int lengthsStart = in.position();
-        int items = in.checkSlots(sumLengths(present), 1);
+        int items = in.checkSlots(in.sumLengths(present), 1);
         int itemsStart = in.position();
         try {
             checkAll(type.children(), items, NO_NULLS);
@@ -171,14 +171,6 @@ final class BatchValidator {
                 throw new BadRowException("the key " + shown + " appears twice").atRow(key);
             }
         }
-    }
-
-    private long sumLengths(int count) {
-        long total = 0;
-        for (int i = 0; i < count; i++) {
-            total += in.readVarint();
-        }
-        return total;
     }
 
     /** Which of the lists holds this item. */

@@ -5,6 +5,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Generation.LoggedRows;
@@ -16,11 +17,14 @@ import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** Decodes the rows of a generation, once its ranges are fetched. Its methods work on the calling thread. */
@@ -32,19 +36,30 @@ public final class UnmergedRows {
     public interface Batches extends Iterator<RowBatch> {
         /** Frees the decoded rows that slices are cut from. They are decoded again if more are taken. */
         void letGo();
+
+        /** A bound on what it holds at a time, with a slice and its encoding, apart from strings and binaries. */
+        long mostSlotBytes();
     }
 
     private UnmergedRows() {}
 
-    /** A bound on what {@link #batches} holds at a time, with a slice and its encoding, apart from strings and binaries. */
-    public static long mostSlotBytes(TableDefinition table, Generation generation) {
-        List<Field> fields = table.schema().fields();
-        long rowBytes = Projections.rowBytes(fields);
-        // Nothing short of decoding tells how many elements the lists have.
-        long slots = hasLists(fields) ? Byte.SIZE * generation.bytes() : generation.rows();
-        long decoded =
-                Math.min(slots * rowBytes, Math.min(MOST_GROWTH * generation.bytes(), Limits.MAX_DECOMPRESSED_BYTES));
-        return decoded + 3 * Math.min(slots * rowBytes, Projections.SLICE_BYTES);
+    /** What a run's slots weigh in the table's current schema. */
+    private static long weigh(TableDefinition table, List<Block> run, BlockCodec codec) {
+        Schema stored = table.schemas().get(run.getFirst().schemaId());
+        long[] slots = new long[stored.size()];
+        for (Block block : run) {
+            long[] more = codec.slotsOf(stored, block);
+            Arrays.setAll(slots, column -> slots[column] + more[column]);
+        }
+        var slotsById = HashMap.<Integer, Long>newHashMap(slots.length);
+        for (int column = 0; column < slots.length; column++) {
+            slotsById.put(stored.fields().get(column).id(), slots[column]);
+        }
+        // An added column has a slot for each row, and no stored one has fewer.
+        long mostRows = Arrays.stream(slots).min().orElse(0);
+        return table.schema().fields().stream()
+                .mapToLong(field -> slotsById.getOrDefault(field.id(), mostRows) * Projections.rowBytes(List.of(field)))
+                .sum();
     }
 
     private static boolean hasLists(List<Field> fields) {
@@ -64,8 +79,8 @@ public final class UnmergedRows {
     /** Batches of the table's current schema. The iterator throws rather than end with any row missing. */
     public static Batches batches(
             TableDefinition table, Generation generation, List<CheckedRange> fetched, BlockCodec codec) {
-        Iterator<List<Block>> runs =
-                Block.runs(blocksOf(fetched, generation.logged())).iterator();
+        List<List<Block>> allRuns = Block.runs(blocksOf(fetched, generation.logged()));
+        Iterator<List<Block>> runs = allRuns.iterator();
         return new Batches() {
             private List<Block> run = List.of();
             private @Nullable Iterator<RowBatch> slices = Collections.emptyIterator();
@@ -75,6 +90,30 @@ public final class UnmergedRows {
             @Override
             public void letGo() {
                 slices = run.isEmpty() ? slices : null;
+            }
+
+            @Override
+            public long mostSlotBytes() {
+                List<Field> fields = table.schema().fields();
+                long weight = hasLists(fields)
+                        ? reading(() -> allRuns.stream()
+                                .mapToLong(each -> weigh(table, each, codec))
+                                .max()
+                                .orElse(0))
+                        : generation.rows() * Projections.rowBytes(fields);
+                long mostDecoded = Math.min(MOST_GROWTH * generation.bytes(), Limits.MAX_DECOMPRESSED_BYTES);
+                return Math.min(weight, mostDecoded) + 3 * Math.min(weight, Projections.SLICE_BYTES);
+            }
+
+            private <T> T reading(Supplier<T> step) {
+                try {
+                    return step.get();
+                } catch (RuntimeException e) {
+                    if (TidewaterException.from(e).code() == ErrorCode.LIMIT_EXCEEDED) {
+                        throw e;
+                    }
+                    throw Envelope.unreadable(String.join(" or ", packsOf(List.of(generation))), e);
+                }
             }
 
             private Iterator<RowBatch> slices() {
@@ -91,15 +130,7 @@ public final class UnmergedRows {
 
             @Override
             public boolean hasNext() {
-                boolean more;
-                try {
-                    more = slices().hasNext();
-                } catch (RuntimeException e) {
-                    if (TidewaterException.from(e).code() == ErrorCode.LIMIT_EXCEEDED) {
-                        throw e;
-                    }
-                    throw Envelope.unreadable(String.join(" or ", packsOf(List.of(generation))), e);
-                }
+                boolean more = reading(() -> slices().hasNext());
                 if (!more) {
                     requireAll(table, List.of(generation), rowsGiven);
                 }

@@ -16,4 +16,7 @@ public interface BlockCodec {
 
     /** The rows of a run, which has this schema. The call or the iterator throws if a block is malformed. */
     Iterator<RowBatch> decode(Schema schema, List<Block> run);
+
+    /** For each column, at least the slots of the longest field in it, found without decoding the block. */
+    long[] slotsOf(Schema schema, Block block);
 }

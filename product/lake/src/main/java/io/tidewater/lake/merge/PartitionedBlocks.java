@@ -1,5 +1,6 @@
 package io.tidewater.lake.merge;
 
+import io.tidewater.api.rows.BatchSlots;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
@@ -71,6 +72,15 @@ public final class PartitionedBlocks implements BlockCodec {
                         run.stream()
                                 .map(block -> PageBlocks.fromFormat1(block.bytes()))
                                 .toList());
+        };
+    }
+
+    @Override
+    public long[] slotsOf(Schema schema, Block block) {
+        return switch (block.form()) {
+            case BATCH -> BatchSlots.of(schema, block.bytes());
+            case COLUMNS -> PageBlocks.slotsOf(writtenSchema(schema), withoutLabel(block.bytes()));
+            case FORMAT_1 -> PageBlocks.slotsOf(schema, PageBlocks.fromFormat1(block.bytes()));
         };
     }
 

@@ -6,6 +6,7 @@ import io.tidewater.api.schema.Schema;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
@@ -112,6 +113,34 @@ public final class PageBlocks {
         }
     }
 
+    /** For each column of a block that has no label, the slots of its longest leaf. */
+    public static long[] slotsOf(Schema schema, ByteBuffer shared) {
+        ByteBuffer block = shared.slice().order(ByteOrder.LITTLE_ENDIAN);
+        Varint.read(block);
+        Varint.read(block);
+        long[] most = new long[schema.size()];
+        for (Leaf leaf : WrittenSchema.of(schema).leaves()) {
+            long slots = 0;
+            for (int segments = block.getInt(); segments > 0; segments--) {
+                slots += skipSegment(block);
+            }
+            int column = leaf.positions().getFirst();
+            most[column] = Math.max(most[column], slots);
+        }
+        return most;
+    }
+
+    /** Gives its slots, the first of its five numbers. */
+    private static int skipSegment(ByteBuffer in) {
+        int slots = Varint.read(in);
+        for (int number = 1; number < 5; number++) {
+            Varint.read(in);
+        }
+        sized(in);
+        sized(in);
+        return slots;
+    }
+
     /** In format 1 each column of a block is one finished segment, with no count of segments before it. */
     public static ByteBuffer fromFormat1(ByteBuffer old) {
         ByteBuffer in = old.slice();
@@ -120,11 +149,7 @@ public final class PageBlocks {
         block.writeVarint(in.remaining());
         while (in.hasRemaining()) {
             int start = in.position();
-            for (int number = 0; number < 5; number++) {
-                Varint.read(in);
-            }
-            sized(in);
-            sized(in);
+            skipSegment(in);
             block.writeInt(1);
             block.write(in.slice(start, in.position() - start));
         }

@@ -182,7 +182,7 @@ final class TableScan {
         long working = kept
                 + Math.max(
                         COPIES_WHILE_DECODING * Math.min(fetch.generation().bytes(), MOST_BYTES_AT_ONCE),
-                        UnmergedRows.mostSlotBytes(plan.table(), fetch.generation()));
+                        exchange.await(CompletableFuture.supplyAsync(batches::mostSlotBytes, node.threads)));
         BooleanSupplier step = () -> {
             if (!batches.hasNext()) {
                 return false;

@@ -3,6 +3,7 @@ package io.tidewater.simulator.lake;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.rows.BatchSlots;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
@@ -36,6 +37,11 @@ public final class ToyBlocks implements BlockCodec {
     @Override
     public Iterator<RowBatch> decode(Schema schema, List<Block> run) {
         return List.of(Block.decodeBatches(schema, run)).iterator();
+    }
+
+    @Override
+    public long[] slotsOf(Schema schema, Block block) {
+        return BatchSlots.of(schema, block.bytes());
     }
 
     void requireEncodable(TableDefinition table) {
