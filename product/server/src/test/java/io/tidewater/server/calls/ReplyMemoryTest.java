@@ -13,6 +13,7 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replies that their readers do not take leave room for others of the same token. */
 class ReplyMemoryTest {
@@ -45,6 +46,16 @@ class ReplyMemoryTest {
         }
 
         assertThat(fitsForPeer("healthy", ReplyMemory.MOST_BYTES / 3)).isTrue();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a frozen peer's one very large reply leaves no room for another",
+            withExceptions = AssertionError.class)
+    void aFrozenPeersVeryLargeReplyLeavesRoomForAnother() {
+        fitsForPeer("frozen", ReplyMemory.MOST_BYTES * 2 / 5);
+
+        assertThat(fitsForPeer("healthy", ReplyMemory.MOST_BYTES * 2 / 5)).isTrue();
     }
 
     @Test
