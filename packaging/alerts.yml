@@ -3,7 +3,7 @@ groups:
   - name: tidewater
     rules:
       - alert: TidewaterShardsUnserved
-        expr: min(tidewater_unserved_shards) > 0
+        expr: min(tidewater_unserved_shards) > 0 or sum(up{job="tidewater"}) == 0
         for: 1m
         labels: {severity: page}
         annotations: {summary: "Some tables take no writes. Run `tidewater status`."}

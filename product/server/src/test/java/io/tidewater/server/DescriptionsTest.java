@@ -126,6 +126,19 @@ class DescriptionsTest {
                 .isTrue();
     }
 
+    /** With every node down, none of their own metrics has a series. */
+    @Test
+    void someAlertPagesWithoutAnyNodesMetrics() throws IOException {
+        JsonNode rules = new YAMLMapper()
+                .readTree(REPOSITORY.resolve("packaging/alerts.yml").toFile())
+                .at("/groups/0/rules");
+
+        assertThat(rules)
+                .filteredOn(rule -> rule.at("/labels/severity").asText().equals("page"))
+                .flatMap(rule -> List.of(rule.get("expr").asText().split(" or ")))
+                .anyMatch(condition -> !condition.contains("tidewater_"));
+    }
+
     @Test
     void alertsAndDocsNameOnlyMetricsThatExist() throws IOException {
         String text = Files.readString(REPOSITORY.resolve("packaging/alerts.yml"))
