@@ -1,6 +1,6 @@
 # Journal
 
-One entry for each design decision: the problem, the options with their numbers, and the choice. An entry's figures are of the code of
+One entry for each design decision (the problem, the options with their numbers, and the choice) and for each [bug](#bugs). An entry's figures are of the code of
 its day. [The manual](../README.md#docs) describes the product as it is.
 
 ## The log and its safety
@@ -35,7 +35,7 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | [parquet-writer](parquet-writer.md) | Why our own Parquet writer? | |
 | [iceberg-commits](iceberg-commits.md) | Why are commits built in memory? | |
 | [fewer-puts](fewer-puts.md) | Can a commit take under four PUTs? | |
-| [lazy-publishing](lazy-publishing.md) | Why do background merges share a version? | |
+| [lazy-publishing](lazy-publishing.md) | Why do background merges share a version? | as the default, by K9 |
 | [history-by-time](history-by-time.md) | How are hours of snapshots kept cheaply? | |
 | [table-maintenance](table-maintenance.md) | When are files compacted? | in part, by history-by-time |
 | [stock-readers](stock-readers.md) | What makes Spark, Polars or PyIceberg miss rows? | |
@@ -118,3 +118,128 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | [first-release](first-release.md) | What did release 0.1.0 do? | by [Performance](../docs/performance.md) |
 | [remaining-time](remaining-time.md) | Why did that release miss some targets? | by deployed-bench |
 | [thirty-nodes](thirty-nodes.md) | What did it do on thirty machines? | by [Scaling](../docs/scaling.md) |
+
+## Bugs
+
+Each says who found it, how it showed, its cause, the fix, its test and its cost. Those without an id were found while the others were being fixed.
+[The README](../README.md#known-issues) lists what is still open.
+
+| id | what happened |
+| --- | --- |
+| N1 | [Two clusters became one when a node of one took an address of the other](n1-stranger-at-a-reused-address.md) |
+| N2 | [A node on a copy of the bucket joined the live cluster](n2-copy-joins-the-original.md) |
+| N3 | [A node on a copy deleted the original's live files in an added bucket](n3-copy-deletes-from-added-bucket.md) |
+| N4 | [A backup restored under another name was served, and then opened under neither name](n4-copy-under-another-name.md) |
+| N5 | [A typo in the second bucket's URL was accepted, and served as empty](n5-wrong-second-bucket.md) |
+| N6 | [After a restore two writers held one token, and new rows were acknowledged and dropped](n6-tokens-and-tickets-after-a-restore.md) |
+| N7 | [A missing `cluster` object was made anew, and tables vanished](n7-missing-cluster-object.md) |
+| N8 | [A shard whose folder was lost was served as new](n8-lost-shard-folder.md) |
+| N9 | [`accept-loss` deleted two sound shards over one lost object of their parent](n9-children-of-a-damaged-parent.md) |
+| N10 | [`accept-loss` fenced nobody, so an overlooked node lost rows in every shard](n10-accept-loss-fenced-nobody.md) |
+| N11 | [A split shard's lost snapshot was not named, and `accept-loss` deleted its log and crashed](n11-lost-snapshot-of-a-child.md) |
+| N12 | [After many added columns, maintenance replaced good files with one that could not be read](n12-unreadable-footer.md) |
+| N13 | [Dropping a table broke every other table with its id](n13-tombstone-of-another-table.md) |
+| N14 | [After a signal interrupted Python's `append`, `flush()` returned early](n14-flush-after-an-interrupted-append.md) |
+| N15 | [A file that changed during `append` lost and doubled rows](n15-file-changed-during-load.md) |
+| N16 | [A gzip file that was damaged between members loaded in part](n16-gzip-cut-between-members.md) |
+| N17 | [A load stored every row, failed without saying so, and its retry doubled them](n17-load-ends-without-resume-line.md) |
+| N18 | [Globs loaded `_temporary`, or skipped folders in silence](n18-glob-wrong-files.md) |
+| N19 | [Links in a folder lost rows, or their `dt=` values](n19-folder-links-lose-rows.md) |
+| N20 | [A Delta or Iceberg table's files were loaded, deleted rows too](n20-lake-table-files-loaded.md) |
+| N21 | [A very large row passed the check, so its file was stored in part](n21-oversized-row-loads-in-part.md) |
+| N22 | [A pandas range that was not the first level of its index loaded as nulls](n22-pandas-second-range-level-lost.md) |
+| N23 | [A pandas Series of dicts stored 12:30 as midnight](n23-series-of-dicts.md) |
+| N24 | [With `on_rejected`, a Polars frame with an unknown column was set aside whole](n24-polars-frame-set-aside-whole.md) |
+| N25 | [A receipt let an admin of any namespace read another namespace's rows](n25-receipt-read-across-namespaces.md) |
+| N26 | [Four small requests from a read token ran a node out of memory](n26-large-replies.md) |
+| N27 | [Spark's incremental scan left out a whole commit](n27-incremental-scan-skips-a-commit.md) |
+| N28 | [Spark's `min` and `max` of a wide decimal were values that no row held](n28-min-and-max-from-bounds.md) |
+| N29 | [Spark missed rows that hold -0.0](n29-spark-negative-zero.md) |
+| N30 | [Spark missed rows in a range of uuids](n30-spark-uuid-range.md) |
+| N31 | [Polars gave no rows for a filter on a wide decimal without bounds](n31-polars-skips-decimals.md) |
+| N32 | [PyIceberg's `!=` on an added column returns null rows until compaction](n32-pyiceberg-not-equal.md) |
+| N33 | [A failed command exited 0 when its output's pipe closed](n33-closed-pipe-exits-0.md) |
+| N34 | [A shorter `retention` deleted receipts an hour early](n34-shorter-retention-deletes-receipts.md) |
+| N35 | [A node that had not heard of a bucket called a live receipt expired](n35-receipt-in-unheard-bucket.md) |
+| N36 | [An append with no rows was acknowledged, and its cursor was lost](n36-rowless-append-drops-cursor.md) |
+| N37 | [A cursor in unescaped UTF-8 was saved as other text](n37-cursor-in-url.md) |
+| N38 | [`--like` took a comma before milliseconds for a zone, and `1e21` for text](n38-like-picks-wrong-type.md) |
+| N39 | [The row counters counted repeats, and rows in no base table](n39-row-counters.md) |
+| N40 | [Scans of merged rows ran a node out of memory after many added columns](n40-scan-after-added-columns.md) |
+| N41 | [Scans of one small, sparse batch ran a node out of memory](n41-scans-of-sparse-rows.md) |
+| N42 | [A burst of jobs that read their receipt of a wide, often altered table ended a node](n42-readers-of-a-long-schema-history.md) |
+| N44 | [`append` ran out of memory on a Parquet file whose large values lay together](n44-parquet-clustered-values-oom.md) |
+| N45 | [With one bucket down, a split shard in another could not change owner](n45-split-shard-needs-its-parents-bucket.md) |
+| N46 | [No node could start while any one bucket was down](n46-no-start-with-a-bucket-down.md) |
+| N47 | [With the first bucket down, a silent owner was never replaced](n47-silent-owner-with-first-bucket-down.md) |
+| N48 | [After a restart, a node wrote to an added bucket that it could not use](n48-restart-uses-untried-bucket.md) |
+| N52 | [Creating a deep, wide table had its node counted as dead](n52-deep-schema-stalls-the-node.md) |
+| N53 | [The Spark follower failed for good one `history` after its first run](n53-spark-follower-dies.md) |
+| N54 | [The Spark follower stuck on a table that commits seldom](n54-follower-stuck-on-a-quiet-table.md) |
+| N55 | [A scan did not carry on after an added column, or after six breaks](n55-scan-does-not-carry-on.md) |
+| N56 | [A second look-up of an unserved table waited 89 s](n56-look-ups-wait-twice.md) |
+| N58 | [The Java client could not connect by name while the common pool was busy](n58-look-ups-on-the-common-pool.md) |
+| N59 | [A large call frame was overtaken by the frames behind it](n59-socket-calls-out-of-order.md) |
+| N60 | [Cancelled scans went on retrying](n60-cancelled-scans-retry.md) |
+| N61 | [A count whose response was cut failed with `bad_request`](n61-cut-count.md) |
+| N62 | [A legal cursor got a bare 414](n62-long-cursor-bare-414.md) |
+| N63 | [One call with cut-off Base64 failed its whole request](n63-bad-base64.md) |
+| N64 | [A large frame of booleans was not divided, and failed its stream](n64-frames-of-booleans.md) |
+| N65 | [Polars fails on filters on some fields of structs](n65-polars-struct-filters.md) |
+| N66 | [A row that `addRow` threw on stayed in part](n66-half-a-row.md) |
+| N67 | [A job on `ProcessPoolExecutor` exited 0 without its rows](n67-process-pool-executor.md) |
+| N68 | [Two stray quotes in a TSV swallowed the rows between them](n68-tsv-quotes-swallow-rows.md) |
+| N69 | [A large whole double got other digits in a decimal column](n69-double-into-decimal.md) |
+| N70 | [Uuids of wrong lengths that added up were accepted, and shifted their neighbours](n70-uuid-lengths.md) |
+| N71 | [SIGTERM ended a piped load with rows stored and nothing said](n71-piped-load-stops-in-silence.md) |
+| N72 | [A resumed scan of a wide table gave rows twice, with a clean end](n72-resumed-scan-goes-back.md) |
+| N73 | [Peeking at a Java scan made `readAll()` skip a batch](n73-peek-skips-a-batch.md) |
+| N74 | [A scan that carried on succeeded with the rows of a new table of the same name](n74-scan-moves-to-a-new-table.md) |
+| N75 | [A scan that outlived its version was told `no_such_table`](n75-outlived-scan.md) |
+| K1 | [An owner acknowledged appends into a bucket that was restored under it](k1-writes-into-a-restored-bucket.md) |
+| K2 | [A log that loses its newest objects just as every node dies is served as healthy](k2-a-loss-that-nothing-shows.md) |
+| K3 | [After `accept-loss`, offsets counted rows that were given up](k3-offsets-that-count-lost-rows.md) |
+| K4 | [After `accept-loss` a writer that resumed as told stored rows twice](k4-rows-that-offsets-forgot.md) |
+| K5 | [Trash that a lost part of a log had filed deleted files in use](k5-trash-of-a-lost-part.md) |
+| K6 | [Queued batches were dropped without a word when a client or its process ended](k6-writers-left-open.md) |
+| K7 | [A backup that was copied while nodes ran left every table unreadable, and was called healthy](k7-torn-backups.md) |
+| K8 | [A look-up that could not get its version in 3 s answered with the last one](k8-stale-look-up.md) |
+| K9 | [With every node down, the stored table could be an hour old](k9-stored-table-an-hour-old.md) |
+| K10 | [Stock readers give wrong rows with no error](k10-stock-readers-wrong-rows.md) |
+| K11 | [Some values are treated differently by the way in](k11-values-by-way-in.md) |
+| K12 | [A stale open fenced a live writer](k12-stale-open-fences-live-writer.md) |
+| K13 | [Clocks that differed shortened the life of a receipt](k13-wrong-clocks-shorten-receipts.md) |
+| K21 | [At three quarters of capacity, shards went on splitting and moving](k21-placement-does-not-rest.md) |
+| K26 | [Idle connections' stream bindings filled a node's heap](k26-bindings-fill-the-heap.md) |
+| K27 | [A client that pinged held its credit for good, and starved every table](k27-credit-held-by-pings.md) |
+| K30 | [PyIceberg and Polars failed on legal tables](k30-stock-readers-fail-loudly.md) |
+| K32 | [A WebSocket that broke the rules was closed without a word, and text was ignored](k32-websocket-closed-without-a-word.md) |
+| K33 | [A test's MinIO did not start, and two test clusters could pick one port](k33-test-ports.md) |
+| X9 | [Loads left out rows of empty cells and hidden names without a word](x9-rows-left-out-in-silence.md) |
+| | [A plain `multiprocessing.Process` could append only five batches a second](new-appends-wait-in-a-plain-process.md) |
+| | [A done-callback that called `result()` made a Python job exit 0 without its rows](new-callback-hides-a-failed-stream.md) |
+| | [A data set's description had Parquet files refused as an Iceberg table's](new-description-taken-for-iceberg.md) |
+| | [DuckDB's filters on a receipt missed rows that hold NaN or -0.0](new-duckdb-filters-lose-nan.md) |
+| | [A job that ran a DuckDB `LIMIT` on a receipt never exited](new-duckdb-limit-hangs-the-exit.md) |
+| | [DuckDB read a Python scan as garbage when a column was widened](new-duckdb-misreads-a-widened-scan.md) |
+| | [The Java client's exit hook cost rows in programs that had a hook of their own](new-exit-hook-fights-the-programs-own.md) |
+| | [A forwarded request with many appends to one stream had no deadline](new-forwarded-appends-have-no-deadline.md) |
+| | [Python stored a `map()` or a generator as an empty list in a large batch](new-iterators-stored-empty.md) |
+| | [Smaller faults of loading, from a tester's leads](new-loading-leads.md) |
+| | [`table locations` and `manifest --store` read a log that was known to be short](new-locations-of-a-short-log.md) |
+| | [A look-up that met a hand-over or a split answered without the merged rows](new-look-up-stale-during-hand-over.md) |
+| | [Thousands of jobs that added the same column hung the whole shard](new-many-alters-wedge-shard.md) |
+| | [NaN in a pandas Series of dicts was no longer null](new-nan-in-a-series-of-dicts.md) |
+| | [After `accept-loss`, a table of several tablets never checkpointed again](new-no-checkpoint-after-accept-loss.md) |
+| | [A null struct or map given as a pyarrow scalar was stored as a value](new-null-arrow-struct.md) |
+| | [Large ids in a pandas frame's named index were rounded when one was missing](new-pandas-index-rounds-ids.md) |
+| | [A split under a long queue of batches took part of a node's row memory for good](new-queue-behind-large-batch-overflows.md) |
+| | [A Python reader that had raised ended cleanly when it was read on](new-reader-ends-cleanly-after-an-error.md) |
+| | [A scan of 300 rows waited 18 s behind other readers, if its table had a list](new-small-scans-wait-for-tables-with-lists.md) |
+| | [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](new-split-in-a-heartbeat.md) |
+| | [A split moved sound tables into a bucket that was down](new-split-into-a-lost-bucket.md) |
+| | [Five ways in which unusual files changed values, with exit 0](new-text-files-change-values.md) |
+| | [With every node down, no example alert paged](new-total-outage-pages-nobody.md) |
+| | [One node with a typo in the first bucket's URL damaged the running cluster](new-typo-in-first-bucket.md) |
+| | [Unread replies held up every other large reply of their token](new-unread-replies-hold-up-the-token.md) |
+| | [A change of owner made an unread table miss its version](new-unread-version-skipped-by-restart.md) |
