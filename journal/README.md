@@ -108,6 +108,7 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 
 | entry | question | superseded |
 | --- | --- | --- |
+| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the bugs' fixes cost together? | |
 | [deployed-bench](deployed-bench.md) | What do TLS, partitions and a strict store cost? | |
 | [steady-cpu](steady-cpu.md) | Where does the CPU go between bursts? | |
 | [iceberg-peer](iceberg-peer.md) | How does buffered Iceberg compare? | |
