@@ -7,6 +7,7 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Deadlines;
 import io.tidewater.core.Counters;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
@@ -38,8 +39,11 @@ import org.jspecify.annotations.Nullable;
  * the requests of a merge, so a setting lets background merges wait in the manifest until somebody asks, or several have gathered.
  */
 public final class Publisher {
-    /** Past this a reader of the base table is told to try again, and a writer goes on without the version. */
-    private static final Duration LOOK_UP_PATIENCE = Duration.ofSeconds(3);
+    /** Past this a writer goes on without the version. */
+    private static final Duration WRITER_PATIENCE = Duration.ofSeconds(3);
+
+    /** Nearly as long as a call is held: each new try also waits for newer merges, which a busy table always has. */
+    private static final Duration READER_PATIENCE = Deadlines.CALL.minusSeconds(5);
 
     /** Every snapshot of the shard describes each waiting file. Beside more than these, a version adds little to the bill. */
     private static final int MOST_WAITING_FILES = 32;
@@ -105,7 +109,8 @@ public final class Publisher {
         long merged = home.generations().mergedThrough();
         BooleanSupplier caughtUp = () -> home.generations().retiredThrough() >= merged;
         CompletableFuture<Void> published = waiters.until(home, () -> caughtUp.getAsBoolean() || causeOf(home) != null);
-        Scheduler.Timer expiry = tenure.env().loop().schedule(LOOK_UP_PATIENCE, () -> published.complete(null));
+        Scheduler.Timer expiry =
+                tenure.env().loop().schedule(needs ? READER_PATIENCE : WRITER_PATIENCE, () -> published.complete(null));
         publishMerged(home);
         return published.whenComplete((_, _) -> expiry.cancel()).thenRun(() -> {
             if (caughtUp.getAsBoolean() || home.isDropped()) {
