@@ -6,7 +6,7 @@ Reasoned in [short-logs.md](short-logs.md), and reproduced by an independent mod
 
 **Cause.** The owner read its log back only once a second, and went on if that read failed or was slow.
 
-**Fix.** Every write reads a byte of the two objects before it, and counts only once both are seen. One is not enough:
+**Fix.** Every write reads [the ends](new-bar-passes-for-own-object.md) of the two objects before it, and counts only once both are seen. One is not enough:
 
 1. The read beside write p finds p - 1.
 2. The bucket is put back.
@@ -24,5 +24,5 @@ as the code stands, and that weakness is not mended.
 
 **Test.** `test_restore.py`. The script now passes.
 
-**Cost.** Two one-byte reads for each log write, which is 16% on top of its price on S3. An append waits for the slowest of the three
+**Cost.** Two small reads for each log write, which is 16% on top of its price on S3. An append waits for the slowest of the three
 requests, and a bucket that takes writes but fails reads now holds up its logs.

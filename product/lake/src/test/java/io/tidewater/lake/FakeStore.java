@@ -121,6 +121,16 @@ final class FakeStore implements ObjectStore {
         throw refusal();
     }
 
+    @Override
+    public CompletableFuture<Optional<byte[]>> peek(String key, long offset, int length) {
+        throw refusal();
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> peekAfter(String prefix, String startAfter) {
+        throw refusal();
+    }
+
     private static AssertionError refusal() {
         return new AssertionError("the lake only reads objects that must exist");
     }

@@ -44,6 +44,12 @@ public interface ObjectStore {
         return list(prefix, "", Integer.MAX_VALUE);
     }
 
+    /** Up to {@code length} bytes of the object, if it exists. It skips the queue, for a log write that waits. */
+    CompletableFuture<Optional<byte[]>> peek(String key, long offset, int length);
+
+    /** The first key that {@link #list} would give. It skips the queue, for a log write that waits. */
+    CompletableFuture<Optional<String>> peekAfter(String prefix, String startAfter);
+
     /** Deletes any number of keys. Missing keys are no error. */
     CompletableFuture<Void> delete(List<String> keys);
 

@@ -8,8 +8,10 @@ enum Purpose {
     CREATE(Verb.PUT, 0.95),
     /** A heartbeat or a probe. It skips the queue and is sent once, since a second copy could land on top of newer bytes. */
     OVERWRITE(Verb.PUT, Purpose.NEVER),
-    /** The read that settles a log write. It skips the queue. */
+    /** A read that a log write waits for. It skips the queue. */
     SETTLE(Verb.GET, 0.95),
+    /** A listing that a log write waits for. It skips the queue. */
+    SETTLE_LIST(Verb.LIST, 0.97),
     /** Asks whether a bucket can be read. It skips the queue and is sent once. */
     PROBE(Verb.GET, Purpose.NEVER),
     LIST(Verb.LIST, 0.97),
@@ -42,13 +44,13 @@ enum Purpose {
     }
 
     boolean queues() {
-        return this != CREATE && this != OVERWRITE && this != SETTLE && this != PROBE;
+        return this != CREATE && this != OVERWRITE && this != SETTLE && this != SETTLE_LIST && this != PROBE;
     }
 
     /** How long it lets later requests pass, unless its caller says when it is due. A takeover reads whole objects. */
     Duration slack() {
         return switch (this) {
-            case CREATE, OVERWRITE, SETTLE, PROBE, LIST, GET -> Duration.ZERO;
+            case CREATE, OVERWRITE, SETTLE, SETTLE_LIST, PROBE, LIST, GET -> Duration.ZERO;
             case GET_RANGE -> Duration.ofSeconds(2);
             case UPLOAD -> Due.UNHURRIED;
             case DELETE -> Due.UNHURRIED.multipliedBy(2);

@@ -112,20 +112,37 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<List<String>> list(String prefix, String startAfter, int limit) {
-        return listInto(new ArrayList<>(), prefix, () -> bucket.list(prefix, startAfter), limit);
+        return listInto(new ArrayList<>(), Purpose.LIST, prefix, () -> bucket.list(prefix, startAfter), limit);
+    }
+
+    @Override
+    public CompletableFuture<Optional<byte[]>> peek(String key, long offset, int length) {
+        return run(new Plan<>(Purpose.SETTLE, key, length, () -> bucket.getRange(key, offset, length)));
+    }
+
+    @Override
+    public CompletableFuture<Optional<String>> peekAfter(String prefix, String startAfter) {
+        return listInto(new ArrayList<>(), Purpose.SETTLE_LIST, prefix, () -> bucket.list(prefix, startAfter), 1)
+                .thenApply(keys -> keys.stream().findFirst());
     }
 
     /** Each page is a request of its own, so that a long listing is never begun again. */
     private CompletableFuture<List<String>> listInto(
-            List<String> keys, String prefix, Supplier<CompletableFuture<Bucket.Page>> request, int limit) {
-        return run(new Plan<>(Purpose.LIST, prefix, 0, request)).thenCompose(page -> {
+            List<String> keys,
+            Purpose purpose,
+            String prefix,
+            Supplier<CompletableFuture<Bucket.Page>> request,
+            int limit) {
+        return run(new Plan<>(purpose, prefix, 0, request)).thenCompose(page -> {
             // Consoles and copying tools leave an empty object to stand for each folder.
             page.keys().stream()
                     .filter(key -> !key.endsWith("/"))
                     .limit((long) limit - keys.size())
                     .forEach(keys::add);
             var next = page.next();
-            return next != null && keys.size() < limit ? listInto(keys, prefix, next, limit) : completedFuture(keys);
+            return next != null && keys.size() < limit
+                    ? listInto(keys, purpose, prefix, next, limit)
+                    : completedFuture(keys);
         });
     }
 

@@ -4,23 +4,32 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Environment;
+import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.manifest.Needs;
+import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.stream.LongStream;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Stores a log's objects, and notices when the store has lost earlier ones, as a bucket does that is restored under
- * running nodes. Put-if-absent cannot: the next position is free either way. So each write reads back a byte of the two
- * objects before it, of which the later may itself have landed just after the loss. One write at a time.
+ * running nodes. Put-if-absent cannot: the next position is free either way. So each write reads back part of the two
+ * objects before it, of which the later may itself have landed just after the loss. That they exist is not enough, since
+ * another's claim may have taken a lost position. One write at a time.
  */
 final class Continuity {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    /** An object that was stored is gone, and no snapshot has taken its place. */
+    /** More than any claim takes. */
+    private static final int CLAIM_BYTES = 16 << 10;
+
+    /** An object that was stored is gone or replaced, and no snapshot has taken its place. */
     static final class Broken extends TidewaterException {
         private static final long serialVersionUID = 1;
 
@@ -29,22 +38,27 @@ final class Continuity {
         }
     }
 
+    /** The range of a log object by which it is told from any other at its position. */
+    private record Mark(long position, int offset, int length, Predicate<byte[]> matches) {}
+
     private final Environment env;
     private final ShardId shard;
 
-    /** The claim. What lies before it was seen by the replay. */
-    private final long first;
+    private volatile Mark last;
+    private volatile Mark beforeLast;
 
     /** A restore that takes a while deletes what it listed at its start, which by its end is well behind the log's. */
-    private volatile long anchor;
+    private volatile Mark anchor;
 
     private volatile long anchoredNanos;
 
-    Continuity(Environment env, ShardId shard, long position) {
+    /** The manifest ends with the owner's claim. What lies before that was seen by the replay. */
+    Continuity(Environment env, Manifest manifest) {
         this.env = env;
-        this.shard = shard;
-        this.first = position;
-        this.anchor = position;
+        this.shard = manifest.shard();
+        this.last = markOfClaim(manifest);
+        this.beforeLast = last;
+        this.anchor = last;
         this.anchoredNanos = env.loop().nanoTime();
     }
 
@@ -55,25 +69,51 @@ final class Continuity {
     CompletableFuture<Optional<byte[]>> create(long position, byte[] bytes) {
         long began = env.loop().nanoTime();
         CompletableFuture<Optional<byte[]>> created = env.store().create(Keys.log(shard, position), bytes);
-        CompletableFuture<?> beside = checkBefore(position);
+        CompletableFuture<?> beside = checkEarlier();
         // A write that was slow may have waited out the very outage in which the bucket was put back.
         return created.thenCompose(rival -> rival.isPresent()
                 ? created
-                : beside.thenCompose(_ -> isLongAgo(began) ? checkBefore(position) : Futures.done())
-                        .thenApply(_ -> rival));
+                : beside.thenCompose(_ -> isLongAgo(began) ? checkEarlier() : Futures.done())
+                        .thenApply(_ -> {
+                            beforeLast = last;
+                            last = markOf(position, bytes);
+                            return rival;
+                        }));
     }
 
-    private CompletableFuture<Void> checkBefore(long position) {
-        long last = position - 1;
+    /** An object ends with its checksum. */
+    private static Mark markOf(long position, byte[] bytes) {
+        int offset = bytes.length - Envelope.OVERHEAD_BYTES;
+        byte[] end = Arrays.copyOfRange(bytes, offset, bytes.length);
+        return new Mark(position, offset, end.length, found -> Arrays.equals(found, end));
+    }
+
+    /** A predecessor may have written the claim, so it is known by what it says and not by its bytes. */
+    private static Mark markOfClaim(Manifest manifest) {
+        ShardId shard = manifest.shard();
+        long position = manifest.position();
+        long epoch = manifest.epoch();
+        LogRecord.Claim claim = manifest.claim();
+        return new Mark(position, 0, CLAIM_BYTES, found -> {
+            try {
+                LogObject object = LogObject.decode(shard, position, found);
+                return object.epoch() == epoch && object.records().contains(claim);
+            } catch (TidewaterException _) {
+                return false;
+            }
+        });
+    }
+
+    private CompletableFuture<Void> checkEarlier() {
+        Mark newest = last;
         boolean due = isLongAgo(anchoredNanos);
-        CompletableFuture<?> checked =
-                CompletableFuture.allOf(LongStream.of(last, Math.max(first, last - 1), due ? anchor : last)
-                        .distinct()
-                        .mapToObj(earlier -> check(earlier, last))
-                        .toArray(CompletableFuture[]::new));
+        CompletableFuture<?> checked = CompletableFuture.allOf(Stream.of(newest, beforeLast, due ? anchor : newest)
+                .distinct()
+                .map(earlier -> check(earlier, newest.position()))
+                .toArray(CompletableFuture[]::new));
         return checked.thenRun(() -> {
             if (due) {
-                anchor = last;
+                anchor = newest;
                 anchoredNanos = env.loop().nanoTime();
             }
         });
@@ -83,16 +123,20 @@ final class Continuity {
         return env.loop().nanoTime() - nanos >= INTERVAL.toNanos();
     }
 
-    /** A trim explains a missing object, but a snapshot beyond the log's end is not this owner's. */
-    private CompletableFuture<Void> check(long position, long last) {
-        String key = Keys.log(shard, position);
-        return Needs.isMissing(env.store(), key)
-                .thenCompose(missing -> !missing
+    /**
+     * A trim explains a missing object, and a stray claim in its place, but a snapshot beyond the log's end is not this
+     * owner's.
+     */
+    private CompletableFuture<Void> check(Mark mark, long end) {
+        String key = Keys.log(shard, mark.position());
+        return env.store()
+                .peek(key, mark.offset(), mark.length())
+                .thenCompose(found -> found.filter(mark.matches()).isPresent()
                         ? Futures.done()
                         : env.store()
-                                .list(Keys.snapshotsOf(shard), Keys.snapshot(shard, position), 1)
+                                .peekAfter(Keys.snapshotsOf(shard), Keys.snapshot(shard, mark.position()))
                                 .thenAccept(later -> {
-                                    if (later.isEmpty() || Keys.numberIn(later.getFirst()) > last) {
+                                    if (later.isEmpty() || Keys.numberIn(later.get()) > end) {
                                         throw new Broken(key);
                                     }
                                 }));

@@ -67,7 +67,7 @@ public final class ShardLog {
         this.manifest = manifest;
         this.env = env;
         this.counters = counters;
-        this.continuity = new Continuity(env, manifest.shard(), manifest.position());
+        this.continuity = new Continuity(env, manifest);
         this.retention = retention;
         this.gather = gather;
         this.nextSendNanos = env.loop().nanoTime();
