@@ -71,10 +71,10 @@ public final class Salvage {
 
     private final ObjectStore store;
     private final List<ShardId> roots;
-    private final boolean restored;
     private final long nowMillis;
     private final Witness witness;
     private final Map<String, Long> uploadEpochs;
+    private boolean restored;
 
     /** @param restored whether the store was put back whole, so that every log may have lost an end that nothing shows */
     public Salvage(ObjectStore store, boolean restored, long nowMillis) {
@@ -136,8 +136,11 @@ public final class Salvage {
         }
     }
 
+    /** A restore is of the whole store, so one bar that tells of it speaks for the shards that its run did not reach. */
     private Remains read() {
-        return new Remains(store, roots, witness, uploadEpochs);
+        var remains = new Remains(store, roots, witness, uploadEpochs);
+        restored |= remains.unsplit().stream().anyMatch(Remnant::awaitsRestore);
+        return remains;
     }
 
     /** Ends with a reading in which every log is barred, so no node can have written since, however long it was paused. */
@@ -208,7 +211,7 @@ public final class Salvage {
     }
 
     private boolean isWoundBack(Remnant left) {
-        return restored || left.isShort() || left.awaitsRestore();
+        return restored || left.isShort();
     }
 
     /** Trash that a lost part filed may name anything that is in use again, and a relative's may name inherited packs. */

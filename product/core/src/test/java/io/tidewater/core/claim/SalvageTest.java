@@ -23,6 +23,7 @@ import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.layout.Trash;
 import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Mending;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.record.LogObject;
@@ -114,6 +115,20 @@ class SalvageTest {
             assertThat(new Salvage(store, false, NOW).plan().barred()).isEmpty();
         }
         assertThat(survived).isGreaterThan(4);
+    }
+
+    @Test
+    void aPlainRunFinishesARestoreThatWasKilledAtItsSecondBar() {
+        var bars = new AtomicInteger();
+        var killed = new Salvage(
+                beforeEachWrite(() -> assertThat(bars.getAndIncrement()).isZero()), true, NOW);
+        assertThatThrownBy(() -> killed.accept(killed.plan()));
+        assertThat(new Salvage(store, false, NOW).plan().barred()).hasSize(1);
+
+        accept(store);
+
+        new StoredCluster(store)
+                .forEachManifest(manifest -> assertThat(manifest.position()).isGreaterThan(Mending.LEAP));
     }
 
     @Test
