@@ -58,6 +58,7 @@ public final class Membership {
     private long lastTickNanos;
     private long lastHeartbeatNanos;
     private long nextDiscoveryNanos;
+    private long rollEndsNanos;
 
     /** How long it has been out of touch with most peers, leaving out the time for which somebody's lag explains that. */
     private long cutNanos;
@@ -78,6 +79,7 @@ public final class Membership {
         this.heartbeats = new Heartbeats(env.store(), loop, timing.tick());
         this.trust = new Trust(loop, timing, heartbeats, ownStatus, this::beat);
         this.lag = new Lag(loop, timing);
+        this.rollEndsNanos = loop.nanoTime();
     }
 
     /** Announces this node and finds the others. Gives the count of its recent restarts. */
@@ -135,9 +137,11 @@ public final class Membership {
         return trust;
     }
 
-    /** Whether a node of an earlier release may be running, or may wake. */
+    /** Whether a node of an earlier release may be running, may wake, or went so lately that it may be started again. */
     public boolean hasOldPeers() {
-        return !joined || peers.values().stream().anyMatch(this::mayBeOld);
+        return !joined
+                || loop.nanoTime() - rollEndsNanos < 0
+                || peers.values().stream().anyMatch(this::mayBeOld);
     }
 
     private boolean mayBeOld(Peer peer) {
@@ -183,6 +187,9 @@ public final class Membership {
         lastTickNanos = now;
         if (ringChanged) {
             chooseWatched();
+        }
+        if (peers.values().stream().anyMatch(peer -> peer.status != null && trust.isOld(peer.status))) {
+            rollEndsNanos = now + timing.secondThoughts().toNanos();
         }
         List<Peer> suspects = peers.values().stream().filter(this::isSuspect).toList();
         int far = (int) suspects.stream().filter(peer -> !peer.watched).count();

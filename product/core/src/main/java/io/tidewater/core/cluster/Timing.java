@@ -63,6 +63,11 @@ public record Timing(Duration failureTimeout) {
         return failureTimeout.multipliedBy(4);
     }
 
+    /** How long after the last node of the last release has gone that one is still expected back. */
+    Duration secondThoughts() {
+        return oblivion().multipliedBy(3);
+    }
+
     /** When a dead node's heartbeat is deleted, and a restart no longer counts as flapping. */
     public Duration oblivion() {
         return failureTimeout.multipliedBy(250);

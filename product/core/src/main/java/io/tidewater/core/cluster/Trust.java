@@ -46,6 +46,7 @@ public final class Trust implements Admission {
     private final Supplier<CompletableFuture<Void>> beat;
     private final Map<String, String> runByAddress = new ConcurrentHashMap<>();
     private final Map<String, String> introduced = new ConcurrentHashMap<>();
+    private final Map<String, String> oldRunByAddress = new ConcurrentHashMap<>();
     private final Map<String, CompletableFuture<Void>> watchesByRun = new HashMap<>();
 
     /** Both suppliers are called on the loop. {@code beat} stores this node's heartbeat. */
@@ -68,7 +69,9 @@ public final class Trust implements Admission {
         String run = hello.routes().runOf(hello.node());
         if (run == null) {
             return ask.apply(new Call.GetStatus())
-                    .thenComposeAsync(reply -> watch(address, statusIn(reply, hello.node())), loop);
+                    .thenApply(reply -> statusIn(reply, hello.node()))
+                    .thenComposeAsync(
+                            said -> watch(address, said).thenRun(() -> oldRunByAddress.put(address, said.run())), loop);
         }
         return run.equals(introduced.get(address)) && trusts(address, run)
                 ? Futures.done()
@@ -108,6 +111,11 @@ public final class Trust implements Admission {
     /** Whether this run has taken part in the proof, as only this release does. */
     boolean wasIntroduced(NodeStatus peer) {
         return peer.run().equals(introduced.get(peer.address()));
+    }
+
+    /** Whether this run is known to be of the last release. */
+    boolean isOld(NodeStatus peer) {
+        return peer.run().equals(oldRunByAddress.get(peer.address())) && !wasIntroduced(peer);
     }
 
     private void noteIntroduced(String address, String run) {
