@@ -19,7 +19,9 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -46,16 +48,30 @@ class ShutdownHooksTest {
     @ParameterizedTest
     @EnumSource
     void aHookGetsItsRowsStored(Hook hook) throws Exception {
+        assertThat(run(Job.class, hook.name()))
+                .contains("stored up to " + BATCHES)
+                .endsWith("exit 0");
+    }
+
+    @Test
+    void aHookCanJoinAWorkerThatGoesOnAppending() throws Exception {
+        assertThat(run(JoiningJob.class, "")).contains("joined").endsWith("exit 0");
+    }
+
+    @Test
+    void aHookThatWaitsForAFailureIsLeftToHandleIt() throws Exception {
+        assertThat(run(CatchingJob.class, ""))
+                .contains("handled " + CatchingJob.WRITERS)
+                .endsWith("exit 0");
+    }
+
+    private static String run(Class<?> main, String argument) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        Process job = new ProcessBuilder(
-                        java, "-cp", System.getProperty("java.class.path"), Job.class.getName(), hook.name())
+        Process job = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), main.getName(), argument)
                 .redirectErrorStream(true)
                 .start();
         String said = new String(job.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
-
-        assertThat(said + "exit " + job.waitFor())
-                .contains("stored up to " + BATCHES)
-                .endsWith("exit 0");
+        return said + "exit " + job.waitFor();
     }
 
     @Test
@@ -111,6 +127,76 @@ class ShutdownHooksTest {
         return call instanceof Call.OpenStream
                 ? new Reply.Opened(new StreamState("job", 9, 0, null, 0))
                 : new Reply.Table(TABLE, null, null);
+    }
+
+    /** Its worker's last batch is answered only once the hook has given up waiting for the worker. */
+    static final class JoiningJob {
+        private JoiningJob() {}
+
+        public static void main(String[] arguments) {
+            var ending = new CompletableFuture<Boolean>();
+            var appended = new CompletableFuture<Boolean>();
+            var joined = new CompletableFuture<Boolean>();
+            var begun = new CompletableFuture<Boolean>();
+            TableWriter writer = connect(
+                    PATIENCE.multipliedBy(10),
+                    append -> (append.offset() == 0 ? begun : joined)
+                            .thenApply(now -> new Reply.Appended(append.offset() + 1)))
+                    .stream("web.clicks", "job");
+            var worker = new Thread(() -> {
+                writer.append(ROW);
+                begun.complete(true);
+                ending.join();
+                writer.append(ROW);
+                appended.complete(true);
+                joined.join();
+            });
+            worker.setDaemon(true);
+            worker.start();
+            begun.join();
+            writer.flush();
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                Job.after(Duration.ofMillis(500), ending);
+                appended.join();
+                assertThatCode(() -> worker.join(100)).doesNotThrowAnyException();
+                System.out.println("joined");
+                joined.complete(true);
+                writer.close();
+            }));
+        }
+    }
+
+    /** Each writer fails once its hook waits for it, and the client's own check wakes at the same moment. */
+    static final class CatchingJob {
+        static final int WRITERS = 20;
+
+        private CatchingJob() {}
+
+        public static void main(String[] arguments) {
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                Thread hook = Thread.currentThread();
+                var closing = new AtomicBoolean();
+                Tidewater client = connect(
+                        PATIENCE.multipliedBy(10),
+                        append -> CompletableFuture.supplyAsync(() -> {
+                            while (!closing.get()
+                                    || Stream.of(hook.getStackTrace())
+                                            .noneMatch(frame ->
+                                                    frame.getMethodName().equals("park"))) {
+                                Thread.onSpinWait();
+                            }
+                            return Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced");
+                        }));
+                for (int i = 0; i < WRITERS; i++) {
+                    TableWriter writer = client.stream("web.clicks", "job");
+                    closing.set(false);
+                    writer.append(ROW);
+                    closing.set(true);
+                    assertThatThrownBy(writer::close).hasMessageContaining("fenced");
+                }
+                System.out.println("handled " + WRITERS);
+            }));
+        }
     }
 
     /** Its node answers only after the last append, so none may wait for its acknowledgement. */

@@ -15,6 +15,11 @@ final class JvmEnd {
     /** Threads that are kept from ending, and whether each has appended since its check began. */
     private final Map<Thread, Boolean> held = new ConcurrentHashMap<>();
 
+    /** Hooks are started only when the JVM ends, so a thread that has appended before then is none. */
+    @SuppressWarnings("ThreadLocalUsage") // There is one instance.
+    private final ThreadLocal<Boolean> mayBeAHook = ThreadLocal.withInitial(JvmEnd::isEnding);
+
+    private final AtomicInteger waitingHooks = new AtomicInteger();
     private final AtomicInteger lateWaits = new AtomicInteger();
     private volatile boolean checkHasBegun;
 
@@ -39,7 +44,7 @@ final class JvmEnd {
      * for.
      */
     void checkAgainBeforeThisThreadEnds() {
-        if (!checkHasBegun) {
+        if (!mayBeAHook.get() || !checkHasBegun) {
             return;
         }
         Thread appender = Thread.currentThread();
@@ -67,10 +72,13 @@ final class JvmEnd {
         if (Thread.currentThread().isDaemon() || !isEnding()) {
             return wait.get();
         }
+        int hooks = mayBeAHook.get() ? 1 : 0;
         lateWaits.incrementAndGet();
+        waitingHooks.addAndGet(hooks);
         try {
             return wait.get();
         } finally {
+            waitingHooks.addAndGet(-hooks);
             lateWaits.decrementAndGet();
             checkAgainBeforeThisThreadEnds();
         }
@@ -79,6 +87,11 @@ final class JvmEnd {
     /** Whether it is for the application to say how long the JVM waits. */
     boolean applicationIsWaiting() {
         return lateWaits.get() > 0;
+    }
+
+    /** Whether a hook may be about to hear of a failure. The check runs again when its wait ends. */
+    boolean aHookIsWaiting() {
+        return waitingHooks.get() > 0;
     }
 
     /** Hooks start in any order, so this class's own may not have begun. */

@@ -38,14 +38,17 @@ public final class OpenWriters {
 
     /** Waits for the batches so far, and throws if any may not be stored and the application does not know. */
     public void await() {
-        await(() -> false);
+        await(() -> false, () -> false);
     }
 
-    private void await(BooleanSupplier leftToApplication) {
+    private void await(BooleanSupplier leftToApplication, BooleanSupplier judgedLater) {
         List<StreamWriter> writers = UNSETTLED.keySet().stream()
                 .filter(writer -> equals(UNSETTLED.get(writer)))
                 .toList();
         awaitOrStop(writers, leftToApplication);
+        if (judgedLater.getAsBoolean()) {
+            return;
+        }
         List<TidewaterException> failures = writers.stream()
                 .map(StreamWriter::takeUnseenFailure)
                 .filter(Objects::nonNull)
@@ -104,7 +107,7 @@ public final class OpenWriters {
         boolean failed = false;
         for (OpenWriters client : UNSETTLED.values().stream().distinct().toList()) {
             try {
-                client.await(END::applicationIsWaiting);
+                client.await(END::applicationIsWaiting, END::aHookIsWaiting);
             } catch (TidewaterException failure) {
                 failed = true;
                 System.err.println("tidewater: " + failure.getMessage());
