@@ -217,7 +217,9 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | K32 | [A WebSocket that broke the rules was closed without a word, and text was ignored](k32-websocket-closed-without-a-word.md) |
 | K33 | [A test's MinIO did not start, and two test clusters could pick one port](k33-test-ports.md) |
 | X9 | [Loads left out rows of empty cells and hidden names without a word](x9-rows-left-out-in-silence.md) |
+| | [Log writes waited in the queue of scans' reads](new-appends-queue-behind-scans.md) |
 | | [A plain `multiprocessing.Process` could append only five batches a second](new-appends-wait-in-a-plain-process.md) |
+| | [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](new-bar-passes-for-own-object.md) |
 | | [A done-callback that called `result()` made a Python job exit 0 without its rows](new-callback-hides-a-failed-stream.md) |
 | | [A data set's description had Parquet files refused as an Iceberg table's](new-description-taken-for-iceberg.md) |
 | | [DuckDB's filters on a receipt missed rows that hold NaN or -0.0](new-duckdb-filters-lose-nan.md) |
@@ -225,10 +227,14 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [DuckDB read a Python scan as garbage when a column was widened](new-duckdb-misreads-a-widened-scan.md) |
 | | [The Java client's exit hook cost rows in programs that had a hook of their own](new-exit-hook-fights-the-programs-own.md) |
 | | [A forwarded request with many appends to one stream had no deadline](new-forwarded-appends-have-no-deadline.md) |
+| | [Going back in the middle of a roll fenced live writers](new-going-back-fences-writers.md) |
 | | [Python stored a `map()` or a generator as an empty list in a large batch](new-iterators-stored-empty.md) |
+| | [The Java client's exit check blocked a hook's join, and halted a hook in its catch](new-java-hooks-joined-and-halted.md) |
+| | [A killed `accept-loss --restored`, finished without the flag, left old tickets valid](new-killed-restore-finished-plainly.md) |
 | | [Smaller faults of loading, from a tester's leads](new-loading-leads.md) |
 | | [`table locations` and `manifest --store` read a log that was known to be short](new-locations-of-a-short-log.md) |
 | | [A look-up that met a hand-over or a split answered without the merged rows](new-look-up-stale-during-hand-over.md) |
+| | [A look-up of a busy table on a slow store chased ever newer merges](new-look-ups-chase-a-busy-table.md) |
 | | [Thousands of jobs that added the same column hung the whole shard](new-many-alters-wedge-shard.md) |
 | | [NaN in a pandas Series of dicts was no longer null](new-nan-in-a-series-of-dicts.md) |
 | | [After `accept-loss`, a table of several tablets never checkpointed again](new-no-checkpoint-after-accept-loss.md) |
