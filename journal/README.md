@@ -221,6 +221,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A plain `multiprocessing.Process` could append only five batches a second](new-appends-wait-in-a-plain-process.md) |
 | | [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](new-bar-passes-for-own-object.md) |
 | | [A done-callback that called `result()` made a Python job exit 0 without its rows](new-callback-hides-a-failed-stream.md) |
+| | [The fix for N31 swells the manifests of very wide tables of decimals](new-decimal-bounds-swell-manifests.md) |
 | | [A data set's description had Parquet files refused as an Iceberg table's](new-description-taken-for-iceberg.md) |
 | | [DuckDB's filters on a receipt missed rows that hold NaN or -0.0](new-duckdb-filters-lose-nan.md) |
 | | [A job that ran a DuckDB `LIMIT` on a receipt never exited](new-duckdb-limit-hangs-the-exit.md) |

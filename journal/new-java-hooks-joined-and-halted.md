@@ -11,6 +11,7 @@
 
 **What is left.** A worker whose first append comes during shutdown is still taken for a hook. A failure that arrives before the hook has begun to wait still halts the JVM, with status 1 and its cause.
 
-**Tests.** `ShutdownHooksTest.aHookCanJoinAWorkerThatGoesOnAppending` and `aHookThatWaitsForAFailureIsLeftToHandleIt` both failed before the fix.
+**Tests.** `ShutdownHooksTest.aHookCanJoinAWorkerThatGoesOnAppending` and `aHookThatWaitsForAFailureIsLeftToHandleIt` both failed before the fix. The finder's script now passes for
+the caught failure, six times of six. **It still fails for the join,** since it signals the job as the worker starts, which is the case that is left.
 
 **Cost.** A thread-local look-up for each append.
