@@ -47,12 +47,16 @@ def lost_claim_commits_nothing(facts: Facts) -> Cases:
         "the owner", (((each.reply["shard"], each.reply["epoch"]), each, each.reply["owner"]) for each in answers)
     )
     # Two owners that both published would fork the table's history.
-    # The overwrite that stands for an expired history has an id of its own, so it is compared with its like.
     snapshots = {
-        (table_id, each["sequence"], each["parent"] is None and each["operation"] == "overwrite", each["id"]): event
-        for table_id, event, each in snapshots_seen(facts)
+        (table_id, each["sequence"], _commit_of(each)): event for table_id, event, each in snapshots_seen(facts)
     }
-    yield from never_differs("the snapshot", ((key[:3], event, key[3]) for key, event in snapshots.items()))
+    yield from never_differs("the snapshot", ((key[:2], event, key[2]) for key, event in snapshots.items()))
+
+
+def _commit_of(snapshot: Json) -> int:
+    """The overwrite that stands for an expired history has its last commit's id, with one bit flipped."""
+    stands_in = snapshot["parent"] is None and snapshot["operation"] == "overwrite"
+    return int(snapshot["id"]) ^ (stands_in << 51)
 
 
 def splits_stick(facts: Facts) -> Cases:

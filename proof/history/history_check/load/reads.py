@@ -137,13 +137,14 @@ def _loaded(content: bytes) -> Json:
 def _snapshot(snapshot: Json) -> Json:
     """`rows` and `added` are absent where the summary is a short one."""
     summary = snapshot["summary"]
+    stands_in = summary["operation"] == "overwrite" and "parent-snapshot-id" not in snapshot
     short = {
         "id": snapshot["snapshot-id"],
         "parent": snapshot.get("parent-snapshot-id"),
         "sequence": snapshot["sequence-number"],
         "made_millis": snapshot["timestamp-ms"],
         "operation": summary["operation"],
-        "added_rows": int(summary.get("added-records", 0)),
+        "added_rows": 0 if stands_in else int(summary["added-records"]),
         "totals": summary["tidewater.total-generations"],
     }
     if "total-records" not in summary:
