@@ -243,6 +243,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Large ids in a pandas frame's named index were rounded when one was missing](new-pandas-index-rounds-ids.md) |
 | | [A split under a long queue of batches took part of a node's row memory for good](new-queue-behind-large-batch-overflows.md) |
 | | [A Python reader that had raised ended cleanly when it was read on](new-reader-ends-cleanly-after-an-error.md) |
+| | [After K21's fix, a node that came back to a busy cluster got no shard](new-returning-node-gets-nothing.md) |
 | | [A scan of 300 rows waited 18 s behind other readers, if its table had a list](new-small-scans-wait-for-tables-with-lists.md) |
 | | [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](new-split-in-a-heartbeat.md) |
 | | [A split moved sound tables into a bucket that was down](new-split-into-a-lost-bucket.md) |

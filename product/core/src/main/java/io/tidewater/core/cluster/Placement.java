@@ -127,7 +127,9 @@ public final class Placement {
             if (taker == null || giver.level() - taker.level() <= BAND) {
                 break;
             }
-            if (giver.level() - taker.level() <= BAND + slackOf(giver)) {
+            // One that lacks its share of the hash space, as after a long absence, is no matter of lumpy load.
+            boolean lacksItsShare = taker.level() < FAIR_SHARE - BAND;
+            if (!lacksItsShare && giver.level() - taker.level() <= BAND + slackOf(giver)) {
                 continue;
             }
             bestShard(giver, taker)

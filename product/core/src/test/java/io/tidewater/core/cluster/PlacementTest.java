@@ -175,6 +175,19 @@ class PlacementTest {
         return shard;
     }
 
+    @Test
+    void aNodeWithNoShardGetsOneThoughABusyClusterIsAtRest() {
+        growTo(4);
+        owned.values()
+                .forEach(shards -> shards.forEach(
+                        shard -> loadByPosition.put(shard.start(), CAPACITY * 96L / 100 / shards.size())));
+        owned.put("returned", new ArrayList<>());
+
+        assertThat(new Placement(statuses(), ROOTS, true).moves())
+                .map(move -> move.to().address())
+                .contains("returned");
+    }
+
     private boolean divides(String name) {
         var loads = loadsIn(ShardId.parse(name, ROOTS)).summaryStatistics();
         return loads.getMax() < loads.getSum() * 7 / 8;
