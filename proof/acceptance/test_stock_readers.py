@@ -3,6 +3,7 @@
 import math
 import operator
 import os
+import re
 from collections.abc import Callable, Iterator
 from decimal import Decimal
 from typing import Any
@@ -296,8 +297,10 @@ def test_spark_sees_unmerged_rows_through_the_fresh_catalog(tw: Client, spark: S
 
 
 def has_been_maintained(tw: Client, table: str) -> bool:
-    snapshots = read_with_pyiceberg.pinned(tw.checkpoint(table)).snapshots()
-    return any(snapshot.summary and snapshot.summary.operation.value == "replace" for snapshot in snapshots)
+    """A round can fall between two changes of schema, so this asks for the one that follows the last."""
+    stored = read_with_pyiceberg.pinned(tw.checkpoint(table))
+    manifests = stored.snapshots()[-1].manifests(stored.io)
+    return all(re.search(rf"m{stored.schema().schema_id}-\w+\.working\.avro$", m.manifest_path) for m in manifests)
 
 
 @pytest.fixture(scope="module", params=["as merged", "widened and compacted"])
