@@ -8,7 +8,9 @@ These were known from the project's own tests of the readers.
 **Two partition fields of one decimal type: fixed.** Avro prints the second as a name, which PyIceberg cannot look up. Each now has a
 type of its own name, and old manifests are written again after the next commit. Test: `test_two_partition_columns_of_one_decimal_type`.
 
-**Open,** each with an expected-to-fail test: a dotted name in PyIceberg's filters (`test_known_readers.py`); a new plain stream once history
-has expired, and the cap of 30,000 snapshots (`HistoryTest`). The first of those two needs every manifest rewritten at each expiry, and
-the cap bounds what a look-up costs. The dotted name is not only the reader's fault: the same filter worked on a table of Iceberg's own
-writer, probably because that escapes the dot in Parquet's names. Doing so here was not reached.
+**A dotted name in PyIceberg's filters: fixed.** It worked on a table of Iceberg's own writer, which escapes the dot in Parquet's names.
+Ours now writes `a_x2Eb` too, with an underscore more if a sibling has that name. Every reader goes by field id. Test: `test_names_with_dots`,
+which was expected to fail before. Cost: whoever opens a data file without Iceberg sees the escaped name.
+
+**Open,** each with an expected-to-fail test in `HistoryTest`: a new plain stream once history has expired, and the cap of 30,000 snapshots.
+The first needs every manifest rewritten at each expiry, and the cap bounds what a look-up costs.

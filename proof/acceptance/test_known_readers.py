@@ -105,11 +105,3 @@ def test_pyiceberg_reads_a_null_list_of_structs(tw: Client) -> None:
     receipt = store(tw, "known.listed", [{"l": None}], {"l": pa.list_(pa.struct({"a": pa.int64()}))})
 
     assert read_with_pyiceberg.pinned(receipt).scan().to_arrow().to_pylist() == [{"l": None}]
-
-
-@known("K30: PyIceberg takes a dot in a name for a step into a struct")
-def test_pyiceberg_filters_on_a_dotted_name(tw: Client) -> None:
-    receipt = store(tw, "known.dotted", [{"a.b": 1}], {"a.b": pa.int64()})
-    test = EqualTo("a.b", 1)  # type: ignore
-
-    assert unless_it_raises(pa.ArrowInvalid, lambda: in_pyiceberg(receipt, test)) == 1

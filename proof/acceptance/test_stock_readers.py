@@ -394,6 +394,19 @@ def test_filters_on_columns_widened_after_a_merge(tw: Client) -> None:
         read_with_polars.pinned(receipt).filter(pl.col("d") < 0).collect()
 
 
+def test_names_with_dots(tw: Client, spark: SparkSession, read: Reader) -> None:
+    inner = pa.struct({"c.d": pa.int64()})
+    schema = pa.schema({"id": pa.int64(), "a.b": pa.int64(), "a_x2Eb": pa.int64(), "s.t": inner})
+    rows = [{"id": n, "a.b": n, "a_x2Eb": -n, "s.t": {"c.d": n}} for n in (1, 2)]
+    receipt = store(tw, create(tw, schema), rows)
+
+    assert comparable(read(receipt)) == comparable(receipt.to_polars().to_arrow()) == rows
+    for test in (EqualTo("a.b", 1), EqualTo("a_x2Eb", -1), EqualTo("s.t.c.d", 1)):  # type: ignore
+        assert read_with_pyiceberg.pinned(receipt).scan(test).to_arrow().to_pylist() == rows[:1]
+    assert read_with_polars.pinned(receipt).filter(pl.col("a.b") == 1).collect().to_dicts() == rows[:1]
+    assert read_with_spark.pinned(spark, receipt).where("`a.b` = 1").toArrow().to_pylist() == rows[:1]
+
+
 def test_two_partition_columns_of_one_decimal_type(tw: Client, read: Reader) -> None:
     cents = pa.decimal128(9, 2)
     rows = [{"id": 1, "a": Decimal("1.50"), "b": Decimal("2.50")}]

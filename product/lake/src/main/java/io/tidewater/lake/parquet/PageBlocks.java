@@ -3,6 +3,7 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.core.Iterators;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -100,7 +101,7 @@ public final class PageBlocks {
             }
             long rows = writer.finish().rows();
             byte[] bytes = file.array();
-            return ParquetReader.ofDataFile(
+            Iterator<RowBatch> stored = ParquetReader.ofDataFile(
                             "a pack's blocks",
                             rows,
                             file.size(),
@@ -108,6 +109,7 @@ public final class PageBlocks {
                                     bytes, Math.max(0, file.size() - ParquetReader.SHORT_FOOTER_BYTES), file.size()),
                             range -> ByteBuffer.wrap(bytes, (int) range.offset(), range.length()))
                     .batches(schema, bytes);
+            return Iterators.map(stored, batch -> new RowBatch(schema, batch.rowCount(), batch.columns()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

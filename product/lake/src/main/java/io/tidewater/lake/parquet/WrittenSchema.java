@@ -15,6 +15,7 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.parquet.format.ConvertedType;
@@ -70,13 +71,14 @@ final class WrittenSchema {
             List<String> parentPath,
             int parentDefinition,
             int repetition) {
+        List<String> names = storedNames(siblings);
         for (int i = 0; i < siblings.size(); i++) {
             Field field = siblings.get(i);
             List<Field> fields = plus(parents, field);
             List<Integer> positions = plus(parentPositions, i);
-            List<String> path = plus(parentPath, field.name());
+            List<String> path = plus(parentPath, names.get(i));
             int definition = parentDefinition + (field.required() ? 0 : 1);
-            SchemaElement element = element(field);
+            SchemaElement element = element(field, names.get(i));
             elements.add(element);
             List<Field> children = field.type().children();
             switch (field.type()) {
@@ -93,8 +95,22 @@ final class WrittenSchema {
         }
     }
 
-    private static SchemaElement element(Field field) {
-        var element = new SchemaElement(field.name())
+    /** Readers go by field id. PyIceberg takes a dot in a file's names for a step into a struct, so it is escaped as Iceberg does. */
+    private static List<String> storedNames(List<Field> siblings) {
+        var names = new ArrayList<>(siblings.stream().map(Field::name).toList());
+        var taken = new HashSet<>(names);
+        names.replaceAll(name -> {
+            String stored = name.replace(".", "_x2E");
+            while (!stored.equals(name) && !taken.add(stored)) {
+                stored += "_";
+            }
+            return stored;
+        });
+        return names;
+    }
+
+    private static SchemaElement element(Field field, String name) {
+        var element = new SchemaElement(name)
                 .setField_id(field.id())
                 .setRepetition_type(field.required() ? FieldRepetitionType.REQUIRED : FieldRepetitionType.OPTIONAL);
         return switch (field.type().kind()) {
