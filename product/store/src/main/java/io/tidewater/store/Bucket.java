@@ -10,7 +10,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Single requests to an S3-like store, without retries. Keys are relative to the store's prefix. A failed write may
  * have been stored, or may be stored later. Thread-safe; futures complete on any thread, or never. Cancelling
- * one abandons its request. A request that the store throttles fails with {@link ThrottledException}.
+ * one abandons its request. A request that the store throttles fails with {@link ThrottledException}. A future
+ * that is a {@link Transfer} is waited for as long as its bytes move.
  */
 public interface Bucket {
     CompletableFuture<Void> put(String key, byte[] bytes);

@@ -11,6 +11,7 @@ import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.ThrottledException;
+import io.tidewater.store.Transfer;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
@@ -221,8 +222,8 @@ final class S3Bucket implements Bucket {
         return null;
     }
 
-    private static <T> CompletableFuture<T> read(CompletableFuture<Answer> sent, Reading<T> reading) {
-        var outcome = new CompletableFuture<T>();
+    private static <T> CompletableFuture<T> read(Transfer<Answer> sent, Reading<T> reading) {
+        var outcome = new Transfer<T>(sent.progress());
         sent.whenComplete((answer, failure) -> {
             try {
                 if (failure == null) {
