@@ -135,13 +135,14 @@ public final class IcebergLake implements Lake {
             PartitionSpec spec = specs.of(table);
             var files = merges.stream().flatMap(merge -> merge.files().stream()).toList();
             Summary summary = commit.parentSummary().afterAppend(merges, Summary.Amount.ofEncoded(files));
+            long snapshotId = SnapshotIds.ofAppendTo(commit.parent(), nowMillis);
             var added = new ArrayList<Manifest>();
-            for (var written : manifests.writeFresh(spec, files, commit.parent(), keyPrefix)) {
+            for (var written : manifests.writeFresh(spec, files, snapshotId, keyPrefix)) {
                 commit.include(written.upload());
                 recent.add(written.upload());
                 added.add(written.manifest());
             }
-            commit.addSnapshot(SnapshotIds.ofAppendTo(commit.parent()), commit.manifests(), added, summary);
+            commit.addSnapshot(snapshotId, commit.manifests(), added, summary);
             return commit.finish(parent.wantsMaintenance()
                     || Policy.isDue(table, commit.manifests(), commit.mergesSinceRewrite())
                     || history.isOverdue(commit.parent(), nowMillis));
@@ -158,9 +159,10 @@ public final class IcebergLake implements Lake {
     }
 
     @Override
-    public CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix) {
+    public CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix, long nowMillis) {
         return versions.fetch(base)
-                .thenComposeAsync(contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix), executor);
+                .thenComposeAsync(
+                        contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix, nowMillis), executor);
     }
 
     @Override
@@ -234,6 +236,6 @@ public final class IcebergLake implements Lake {
 
     /** Checks every object that this version reaches, and its record of generations. It blocks. */
     public Audit audit(String metadataKey) {
-        return Auditor.audit(store, history, metadataKey);
+        return Auditor.audit(store, metadataKey);
     }
 }

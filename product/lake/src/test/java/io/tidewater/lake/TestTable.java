@@ -145,7 +145,7 @@ final class TestTable {
     }
 
     Rewrite startRewrite() {
-        return Futures.await(lake.rewrite(definition, base, nextPrefix()));
+        return Futures.await(lake.rewrite(definition, base, nextPrefix(), nowMillis));
     }
 
     void finish(Rewrite rewrite) {

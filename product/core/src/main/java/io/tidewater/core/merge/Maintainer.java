@@ -105,7 +105,8 @@ final class Maintainer {
                                             .rewrite(
                                                     home.definition(),
                                                     home.home().base(),
-                                                    lot.keyPrefix()))
+                                                    lot.keyPrefix(),
+                                                    tenure.env().loop().wallMillis()))
                                     .thenCompose(rewrite -> {
                                         worker.holds(rewrite.uploads().stream()
                                                 .mapToLong(file -> file.bytes().length)

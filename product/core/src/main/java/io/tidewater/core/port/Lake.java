@@ -36,7 +36,7 @@ public interface Lake {
     CompletableFuture<Version> alter(TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis);
 
     /** Does the slow part of one bounded round of maintenance, while appends go on. */
-    CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix);
+    CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix, long nowMillis);
 
     /** Every key that this version reaches, its own included. */
     CompletableFuture<List<String>> keysOf(BaseTable base);

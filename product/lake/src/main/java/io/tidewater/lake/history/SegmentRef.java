@@ -13,11 +13,11 @@ import java.util.Map;
  *
  * @param replacedAtMillis the time of the first append after its first snapshot
  */
-record SegmentRef(String key, int snapshots, long replacedAtMillis) {
+public record SegmentRef(String key, int snapshots, long replacedAtMillis) {
     private static final String PROPERTY = "tidewater.history";
 
     /** Oldest first. */
-    static List<SegmentRef> allIn(Metadata metadata) {
+    public static List<SegmentRef> allIn(Metadata metadata) {
         String listed = metadata.properties().get(PROPERTY);
         return listed == null
                 ? List.of()

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -56,7 +57,7 @@ public final class Rewriter {
     }
 
     public CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, PartitionSpec spec, Contents base, String keyPrefix) {
+            TableDefinition table, PartitionSpec spec, Contents base, String keyPrefix, long nowMillis) {
         Metadata metadata = base.parseMetadata();
         if (table.schemaId() < metadata.currentSchemaId()) {
             throw new TidewaterException(
@@ -64,8 +65,8 @@ public final class Rewriter {
         }
         List<Manifest> folded = Policy.manifestsToFold(table, base.manifests());
         int specId = folded.isEmpty() ? spec.specId() : folded.getFirst().partitionSpecId();
-        var round = new Round(table, DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix);
-        return manifests.fetchFiles(round.folded, spec).thenComposeAsync(round::run, executor);
+        var round = new Round(table, DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix, nowMillis);
+        return manifests.fetch(round.folded, spec).thenComposeAsync(round::run, executor);
     }
 
     private final class Round {
@@ -74,16 +75,27 @@ public final class Rewriter {
         private final Metadata metadata;
         private final List<Manifest> folded;
         private final String keyPrefix;
+        private final long snapshotId;
+        private Map<String, Long> addedBy = Map.of();
 
-        Round(TableDefinition table, PartitionSpec spec, Metadata metadata, List<Manifest> folded, String keyPrefix) {
+        Round(
+                TableDefinition table,
+                PartitionSpec spec,
+                Metadata metadata,
+                List<Manifest> folded,
+                String keyPrefix,
+                long nowMillis) {
             this.table = table;
             this.spec = spec;
             this.metadata = metadata;
             this.folded = folded;
             this.keyPrefix = keyPrefix;
+            this.snapshotId = SnapshotIds.ofRewriteOf(metadata, nowMillis);
         }
 
-        CompletableFuture<Rewrite> run(Entries entries) {
+        CompletableFuture<Rewrite> run(Manifests.Fetched fetched) {
+            addedBy = fetched.snapshotIdsByLocation();
+            Entries entries = fetched.files();
             List<DataFile> files = entries.withoutStatistics();
             Plan plan = Policy.plan(files);
             return store.fetchAll(keysOf(plan.inputs()))
@@ -156,7 +168,7 @@ public final class Rewriter {
             folded.forEach(manifest -> replaced.add(store.keyOf(manifest.path())));
             return new PreparedRewrite(
                     commits,
-                    SnapshotIds.ofRewriteOf(metadata),
+                    snapshotId,
                     uploads,
                     folded,
                     written.stream().map(Manifests.Written::manifest).toList(),
@@ -174,9 +186,16 @@ public final class Rewriter {
             Iterator<ManifestEntry> entries = Iterators.map(
                     chosen.iterator(),
                     file -> gone.contains(file.location())
-                            ? ManifestEntry.replaced(file, metadata)
-                            : ManifestEntry.folded(file, metadata));
+                            ? ManifestEntry.replaced(file, snapshotId)
+                            : liveEntryOf(file));
             return manifests.write(spec, entries, kind, keyPrefix);
+        }
+
+        private ManifestEntry liveEntryOf(DataFile file) {
+            Long earlier = addedBy.get(file.location());
+            return earlier == null
+                    ? ManifestEntry.compacted(file, snapshotId, metadata)
+                    : ManifestEntry.kept(file, earlier);
         }
     }
 

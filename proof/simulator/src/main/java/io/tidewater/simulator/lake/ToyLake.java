@@ -118,7 +118,7 @@ public final class ToyLake implements Lake {
     }
 
     @Override
-    public CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix) {
+    public CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix, long nowMillis) {
         return load(base)
                 .thenCompose(before -> read(store, before.files())
                         .thenApplyAsync(
