@@ -1,12 +1,13 @@
 """The manual's backup and restore, and what a cluster makes of one that was done wrongly."""
 
+import re
 import time
 from contextlib import suppress
 from pathlib import Path
 
 from frail import FrailCluster
 from harness import wait_until
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, put_back, stop_nodes
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, post, put_back, stop_nodes
 
 
 def back_up_one_row(cluster: FrailCluster) -> dict[str, bytes]:
@@ -113,3 +114,72 @@ def test_a_writer_that_outlives_a_restore_is_fenced_by_the_next_open(frail: Frai
     successor.append("new")
     assert notes(frail) == ["kept", "new"]
     frail.run("stream", "delete", TABLE, "job", "--yes")
+
+
+def commit(writer: Writer, note: str) -> int:
+    """Gives the id of the snapshot that adds the row."""
+    writer.append(note)
+    return post(writer.cluster, f"{TABLE}/checkpoint")["snapshot_id"]
+
+
+def test_a_followers_position_names_no_other_rows_after_a_restore(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    commit(Writer(frail), "kept")
+    stop_nodes(frail)
+    backup = copy(frail)
+    frail.start_nodes()
+    position = commit(Writer(frail), "lost")
+    stop_nodes(frail)
+    put_back(frail, backup)
+    frail.start_nodes()
+
+    assert commit(Writer(frail), "new") != position
+
+
+def test_verify_names_a_missing_data_file_beside_a_missing_history_segment(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    writer = Writer(frail)
+    segments: list[str] = []
+    while not segments:
+        writer.append("row")
+        location = post(frail, f"{TABLE}/checkpoint")["metadata_location"]
+        metadata = frail.on_object("GET", location[location.index("objects/") :]).decode()
+        segments = re.findall(r"objects/[^\",]*\.history\.json", metadata)
+    stop_nodes(frail)
+    data = frail.keys("^objects/tables/.*-d0-")[-1]
+    delete(frail, [data, segments[-1]])
+
+    report = frail.run("verify", expect=1)
+
+    assert data.encode() in report.stdout + report.stderr
+
+
+def test_only_the_tickets_that_a_restore_undid_are_refused_with_no_step(frail: FrailCluster, tmp_path: Path) -> None:
+    kept, undone = tmp_path / "kept.json", tmp_path / "undone.json"
+
+    def seal(ticket: Path) -> bool:
+        """A node that has just started gives no origin until it knows its peers' release."""
+        ticket.write_bytes(frail.run("seal", TABLE).stdout)
+        return '"origin"' in ticket.read_text()
+
+    frail.start_nodes()
+    create(frail)
+    Writer(frail).append("kept")
+    wait_until(lambda: seal(kept), "a ticket")
+    stop_nodes(frail)
+    backup = copy(frail)
+    frail.start_nodes()
+    Writer(frail).append("lost")
+    wait_until(lambda: seal(undone), "a ticket")
+    stop_nodes(frail)
+    put_back(frail, backup)
+
+    frail.start_nodes()
+    Writer(frail).append("new")
+    frail.run("checkpoint", TABLE)
+
+    assert b"take a new checkpoint" in frail.run("checkpoint", "--resume", undone, expect=1).stderr
+    assert post(frail, f"{TABLE}/checkpoint", undone.read_bytes()).get("code") == "bad_ticket"
+    frail.run("checkpoint", "--resume", kept)

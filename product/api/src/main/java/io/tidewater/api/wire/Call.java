@@ -156,9 +156,17 @@ public sealed interface Call<R extends Reply> {
     /**
      * Triggers a pass, then waits up to {@code waitMillis} for a ticket's {@code generations} to be published. The home
      * waits for every tablet's and gives the receipt; any other tablet waits only for its own.
+     *
+     * @param origin the ticket's, which the home checks
      */
     @JsonTypeName("watch")
-    record Watch(TableName table, String tableId, int tablet, List<Long> generations, long waitMillis)
+    record Watch(
+            TableName table,
+            String tableId,
+            int tablet,
+            List<Long> generations,
+            long waitMillis,
+            @Nullable String origin)
             implements ToTablet<Reply.Progress> {}
 
     /**

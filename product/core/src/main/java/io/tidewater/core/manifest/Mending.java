@@ -104,6 +104,7 @@ public final class Mending {
                 mended.promisedUntilMillis(),
                 mended.ration(),
                 fences,
+                mended.lineage(),
                 mended.tombstones(),
                 mended.estates(),
                 mended.uploads(),

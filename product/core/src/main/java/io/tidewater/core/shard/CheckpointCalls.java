@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a checkpoint, and reading a tablet. Nothing here outlives the request that it serves (rule R10). */
@@ -34,14 +35,23 @@ final class CheckpointCalls {
     private final Merger merger;
     private final Publisher publisher;
     private final Waiters waiters;
+    private final BooleanSupplier oldPeers;
 
-    CheckpointCalls(Tenure tenure, Lookup lookup, Views views, Merger merger, Publisher publisher, Waiters waiters) {
+    CheckpointCalls(
+            Tenure tenure,
+            Lookup lookup,
+            Views views,
+            Merger merger,
+            Publisher publisher,
+            Waiters waiters,
+            BooleanSupplier oldPeers) {
         this.tenure = tenure;
         this.lookup = lookup;
         this.views = views;
         this.merger = merger;
         this.publisher = publisher;
         this.waiters = waiters;
+        this.oldPeers = oldPeers;
     }
 
     /** A seal is logged even when there seems nothing to seal, since only the log can say so (rule R6). */
@@ -68,7 +78,11 @@ final class CheckpointCalls {
                                 sealed.tableId(),
                                 sealed.tablets(),
                                 tablet.numbering().shown(sealed.generation()),
-                                tablet.isHome() ? views.receipt(tablet) : null);
+                                tablet.isHome() ? views.receipt(tablet) : null,
+                                // A node of the last release refuses a ticket that has one.
+                                tablet.isHome() && !oldPeers.getAsBoolean()
+                                        ? tenure.manifest().origin()
+                                        : null);
                     });
         });
     }
@@ -156,8 +170,11 @@ final class CheckpointCalls {
                 : merger.progressOf(tablet, rows.sealedThrough());
     }
 
-    private static boolean isCurrent(Tablet tablet, Call.Watch call) {
-        return tablet.numbering().includes(call.generations());
+    /** The home seals first, so a restore that kept its seal kept every row that the ticket promises. */
+    private boolean isCurrent(Tablet tablet, Call.Watch call) {
+        String origin = call.origin();
+        return tablet.numbering().includes(call.generations())
+                && (origin == null || !tablet.isHome() || tenure.manifest().descendsFrom(origin));
     }
 
     private static List<Long> generationsOf(Tablet tablet, Call.Watch call) {

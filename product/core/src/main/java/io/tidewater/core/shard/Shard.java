@@ -77,7 +77,7 @@ public final class Shard {
         reinstaller = new Reinstaller(tenure);
         tables = new TableCalls(tenure, lookup, intents, views, publisher, waiters, reinstaller);
         streams = new StreamCalls(tenure, lookup, node, patrol, load);
-        checkpoints = new CheckpointCalls(tenure, lookup, views, merger, publisher, waiters);
+        checkpoints = new CheckpointCalls(tenure, lookup, views, merger, publisher, waiters, node.oldPeers());
     }
 
     public ShardLog log() {
