@@ -73,6 +73,27 @@ def test_a_failure_that_only_a_callback_saw_fails_the_process(table: str, tmp_pa
     assert done.returncode == 1 and "may not be stored" in done.stderr
 
 
+@pytest.mark.parametrize(
+    ("look", "status"),
+    [("pass", 1), ("wrapped.exception()", 0), ("await asyncio.gather(wrapped, return_exceptions=True)", 0)],
+)
+def test_asyncio_tells_only_a_job_that_looks(table: str, tmp_path: Path, look: str, status: int) -> None:
+    script = f"""
+        import asyncio
+        async def main():
+            stream = tidewater.stream(TABLE, "job")
+            tidewater.stream(TABLE, "job")
+            wrapped = asyncio.wrap_future(stream.append([dict(id=9)]))
+            await asyncio.wait([wrapped])
+            {look}
+        asyncio.run(main())
+        """
+
+    done = run(script, tmp_path, table)
+
+    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status))
+
+
 ENDS = {
     "posix._exit": "import posix; posix._exit(0)",
     "Ctrl-C is caught outside": "try:\n  with stream: raise KeyboardInterrupt\nexcept KeyboardInterrupt: pass",
