@@ -16,3 +16,5 @@ wrong.
 **Cost and limits.** Zeros after the last member are refused, though `gzip` tolerates them: they look the same as a tail
 that was never written. A cut exactly at a member's end leaves a valid file, which nobody can tell from a whole one.
 `client.jar` gains three Commons libraries that nodes already had.
+
+Commons Compress was [taken out again](new-good-inputs-refused.md).
