@@ -67,3 +67,43 @@ def test_a_bad_value_among_objects_is_still_only_set_aside(tw: Client, table: st
         stream.append(frame)
 
     assert tw.scan(table, ["big"]).to_arrow().to_pylist() == [{"big": 1}]
+
+
+def test_polars_structs_go_into_a_map_beside_wide_integers(tw: Client) -> None:
+    table = tw.create_table(f"objects.t{uuid4().hex}", {"big": "int64", "m": pa.map_(pa.string(), pa.int64())}).name
+
+    with tw.stream(table, "job") as stream:
+        stream.append(polars.DataFrame({"big": polars.Series([1], dtype=polars.Int128), "m": [{"a": 2}]}))
+
+    assert tw.scan(table).to_arrow().to_pylist() == [{"big": 1, "m": [("a", 2)]}]
+
+
+@pytest.mark.parametrize("kind", [polars.Object, polars.Float64])
+def test_a_column_of_only_nan_is_null_where_no_number_belongs(tw: Client, table: str, kind: Any) -> None:
+    with tw.stream(table, "job") as stream:
+        stream.append(polars.DataFrame({"id": IDS, "text": polars.Series([float("nan")] * 2, dtype=kind)}))
+
+    assert tw.scan(table, ["text"]).to_arrow().to_pylist() == [{"text": None}] * 2
+
+
+TIMES = pa.array([1_000, 1_001], pa.timestamp("ns"))
+WITH_NANOSECONDS = {
+    "Arrow": pa.table({"at": TIMES}),
+    "pandas": pandas.DataFrame({"at": TIMES.to_pandas()}),
+    "Polars": polars.DataFrame({"at": TIMES}),
+    "Polars, beside objects": polars.DataFrame({"at": TIMES, "id": IDS}),
+    "pandas times": [{"at": time} for time in TIMES.to_pandas()],
+    "NumPy times": [{"at": time} for time in TIMES.to_numpy()],
+    "Arrow scalars": [{"at": time} for time in TIMES],
+}
+
+
+@pytest.mark.parametrize("name", WITH_NANOSECONDS)
+def test_a_time_that_would_lose_its_nanoseconds_is_refused(tw: Client, table: str, name: str) -> None:
+    causes = []
+
+    with tw.stream(table, "job", on_rejected=lambda _, cause: causes.append(cause.message)) as stream:
+        stream.append(WITH_NANOSECONDS[name])
+
+    assert len(causes) == 1 and causes[0].startswith('row 2, column "at"'), causes
+    assert tw.scan(table, ["at"]).to_arrow().to_pylist() == [{"at": datetime(1970, 1, 1, microsecond=1)}]

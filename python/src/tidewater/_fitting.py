@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
 from decimal import Decimal
+from math import isnan
 from typing import Any, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -70,7 +71,7 @@ class Fitter:
         if _frames.is_frame_of("polars", rows) and any(map(_frames.is_beyond_arrow, rows.dtypes)):
             if len(rows):
                 self._check_columns(rows.columns, [_sample_of_polars(series) for series in rows])
-            rows = rows.to_dicts()
+            rows = _frames.dicts_of_polars(rows)
         elif _frames.is_series_of_objects(rows):
             # Arrow would guess one type for each key, and force every value into it.
             rows = _frames.objects_of(rows)
@@ -166,6 +167,12 @@ class Fitter:
 
     def _check_columns(self, names: list[str], samples: list[pa.Array | pa.ChunkedArray]) -> None:
         """What is wrong with a whole column must refuse a frame, even one that then travels row by row."""
+        with_maps = {field.name.lower() for field in self.schema if _holds(field.type, pa.types.is_map)}
+        # In a row a struct is a dict, which a map takes.
+        samples = [
+            pa.nulls(1) if name.strip().lower() in with_maps and _holds(sample.type, pa.types.is_struct) else sample
+            for name, sample in zip(names, samples, strict=True)
+        ]
         self._convert({"rows": stream_of(pa.Table.from_arrays(samples, names)), "set_aside": True})()
 
     def _converted(self, pieces: Iterator[_Piece], rejected: dict[int, str]) -> list[pa.Table]:
@@ -228,6 +235,10 @@ def _refusal(number: int, message: str) -> TidewaterError:
     return TidewaterError(ErrorCode.BAD_ROWS, f"row {number + 1}, {message}")
 
 
+def _holds(arrow: pa.DataType, is_kind: Callable[[pa.DataType], bool]) -> bool:
+    return is_kind(arrow) or any(_holds(arrow.field(at).type, is_kind) for at in range(arrow.num_fields))
+
+
 def _first_value(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
     return column.slice(max(0, pc.index(column.is_valid(), True).as_py()), 1)
 
@@ -246,7 +257,7 @@ def _sample_of_polars(series: Any) -> pa.Array | pa.ChunkedArray:
 
 def _sample_of(values: list[Any]) -> pa.Array:
     """Objects are of one kind only if they are all of one plain class. Any others are judged row by row."""
-    classes = set(map(type, values)) - {type(None)}
+    classes = {type(value) for value in values if not (isinstance(value, float) and isnan(value))} - {type(None)}
     return pa.array([_OF_EACH_KIND.get(classes.pop()) if len(classes) == 1 else None])
 
 

@@ -1,5 +1,6 @@
 """Lays Arrow columns out anew, and tells which already hold a table's values. It changes no value and refuses none."""
 
+from collections.abc import Callable
 from datetime import date
 from math import isnan
 from typing import Any
@@ -37,7 +38,7 @@ def objects_of(series: Any) -> list[Any]:
     pandas = if_imported("pandas")
     if pandas is not None and isinstance(series, pandas.Series):
         return [_without_nan(row, 0) for row in series]
-    return list(series)
+    return [row["value"] for row in dicts_of_polars(series.to_frame("value"))]
 
 
 def _without_nan(value: Any, depth: int) -> Any:
@@ -55,6 +56,26 @@ def is_beyond_arrow(polars_type: Any) -> bool:
     parts = [part.dtype for part in getattr(polars_type, "fields", [])]
     parts += [polars_type.inner] if hasattr(polars_type, "inner") else []
     return str(polars_type) in {"Object", "Int128", "UInt128"} or any(map(is_beyond_arrow, parts))
+
+
+def dicts_of_polars(frame: Any) -> list[dict[str, Any]]:
+    """Polars drops nanoseconds from the objects that it makes, so a column that has any gives its times as text."""
+    columns = []
+    for series in frame:
+        coarse = _with_times_as(series.dtype, lambda time: type(time)("us", time.time_zone))
+        loses_digits = coarse != series.dtype and not series.cast(coarse).cast(series.dtype).equals(series)
+        columns.append(series.cast(_with_times_as(series.dtype, lambda _: str)) if loses_digits else series)
+    return list(type(frame)(columns).to_dicts())
+
+
+def _with_times_as(polars_type: Any, replace: Callable[[Any], Any]) -> Any:
+    kind = type(polars_type)
+    if hasattr(polars_type, "fields"):
+        return kind({part.name: _with_times_as(part.dtype, replace) for part in polars_type.fields})
+    if hasattr(polars_type, "inner"):
+        size = [polars_type.size] if hasattr(polars_type, "size") else []
+        return kind(_with_times_as(polars_type.inner, replace), *size)
+    return replace(polars_type) if kind.__name__ == "Datetime" and polars_type.time_unit == "ns" else polars_type
 
 
 def with_named_index(frame: Any) -> Any:

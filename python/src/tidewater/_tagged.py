@@ -87,11 +87,10 @@ def _from_numpy(numpy: Any, value: Any, depth: int) -> Any:
     if isinstance(value, numpy.datetime64 | numpy.timedelta64) and numpy.isnat(value):
         return None
     if isinstance(value, numpy.datetime64):
-        whole_days = numpy.datetime_data(value.dtype)[0] in ("Y", "M", "W", "D")
-        return [
-            "date" if whole_days else "timestamp",
-            str(numpy.datetime_as_string(value, "D" if whole_days else "us")),
-        ]
+        if numpy.datetime_data(value.dtype)[0] in ("Y", "M", "W", "D"):
+            return ["date", str(numpy.datetime_as_string(value, "D"))]
+        micros = value.astype("datetime64[us]")
+        return ["timestamp", str(micros if micros == value else value)]
     if isinstance(value, numpy.timedelta64 | numpy.void | numpy.complexfloating):
         return [f"NumPy {type(value).__name__}", str(value)[:100]]
     if isinstance(value, numpy.float16 | numpy.float32):

@@ -23,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
+import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -70,7 +71,7 @@ class ValueCasesTest {
     }
 
     static Stream<Case> javaCases() throws IOException {
-        return cases().filter(each -> !each.isOnly("text", "files"));
+        return cases().filter(each -> !each.isOnly("text"));
     }
 
     static Stream<Case> jsonCases() throws IOException {
@@ -161,7 +162,7 @@ class ValueCasesTest {
             case byte[] _ -> Type.BINARY;
             case UUID _ -> Type.UUID;
             case LocalDate _ -> Type.DATE;
-            case LocalDateTime _ -> Type.TIMESTAMP;
+            case LocalDateTime time -> time.get(ChronoField.NANO_OF_SECOND) % 1_000 == 0 ? Type.TIMESTAMP : null;
             case Instant _ -> Type.TIMESTAMPTZ;
             case List<?> items -> {
                 List<@Nullable Type> types = items.stream()
