@@ -2,7 +2,6 @@ package io.tidewater.store;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +34,9 @@ public interface Bucket {
     /** Deletes up to 1,000 keys. Missing keys are no error. */
     CompletableFuture<Void> delete(List<String> keys);
 
-    /** The time on the store's own clock when the bucket with this prefix last answered a listing, if it said. */
-    default OptionalLong listedAtMillis(String prefix) {
-        return OptionalLong.empty();
+    /** The time now by the clock of the bucket with this prefix, if its last answer to a listing had a date. */
+    default Optional<StoreTime> storeTime(String prefix) {
+        return Optional.empty();
     }
 
     /** The URL under which outside readers find the key. */

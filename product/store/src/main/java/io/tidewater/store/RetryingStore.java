@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -163,8 +162,8 @@ public final class RetryingStore implements ObjectStore {
     }
 
     @Override
-    public OptionalLong listedAtMillis(String prefix) {
-        return bucket.listedAtMillis(prefix);
+    public Optional<StoreTime> storeTime(String prefix) {
+        return bucket.storeTime(prefix);
     }
 
     @Override

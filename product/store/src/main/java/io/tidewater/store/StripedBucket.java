@@ -5,7 +5,6 @@ import io.tidewater.api.error.TidewaterException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -104,9 +103,9 @@ public final class StripedBucket implements Bucket {
     }
 
     @Override
-    public OptionalLong listedAtMillis(String prefix) {
+    public Optional<StoreTime> storeTime(String prefix) {
         return numbered(buckets.numberOf(prefix).orElseThrow(() -> unheardOf(prefix)))
-                .listedAtMillis(prefix);
+                .storeTime(prefix);
     }
 
     @Override

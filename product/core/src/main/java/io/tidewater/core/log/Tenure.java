@@ -72,6 +72,15 @@ public final class Tenure {
         log.onClose(() -> rounds.values().forEach(Stalls.Work::end));
     }
 
+    /** Snapshots expire by their times, which never go back, so one from a wrong clock would empty a table's history. */
+    public long commitTimeMillis() {
+        long own = env().loop().wallMillis();
+        return env().store()
+                .storeTime(Keys.logOf(manifest().shard()))
+                .map(time -> time.nearestTo(own))
+                .orElse(own);
+    }
+
     public Manifest manifest() {
         return manifest;
     }

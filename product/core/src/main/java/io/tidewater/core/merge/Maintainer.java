@@ -106,7 +106,7 @@ final class Maintainer {
                                                     home.definition(),
                                                     home.home().base(),
                                                     lot.keyPrefix(),
-                                                    tenure.env().loop().wallMillis()))
+                                                    tenure.commitTimeMillis()))
                                     .thenCompose(rewrite -> {
                                         worker.holds(rewrite.uploads().stream()
                                                 .mapToLong(file -> file.bytes().length)

@@ -368,6 +368,6 @@ public final class Publisher {
     }
 
     private long now() {
-        return tenure.env().loop().wallMillis();
+        return tenure.commitTimeMillis();
     }
 }

@@ -113,7 +113,9 @@ public final class TrashCollector {
     /** This node's clock may be ahead, so the store's must have come as far. */
     private long surelyReachedMillis() {
         long own = tenure.env().loop().wallMillis();
-        return Math.min(own, store.listedAtMillis(Keys.trashOf(shard)).orElse(own));
+        return store.storeTime(Keys.trashOf(shard))
+                .map(time -> Math.min(own, time.earliestMillis()))
+                .orElse(own);
     }
 
     private CompletableFuture<Void> empty(String key) {
