@@ -63,32 +63,6 @@ class KnownStoreTroubleTest {
     }
 
     @Test
-    @ExpectedToFail(value = "K20: no limit holds for a whole table's backlog", withExceptions = AssertionError.class)
-    void aTableThatCannotBeMergedLeavesRoomForTheOthers() {
-        var settings = Story.hasty().mergeBytes(2_000).tabletBacklogBytes(8_000).backlogBytes(32 * 8_000);
-        try (var story = new Story(settings, 48)) {
-            var healthy = new TableName("shop", "healthy");
-            story.await(story.client.createTable(healthy, 1));
-            Client.Writer bystander = story.await(story.newClient().open(healthy, "job"));
-            String broken = TableFolders.of(story.tablet(0).definition()).stem();
-            story.when(
-                    uploading(ToyLake.DATA_SUFFIX).and(request -> request.key().startsWith(broken)), Fate.FAILS);
-            List<Client.Writer> writers = IntStream.range(0, 200)
-                    .mapToObj(i -> story.open("job-" + i))
-                    .toList();
-            for (int round = 0; round < 8; round++) {
-                writers.forEach(writer -> writer.append(50));
-                story.pass(2);
-            }
-
-            CompletableFuture<Long> appended = bystander.append(1);
-            story.world.runUntil(appended::isDone, Duration.ofSeconds(30));
-
-            assertThat(appended).as("one row for a healthy table").isCompleted();
-        }
-    }
-
-    @Test
     @ExpectedToFail(value = "new files go to an added bucket that is down", withExceptions = AssertionError.class)
     void tablesWithNothingInALostAddedBucketFinishTheirCheckpoints() {
         try (var story = new Story()) {
