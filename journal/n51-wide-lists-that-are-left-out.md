@@ -18,6 +18,8 @@ workers' threads. That outlasted the call, and each copy that the writer sent ag
 **Tests.** `WideListsTest` and `LargeBatchTest.oneThatIsSentAgainJoinsTheCopyThatIsStillGoingUp` fail without the fix. A thousand fields took 124 times the work of one, and now take 8.
 The test allows 60, where its expected failure said 20, since it compares processor times.
 
+**What failed.** At first the second copy was answered at once. Seed 545 of the simulator showed that this gave an answer without proof of the claim, so it waits for one more log write.
+
 **Still open.** Rows that are *by turns* null and empty have no runs, and nor do null lists inside other lists' rows. They cost a few nanoseconds and bits in every leaf
 (`KnownWideListsTest`). For a random mix the bits are in Parquet's nature. I designed a limit on each batch's levels and dropped it: a pack
 gathers many batches, so the halves that a refused writer sends would cost the same, and batches that work today would be refused. Scans and compaction also still read every level.

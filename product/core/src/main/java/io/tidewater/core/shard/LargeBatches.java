@@ -89,10 +89,11 @@ final class LargeBatches {
         var place = new Place(stream, append.token(), append.offset(), append.sequence());
         UnderWay earlier = underWay.get(place);
         if (earlier != null && isRepeat(append, earlier.append())) {
-            // The first copy may be refused for a gap that has been filled since.
+            // The first copy may be refused for a gap that has been filled since. Its write may have begun before this
+            // copy came, and so does not prove the claim for it (rule R6).
             return earlier.outcome()
                     .thenCompose(reply -> reply instanceof Reply.Appended
-                            ? CompletableFuture.completedFuture(reply)
+                            ? tenure.log().barrier(ShardLog.Pace.GATHER).thenApply(_ -> reply)
                             : upload(append, tablet, log));
         }
         var first = new UnderWay(append, upload(append, tablet, log));
