@@ -13,4 +13,11 @@ Ours now writes `a_x2Eb` too, with an underscore more if a sibling has that name
 which was expected to fail before. Cost: whoever opens a data file without Iceberg sees the escaped name.
 
 **Open,** each with an expected-to-fail test in `HistoryTest`: a new plain stream once history has expired, and the cap of 30,000 snapshots.
-The first needs every manifest rewritten at each expiry, and the cap bounds what a look-up costs.
+Neither was changed:
+
+- A new stream would get every row if the stand-in for expired history were an `append` of all its files. That means writing every manifest again at each
+  expiry. Worse, a stream with `stream-from-timestamp` in the expired past, as a late follower has, would then get old rows twice in silence, where it now fails.
+- For the same reason Spark's `.changes` gives none of the stand-in's rows. It gives every commit that is served under its own id, as on any table whose
+  snapshots have expired, and `HistoryTest` checks that.
+- Without the cap, a table that commits five times a second would make each look-up 60 MB, by arithmetic, for every reader, and a node holds that while it answers.
+  A follower that the cap cuts off fails, and misses nothing in silence.

@@ -59,9 +59,15 @@ def unless_it_raises(kind: type[BaseException], count: Callable[[], int]) -> int
         return failure
 
 
+def outgrow(tw: Client, table: str) -> None:
+    """Adds so many fields that maintenance leaves the table's older files as they are."""
+    tw.add_column(table, "many", pa.struct({f"f{n}": pa.int64() for n in range(300)}))
+
+
 @known("N32: PyIceberg takes null != 'ok' for true in a file that lacks the column")
 def test_pyiceberg_leaves_rows_older_than_a_column_out_of_not_equal(tw: Client) -> None:
     store(tw, "known.added", [{"id": 1}], {"id": pa.int64()})
+    outgrow(tw, "known.added")
     tw.add_column("known.added", "status", "string")
 
     assert in_pyiceberg(store(tw, "known.added", [{"id": 2, "status": "bad"}]), "status != 'ok'") == 1
@@ -79,6 +85,7 @@ def test_polars_filters_on_a_date_in_a_struct(tw: Client) -> None:
 @known("N65: Polars looks for a struct's new field in older files")
 def test_polars_filters_on_a_field_added_to_a_struct(tw: Client) -> None:
     store(tw, "known.grown", [{"s": {"a": 1}}], {"s": pa.struct({"a": pa.int64()})})
+    outgrow(tw, "known.grown")
     tw.add_column("known.grown", "s.b", "long")
     receipt = store(tw, "known.grown", [{"s": {"a": 2, "b": 3}}])
     test = pl.col("s").struct.field("b") == 3

@@ -26,6 +26,7 @@ import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.maintenance.Policy;
 import io.tidewater.lake.maintenance.Rewriter;
+import io.tidewater.lake.maintenance.StaleManifests;
 import io.tidewater.lake.merge.BlockJoiner;
 import io.tidewater.lake.merge.PartitionedBlocks;
 import io.tidewater.lake.object.LakeStore;
@@ -38,6 +39,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
@@ -150,19 +152,51 @@ public final class IcebergLake implements Lake {
     }
 
     @Override
-    public CompletableFuture<Version> alter(TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis) {
-        return commits.after(parent, table, keyPrefix, nowMillis, commit -> {
-            // A new column may have taken the name of a partition field, which is better refused now than at a merge.
-            specs.of(table);
-            return commit.finish(parent.wantsMaintenance() || Policy.hasStale(table, commit.manifests()));
-        });
+    public CompletableFuture<Version> alter(
+            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis, Sink sink) {
+        Supplier<CompletableFuture<Version>> onlySchema =
+                () -> commits.after(parent, table, keyPrefix, nowMillis, commit -> {
+                    // A new column may have taken the name of a partition field, which is better refused now than at a
+                    // merge.
+                    specs.of(table);
+                    return commit.finish(parent.wantsMaintenance() || Policy.hasStale(table, commit.manifests()));
+                });
+        if (parent.manifestListKey() == null) {
+            return onlySchema.get();
+        }
+        return versions.fetch(parent)
+                .thenComposeAsync(
+                        contents -> {
+                            List<Manifest> stale = StaleManifests.among(contents.manifests(), table);
+                            return stale.isEmpty()
+                                    ? onlySchema.get()
+                                    : rewriter.relist(
+                                                    table,
+                                                    specs.of(table),
+                                                    contents.parseMetadata(),
+                                                    stale,
+                                                    keyPrefix,
+                                                    nowMillis,
+                                                    sink)
+                                            .thenCompose(
+                                                    relisted -> relisted.commit(table, parent, keyPrefix, nowMillis));
+                        },
+                        executor);
     }
 
     @Override
-    public CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix, long nowMillis) {
+    public boolean wantsMaintenance(TableDefinition table, BaseTable base) {
+        return base.wantsMaintenance()
+                || (base.manifestListKey() != null && Commit.isInherited(base) && StaleManifests.mayBeInherited(table));
+    }
+
+    @Override
+    public CompletableFuture<Rewrite> rewrite(
+            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink) {
         return versions.fetch(base)
                 .thenComposeAsync(
-                        contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix, nowMillis), executor);
+                        contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix, nowMillis, sink),
+                        executor);
     }
 
     @Override

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.apache.iceberg.ChangelogScanTask;
 import org.apache.iceberg.IncrementalAppendScan;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
@@ -100,6 +101,19 @@ class HistoryTest {
             }
         }
         assertThat(table.stock().table.snapshot(ids.getFirst())).isNull();
+    }
+
+    @Test
+    void aChangelogGivesEveryCommitThatIsServed() {
+        commitFor(Duration.ofDays(8), Duration.ofDays(1));
+
+        assertThat(table.stock().table.newIncrementalChangelogScan().planFiles())
+                .map(ChangelogScanTask::commitSnapshotId)
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(snapshots().stream()
+                        .filter(each -> each.operation().equals("append"))
+                        .map(Snapshot::snapshotId)
+                        .toList());
     }
 
     private static void assertGivesOrFails(Supplier<IncrementalAppendScan> scan, int files) {

@@ -60,7 +60,9 @@ final class Maintainer {
     private boolean wantsMaintenance(Tablet tablet) {
         return tablet.isHome()
                 && !tablet.isDropped()
-                && tablet.home().base().wantsMaintenance()
+                && tenure.env()
+                        .lake()
+                        .wantsMaintenance(tablet.definition(), tablet.home().base())
                 && tenure.log().isOpen();
     }
 
@@ -97,6 +99,7 @@ final class Maintainer {
         }
 
         private CompletableFuture<Void> rewrite(WorkerPool.Worker worker) {
+            Due due = worker.due();
             return tenure.uploads()
                     .withLot(
                             home.definition(),
@@ -106,7 +109,8 @@ final class Maintainer {
                                                     home.definition(),
                                                     home.home().base(),
                                                     lot.keyPrefix(),
-                                                    tenure.commitTimeMillis()))
+                                                    tenure.commitTimeMillis(),
+                                                    objects -> tenure.upload(objects, due)))
                                     .thenCompose(rewrite -> {
                                         worker.holds(rewrite.uploads().stream()
                                                 .mapToLong(file -> file.bytes().length)

@@ -41,7 +41,11 @@ public final class History {
      * @param firstSequence that of the oldest snapshot that stays in the metadata file
      */
     public record Change(
-            long firstSequence, Map<String, String> properties, List<Upload> uploads, List<String> obsolete) {}
+            long firstSequence, Map<String, String> properties, List<Upload> uploads, List<String> obsolete) {
+        public static Change none(Metadata table) {
+            return new Change(0, table.properties(), List.of(), List.of());
+        }
+    }
 
     private final LakeStore store;
     private final long keepMillis;

@@ -71,21 +71,34 @@ public final class Manifests {
                         Iterators.map(
                                 describe(spec, some).iterator(), file -> ManifestEntry.appended(file, snapshotId)),
                         Manifest.Kind.FRESH,
+                        FileSchemas.oldestOf(some.stream().map(io.tidewater.api.table.DataFile::key))
+                                .orElseThrow(),
                         keyPrefix)));
         return written;
     }
 
-    /** Reads {@code source} once, and keeps its statistics only as bytes. */
-    public Written write(PartitionSpec spec, Iterator<ManifestEntry> source, Manifest.Kind kind, String keyPrefix) {
+    /**
+     * Reads {@code source} once, and keeps its statistics only as bytes.
+     *
+     * @param fileSchemaId the oldest schema among its live files
+     */
+    public Written write(
+            PartitionSpec spec,
+            Iterator<ManifestEntry> source,
+            Manifest.Kind kind,
+            int fileSchemaId,
+            String keyPrefix) {
         var entries = new ArrayList<ManifestEntry>();
         Iterator<ManifestEntry> noted = Iterators.map(source, entry -> {
             entries.add(entry.withoutStatistics());
             return entry;
         });
         Upload upload = CheckedKeys.name(
-                keyPrefix
-                        + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
-                        + spec.schema().schemaId(),
+                FileSchemas.named(
+                        keyPrefix
+                                + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
+                                + spec.schema().schemaId(),
+                        fileSchemaId),
                 kind.extension,
                 formats.get(spec).write(noted));
         LongSummaryStatistics added = rowCounts(entries, Status.ADDED);

@@ -85,7 +85,12 @@ public final class PartitionedBlocks implements BlockCodec {
     }
 
     Partitioner partitionerOf(TableDefinition table, int schemaId) {
-        return new Partitioner(table.schemas().get(schemaId), specs.of(table, schemaId));
+        return partitionerOf(table, schemaId, table.schemas().get(schemaId));
+    }
+
+    /** For rows that have only some of that schema's columns. */
+    Partitioner partitionerOf(TableDefinition table, int schemaId, Schema rows) {
+        return new Partitioner(rows, specs.of(table, schemaId));
     }
 
     /** The schema of blocks and files, which differs from the table's only inside nested columns. */
