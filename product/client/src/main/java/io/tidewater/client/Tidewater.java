@@ -137,7 +137,7 @@ public final class Tidewater implements AutoCloseable {
     }
 
     public TableWriter stream(String table, String name, StreamOptions options) {
-        return new TableWriter(await(async.streams().open(TableName.parse(table), name, options)), waiter, writers);
+        return new TableWriter(await(async.streams().open(TableName.parse(table), name, options)), waiter);
     }
 
     public List<StreamState> listStreams(String table) {

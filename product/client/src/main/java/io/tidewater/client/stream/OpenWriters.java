@@ -2,6 +2,7 @@ package io.tidewater.client.stream;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -11,15 +12,13 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
-import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /** Keeps a client, or its JVM, from ending well while rows that its writers took are not stored. Thread-safe. */
 public final class OpenWriters {
     /** Writers with a batch under way, or with a failure that the application has not seen. */
     private static final Map<StreamWriter, OpenWriters> UNSETTLED = new ConcurrentHashMap<>();
 
-    private static final JvmEnd END = new JvmEnd(OpenWriters::storeOrFail);
+    private static final JvmEnd END = new JvmEnd(() -> !UNSETTLED.isEmpty(), OpenWriters::storeOrFail);
 
     private final Duration patience;
 
@@ -38,17 +37,10 @@ public final class OpenWriters {
 
     /** Waits for the batches so far, and throws if any may not be stored and the application does not know. */
     public void await() {
-        await(() -> false, () -> false);
-    }
-
-    private void await(BooleanSupplier leftToApplication, BooleanSupplier judgedLater) {
         List<StreamWriter> writers = UNSETTLED.keySet().stream()
                 .filter(writer -> equals(UNSETTLED.get(writer)))
                 .toList();
-        awaitOrStop(writers, leftToApplication);
-        if (judgedLater.getAsBoolean()) {
-            return;
-        }
+        awaitOrStop(writers);
         List<TidewaterException> failures = writers.stream()
                 .map(StreamWriter::takeUnseenFailure)
                 .filter(Objects::nonNull)
@@ -59,17 +51,22 @@ public final class OpenWriters {
         }
     }
 
-    /** Another shutdown hook may append after this class's own has run. */
+    /** A shutdown hook may append. */
     void appended() {
-        END.checkAgainBeforeThisThreadEnds();
+        END.holdIfNeeded();
     }
 
-    /** Runs a wait of the application for a writer. One that a shutdown hook begins is not cut short. */
-    public <T> T whileApplicationWaits(Supplier<T> wait) {
-        return END.during(wait);
+    /** The writers of a stream that have failed without the application's knowledge, as far as can be told. */
+    static List<StreamWriter> failedOn(TableDefinition table, String stream) {
+        return UNSETTLED.keySet().stream()
+                .filter(writer -> writer.name().equals(stream)
+                        && writer.table().name().equals(table.name())
+                        && writer.table().id().equals(table.id())
+                        && writer.hasFailed())
+                .toList();
     }
 
-    private void awaitOrStop(List<StreamWriter> writers, BooleanSupplier leftToApplication) {
+    private void awaitOrStop(List<StreamWriter> writers) {
         var all = CompletableFuture.allOf(
                 writers.stream().map(StreamWriter::flush).toArray(CompletableFuture<?>[]::new));
         String why = "no batch was acknowledged for " + patience.toMillis() / 1000.0 + " s";
@@ -89,11 +86,6 @@ public final class OpenWriters {
                 // It goes on for as long as batches are acknowledged.
             }
         } while (acknowledgedBy(writers) > before);
-        if (leftToApplication.getAsBoolean()) {
-            // Nothing tells whether the waiting thread is a hook. If it is not, the JVM ends now.
-            System.err.println("tidewater: rows are not stored yet, and the program is waiting for them: " + why);
-            return;
-        }
         var cause = new TidewaterException(ErrorCode.UNAVAILABLE, why);
         writers.forEach(writer -> writer.stop(cause));
     }
@@ -107,7 +99,7 @@ public final class OpenWriters {
         boolean failed = false;
         for (OpenWriters client : UNSETTLED.values().stream().distinct().toList()) {
             try {
-                client.await(END::applicationIsWaiting, END::aHookIsWaiting);
+                client.await();
             } catch (TidewaterException failure) {
                 failed = true;
                 System.err.println("tidewater: " + failure.getMessage());

@@ -10,6 +10,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -40,12 +41,17 @@ public final class StreamWriter {
     private long storedOffset;
     private long acknowledgedBatches;
 
+    /** Earlier writers of the stream that had failed. A job that asks where to resume knows what they have lost. */
+    private volatile List<StreamWriter> failedBefore;
+
     StreamWriter(
             TableDefinition table,
             StreamState opened,
             StreamOptions options,
             Pipeline pipeline,
-            @Nullable OpenWriters writers) {
+            @Nullable OpenWriters writers,
+            List<StreamWriter> failedBefore) {
+        this.failedBefore = failedBefore;
         this.writers = writers;
         this.storedOffset = opened.nextOffset();
         this.table = table;
@@ -71,13 +77,24 @@ public final class StreamWriter {
     }
 
     /** The offset that the next appended row will get. */
-    public synchronized long nextOffset() {
-        return nextOffset;
+    public long nextOffset() {
+        noteResuming();
+        synchronized (this) {
+            return nextOffset;
+        }
     }
 
     /** The newest cursor that is known to be stored: just after opening, the one that the previous writer left. */
-    public synchronized @Nullable String cursor() {
-        return cursor;
+    public @Nullable String cursor() {
+        noteResuming();
+        synchronized (this) {
+            return cursor;
+        }
+    }
+
+    private void noteResuming() {
+        failedBefore.forEach(StreamWriter::noteFailureSeen);
+        failedBefore = List.of();
     }
 
     public CompletableFuture<Long> append(RowBatch batch) {
@@ -159,6 +176,10 @@ public final class StreamWriter {
         pipeline.abandon(cause);
     }
 
+    synchronized boolean hasFailed() {
+        return failure != null;
+    }
+
     synchronized long acknowledgedBatches() {
         return acknowledgedBatches;
     }
@@ -229,6 +250,7 @@ public final class StreamWriter {
             checkOpen();
             bufferedBytes += size;
             track();
+            failedBefore = List.of();
             newest = acknowledged;
             pipeline.submit(nextOffset, encoded, newCursor, stored);
             nextOffset += encoded.rowCount();
