@@ -27,7 +27,7 @@ public final class Links implements Transport, AutoCloseable {
     final Scheduler loop;
 
     /** For each address whose last connection was replaced too soon to carry anything, how long the next may take. */
-    final Map<String, Long> patienceNanos = new HashMap<>();
+    final Map<String, Patience> patience = new HashMap<>();
 
     private final Dialer dialer;
     private final Map<String, Link> byAddress = new LinkedHashMap<>();
@@ -37,6 +37,9 @@ public final class Links implements Transport, AutoCloseable {
     private long tickDueNanos;
     private boolean ticking;
     private boolean closed;
+
+    /** The time allowed, and the size of the batch that did not get through in less. */
+    record Patience(long nanos, int batchBytes) {}
 
     public Links(Dialer dialer, Scheduler loop) {
         this.dialer = dialer;
