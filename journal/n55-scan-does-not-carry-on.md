@@ -15,3 +15,10 @@ connection. Both are loud, and the manuals say so.
 **Tests.** `aScanCarriesOnInItsOwnColumnsWhenOneIsAdded`, `aScanOutlastsSixBrokenConnections` and
 `test_a_scan_carries_on_in_its_own_columns_when_some_are_added` failed before the fix. My first version of the second was wrong: its
 fake node answered a resumed request with the whole table. Both scripts that showed the bug pass.
+
+**Widened columns, later.** Both clients now give the values in the first type, and fail only on one that it cannot hold exactly. Both libraries round a
+double into a float without complaint, so that is checked apart. `andWhenOneIsWidened` and `test_and_when_some_are_widened` failed before. Java converts such rows
+one by one, and still fails if one struct has both gained and widened fields.
+
+**Python's sixth break stays.** Three ways were weighed and none was built. Trying for ever would never report an unreadable file. Telling the two by how many
+bytes arrived fails when a node aborts before it has flushed. A mark in the Arrow stream is the sound way, and changes the protocol.
