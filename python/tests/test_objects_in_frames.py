@@ -1,7 +1,9 @@
 """Series and frames that hold Python's own objects."""
 
+from collections.abc import Iterator
 from datetime import UTC, date, datetime
 from decimal import Decimal
+from itertools import groupby
 from typing import Any
 from uuid import uuid4
 
@@ -107,3 +109,30 @@ def test_a_time_that_would_lose_its_nanoseconds_is_refused(tw: Client, table: st
 
     assert len(causes) == 1 and causes[0].startswith('row 2, column "at"'), causes
     assert tw.scan(table, ["at"]).to_arrow().to_pylist() == [{"at": datetime(1970, 1, 1, microsecond=1)}]
+
+
+@pytest.mark.parametrize("values", [[None], [None, []]], ids=str)
+def test_a_list_of_structs_with_uuids_may_have_no_elements(tw: Client, values: list[Any]) -> None:
+    table = tw.create_table(f"objects.t{uuid4().hex}", {"items": pa.list_(pa.struct({"sku": pa.uuid()}))}).name
+    rows = [{"items": value} for value in values]
+
+    with tw.stream(table, "job") as stream:
+        stream.append(rows)
+        stream.flush()
+        stream.append(tw.scan(table).to_arrow())
+
+    assert tw.scan(table).to_arrow().to_pylist() == rows * 2
+
+
+def test_a_generators_rows_are_stored_as_they_were_when_it_gave_them(tw: Client) -> None:
+    table = tw.create_table(f"objects.t{uuid4().hex}", {"id": "int64", "items": pa.list_(pa.int64())}).name
+
+    def refilled() -> Iterator[dict[str, Any]]:
+        row: dict[str, Any] = {}
+        for row["id"], row["items"] in groupby(range(4), lambda number: number // 2):
+            yield row
+
+    with tw.stream(table, "job") as stream:
+        stream.append(refilled())
+
+    assert tw.scan(table).to_arrow().to_pylist() == [{"id": 0, "items": [0, 1]}, {"id": 1, "items": [2, 3]}]

@@ -44,6 +44,22 @@ def test_a_task_of_a_process_pool_executor_hears_of_its_lost_rows(table: str, tm
     assert done.returncode != 0 and "fenced" in done.stderr
 
 
+def test_so_does_a_task_of_spark(table: str, tmp_path: Path) -> None:
+    """Spark sets this context in a worker for each task, and kills the worker once the job has succeeded."""
+    script = """
+        import pyspark
+        pyspark.TaskContext._getOrCreate()
+        stream = tidewater.stream(TABLE, "job")
+        tidewater.stream(TABLE, "job")
+        stream.append([{"id": 9}])
+        print("the task has succeeded")
+        """
+
+    done = run(script, tmp_path, table)
+
+    assert "succeeded" not in done.stdout and "fenced" in done.stderr
+
+
 def test_a_job_that_catches_ctrl_c_and_reopens_its_stream_ends_well(table: str, tmp_path: Path) -> None:
     script = """
         try:

@@ -86,7 +86,7 @@ class Fitter:
         elif isinstance(rows, Mapping | str | bytes):
             raise TypeError("append takes a table, a frame or a list of dicts: write [row], or pyarrow.table(columns)")
         else:
-            listed = list(rows)
+            listed = rows if isinstance(rows, list) else [_objects.as_it_is_now(row) for row in rows]
             parts, row_at = self._from_dicts(listed, rejected), listed.__getitem__
         if self._on_rejected is not None:
             for number in sorted(rejected):

@@ -1,6 +1,6 @@
 """Packs the dicts whose values are already exactly their columns' types. It converts nothing and refuses nothing."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, MutableMapping, Sequence
 from contextlib import suppress
 from datetime import date, datetime, timezone
 from decimal import Decimal
@@ -22,6 +22,10 @@ _CLASSES = {
     pa.binary(): bytes,
     pa.date32(): date,
 }
+_UNCHANGING = frozenset({*_CLASSES.values(), datetime, Decimal, UUID, type(None)})
+
+# A value may hold itself, which is refused later.
+_DEEPEST = 100
 
 
 class Packer:
@@ -109,6 +113,20 @@ def pack(rows: Sequence[Any], packers: list[Packer], schema: pa.Schema) -> tuple
     if [column.type for column in columns] == schema.types:
         return pa.Table.from_arrays(columns, schema=schema), sorted(others)
     return pa.Table.from_arrays(columns, schema.names), list(range(len(rows))) if others else []
+
+
+def as_it_is_now(value: Any, depth: int = 0) -> Any:
+    """A copy for a row from a generator, which may go on to refill its containers or advance its iterators."""
+    if type(value) in _UNCHANGING or depth > _DEEPEST:
+        return value
+    if isinstance(value, MutableMapping):
+        return {key: as_it_is_now(item, depth + 1) for key, item in value.items()}
+    if isinstance(value, list | Iterator):
+        return [as_it_is_now(item, depth + 1) for item in value]
+    if isinstance(value, memoryview):
+        return bytes(value)
+    # Such as a set, a bytearray or an array of NumPy's.
+    return value.copy() if isinstance(value, Iterable) and hasattr(value, "copy") else value
 
 
 def _places_of(wanted: type, classes: list[type]) -> Iterator[int]:
