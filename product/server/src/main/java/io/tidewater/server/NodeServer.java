@@ -98,7 +98,8 @@ public final class NodeServer implements AutoCloseable {
         try {
             var exposure = new Exposure(settings);
             return new NodeServer(settings, settings.protocol(), exposure, openStorage.apply(opened), opened);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
+            // Such as a native library that cannot be unpacked. The port's threads would keep the process alive.
             closeAll(opened);
             throw TidewaterException.from(e);
         }
@@ -115,6 +116,7 @@ public final class NodeServer implements AutoCloseable {
         var connections = new Connections(settings.find(Options.CONNECTIONS).orElseGet(Connections::affordable));
         var listener = own(new HttpListener(exposure.socket(), exposure.tls(), threads.eventLoops(), connections));
         address = exposure.address(listener.port());
+        listener.requireCertifiedFor(address);
         directory = directoryOf(settings, address);
         var cache = own(openCache(settings, directory));
         var peers = new PeerLinks(

@@ -19,6 +19,7 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -26,6 +27,7 @@ import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.X509KeyManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -85,7 +87,7 @@ public final class HttpListener implements AutoCloseable {
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
-        } catch (Exception e) {
+        } catch (Exception | LinkageError e) {
             vertx.close();
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
             throw new TidewaterException(
@@ -97,6 +99,21 @@ public final class HttpListener implements AutoCloseable {
 
     public int port() {
         return servers.getFirst().actualPort();
+    }
+
+    /** Refuses a certificate with which nobody could reach this port at that URL. */
+    public void requireCertifiedFor(String url) {
+        URI address = URI.create(url);
+        if (encryption == null || !"https".equals(address.getScheme()) || address.getHost() == null) {
+            return;
+        }
+        try {
+            encryption.requireNamed(address.getHost().replaceAll("[\\[\\]]", ""));
+        } catch (SSLException e) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "tls-cert is not for this node's address, so change it or set --advertise: " + e.getMessage());
+        }
     }
 
     public void serve(Dispatch ready) {
