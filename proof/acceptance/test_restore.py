@@ -1,13 +1,16 @@
 """The manual's backup and restore, and what a cluster makes of one that was done wrongly."""
 
 import re
+import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
 
 from frail import FrailCluster
-from harness import wait_until
+from harness import PATIENCE_S, wait_until
 from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, post, put_back, stop_nodes
+from test_buckets import fill
+from test_known_buckets import move_some_to_an_added_bucket
 
 
 def back_up_one_row(cluster: FrailCluster) -> dict[str, bytes]:
@@ -183,3 +186,34 @@ def test_only_the_tickets_that_a_restore_undid_are_refused_with_no_step(frail: F
     assert b"take a new checkpoint" in frail.run("checkpoint", "--resume", undone, expect=1).stderr
     assert post(frail, f"{TABLE}/checkpoint", undone.read_bytes()).get("code") == "bad_ticket"
     frail.run("checkpoint", "--resume", kept)
+
+
+def test_verify_names_the_lost_record_of_an_added_bucket(frail: FrailCluster):
+    fill(frail)
+    move_some_to_an_added_bucket(frail)
+    frail.kill_nodes()
+    frail.on_object("DELETE", "buckets/1")
+
+    verify = frail.spawn("verify", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+
+    assert b"buckets/1" in verify.communicate(timeout=PATIENCE_S)[0]
+
+
+def test_the_status_of_a_damaged_table_names_its_own_file(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    by_shard: dict[str, list[str]] = {}
+    while all(len(tables) < 2 for tables in by_shard.values()):
+        table = f"kept.t{len(by_shard)}"
+        by_shard.setdefault(create(frail, table=table)[0], []).append(table)
+    files = {}
+    for table in max(by_shard.values(), key=len):
+        location = post(frail, f"{table}/checkpoint")["metadata_location"]
+        files[table] = location[location.index("objects/") :]
+    stop_nodes(frail)
+    delete(frail, list(files.values()))
+
+    frail.start_nodes()
+
+    for table, file in files.items():
+        frail.await_status(re.escape(file), table)
+        assert [each for each in files.values() if each in frail.status(table)] == [file]

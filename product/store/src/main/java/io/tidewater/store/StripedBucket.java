@@ -132,9 +132,11 @@ public final class StripedBucket implements Bucket {
         return stripes.computeIfAbsent(number, _ -> opener.apply(buckets.added().get(number - buckets.first())));
     }
 
-    private static TidewaterException unheardOf(String key) {
+    private TidewaterException unheardOf(String key) {
         return new TidewaterException(
-                ErrorCode.UNAVAILABLE, key + " is in a bucket that this node has not heard of yet");
+                ErrorCode.UNAVAILABLE,
+                key + " is in a bucket that this node has not heard of yet. If that lasts, the record buckets/"
+                        + buckets.known() + " is lost: put it back, or add the same bucket again before any other");
     }
 
     private static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> requests) {

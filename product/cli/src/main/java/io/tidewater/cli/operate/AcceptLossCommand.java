@@ -133,8 +133,11 @@ public final class AcceptLossCommand extends Action {
         if (plan.holed().contains(table)) {
             return "has lost rows that its streams' offsets count, so those streams are stopped.";
         }
-        return plan.ahead().contains(table)
-                ? "keeps rows that its streams' offsets no longer count, so those streams are stopped."
+        if (plan.ahead().contains(table)) {
+            return "keeps rows that its streams' offsets no longer count, so those streams are stopped.";
+        }
+        return plan.stopped().contains(table)
+                ? "has streams that an earlier run stopped, since their offsets may not match its rows."
                 : "loses any rows that were written in those positions.";
     }
 
@@ -156,6 +159,8 @@ public final class AcceptLossCommand extends Action {
                 plan.holed(),
                 "tables_ahead_of_offsets",
                 plan.ahead(),
+                "tables_stopped_earlier",
+                plan.stopped(),
                 "tables_unreadable",
                 plan.unreadable().keySet()));
     }

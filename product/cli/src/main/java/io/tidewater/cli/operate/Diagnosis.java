@@ -59,6 +59,20 @@ record Diagnosis(Reply.Status status) {
                 .map(reason -> new Reason(reason.health(), "tablet " + tablet + ": " + reason.text(), reason.next()));
     }
 
+    /** A shard that serves tells of one failure, which may be another table's, so a tablet's own takes its place. */
+    Stream<Reason> ofShardAndTablet(Reply.TabletView view) {
+        Optional<Reason> own = ofTablet(view);
+        String cause = own.filter(reason -> reason.health() == UNHEALTHY)
+                .map(_ -> view.progress())
+                .map(Reply.Progress::cause)
+                .orElse("");
+        return Stream.concat(
+                ofShardHolding(view.definition().name(), view.tablet())
+                        .filter(reason ->
+                                reason.health() != DEGRADED || reason.text().contains(cause)),
+                own.stream());
+    }
+
     static Optional<Reason> ofTablet(Reply.TabletView view) {
         String tablet = "tablet " + view.tablet();
         TableName table = view.definition().name();

@@ -142,8 +142,8 @@ public final class ClusterBuckets {
         // The first goes alone, so that a rival with a list of another length marks no other bucket.
         StoreProbe.check(given.getFirst(), placeOf(0));
         forEachBucket(i -> StoreProbe.check(given.get(i), placeOf(i)));
-        Identity identity = earlier.orElseGet(() -> Identity.of(
-                        UUID.randomUUID().toString(), urls, cluster.orElseGet(() -> ClusterFile.fresh(roots))))
+        Identity identity = earlier.orElseGet(
+                        () -> Identity.of(newId().toString(), urls, cluster.orElseGet(() -> ClusterFile.fresh(roots))))
                 .offerTo(given.getFirst());
         identity.requireNamed(urls, given.getFirst());
         forEachBucket(i -> identity.requireSame(identity.offerTo(given.get(i)), given.get(i)));
@@ -151,6 +151,17 @@ public final class ClusterBuckets {
             given.getFirst().putIfAbsent(Keys.CLUSTER, Envelope.CLUSTER.write(identity.cluster()));
         }
         return identity;
+    }
+
+    /**
+     * A cluster that has run is named after its first claim, which is never deleted and holds a random run. So a backup from
+     * before it had an id is given the same one, and its clients carry on.
+     */
+    private UUID newId() {
+        return given.getFirst()
+                .get(Keys.log(ShardId.root(0, 1), 1))
+                .map(UUID::nameUUIDFromBytes)
+                .orElseGet(UUID::randomUUID);
     }
 
     /** Checks a cluster whose first bucket has no identity, and gives the one that another bucket has kept. */

@@ -150,6 +150,10 @@ public final class Streams {
         put(entry.heldBy(STOPPER, ++lastToken, Long.MAX_VALUE));
     }
 
+    public boolean anyStopped() {
+        return entries.values().stream().anyMatch(Entry::isStopped);
+    }
+
     /** Why a writer that resumed this stream from its offset might skip or double rows, if it might. */
     public Optional<String> whyStopped(TableName table, String stream) {
         Entry entry = entries.get(stream);

@@ -35,6 +35,7 @@ final class CheckpointCalls {
     private final Merger merger;
     private final Publisher publisher;
     private final Waiters waiters;
+    private final Lacks lacks;
     private final BooleanSupplier oldPeers;
 
     CheckpointCalls(
@@ -44,6 +45,7 @@ final class CheckpointCalls {
             Merger merger,
             Publisher publisher,
             Waiters waiters,
+            Lacks lacks,
             BooleanSupplier oldPeers) {
         this.tenure = tenure;
         this.lookup = lookup;
@@ -51,6 +53,7 @@ final class CheckpointCalls {
         this.merger = merger;
         this.publisher = publisher;
         this.waiters = waiters;
+        this.lacks = lacks;
         this.oldPeers = oldPeers;
     }
 
@@ -160,7 +163,14 @@ final class CheckpointCalls {
 
     CompletableFuture<Reply> read(Call.ReadTablet call) {
         return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
-                .thenApply(tablet -> views.tablet(tablet, call.withRows(), call.withoutSchemas(), progressOf(tablet)));
+                .thenApply(tablet -> views.tablet(tablet, call.withRows(), call.withoutSchemas(), stateOf(tablet)));
+    }
+
+    /** A shard's status tells of one tablet's trouble only. */
+    private @Nullable Progress stateOf(Tablet tablet) {
+        return lacks.problemOf(tablet)
+                .map(lack -> new Progress(Progress.State.FAILING, 0, lack, null))
+                .orElseGet(() -> progressOf(tablet));
     }
 
     private @Nullable Progress progressOf(Tablet tablet) {

@@ -170,6 +170,47 @@ class SalvageTest {
     }
 
     @Test
+    void aRestoreKeepsAnEarlierReleasesTrashUnlessSomeOfItNamesWhatIsInUse() {
+        String sound = trash(home.shard(), 0, "old");
+        restore(NOW);
+        assertThat(bucket.objects()).containsKey(sound);
+
+        String unsound = Keys.trash(home.shard(), NOW, 1, 1);
+        bucket.put(unsound, Envelope.TRASH.write(new Trash(List.of("metadata"))));
+        restore(NOW + 1);
+        assertThat(bucket.objects()).doesNotContainKeys(sound, unsound);
+    }
+
+    @Test
+    void aRunThatFinishesAKilledOneNamesTheStreamsThatItStopped() {
+        var span = new LogRecord.Span(1, 1, 1);
+        var base = new BaseTable("metadata", null, null, false);
+        log(home, new LogRecord.Published(HOME, "metadata", base, List.of(span), null, List.of(), List.of()));
+        loseTheHomesEnd();
+        assertThatThrownBy(() ->
+                accept(beforeEachWrite(() -> assertThat(bucket.objects().keySet())
+                        .noneMatch(key -> key.startsWith(Keys.snapshotsOf(away.shard()))))));
+
+        Salvage.Plan rerun = new Salvage(store, false, NOW).plan();
+
+        assertThat(rerun.ahead()).isEmpty();
+        assertThat(rerun.stopped()).containsExactly(NAME);
+    }
+
+    @Test
+    void aLostRecordOfAnAddedBucketIsNamed() {
+        var base = new BaseTable("objects/tables/0123456789abcdef-1/1-000-0-v.metadata.json", null, null, false);
+        log(home, new LogRecord.Published(HOME, "metadata", base, List.of(), null, List.of(), List.of()));
+
+        assertThat(new Salvage(store, true, NOW).plan().unreadable()).containsEntry(NAME, "buckets/1");
+    }
+
+    private void restore(long atMillis) {
+        var salvage = new Salvage(store, true, atMillis);
+        salvage.accept(salvage.plan());
+    }
+
+    @Test
     void trashIsSetAsideIfASiblingFiledAnInheritedPackThatIsInUseAgain() {
         String pack = Keys.upload(Keys.uploadsOf(away.shard(), 1), 0) + "rows.pack";
         log(away, new LogRecord.Packed(pack, 0, 9, 9, List.of(), List.of(new LogRecord.PackEntry(AWAY, 1, 0, 9))));
@@ -234,7 +275,7 @@ class SalvageTest {
     private void loseTheHomesEnd() {
         log(home, new LogRecord.Seal(HOME));
         log(home, new LogRecord.Seal(HOME));
-        bucket.delete(List.of(Keys.log(home.shard(), 3)));
+        bucket.delete(List.of(Keys.log(home.shard(), home.position() - 1)));
     }
 
     private static void accept(ObjectStore objects) {

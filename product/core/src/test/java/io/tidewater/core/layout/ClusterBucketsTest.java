@@ -120,6 +120,16 @@ class ClusterBucketsTest {
     }
 
     @Test
+    void aBackupFromBeforeTheUpgradeIsGivenTheSameIdAgain() {
+        run(first);
+        first.delete(List.of(Identity.KEY)).join();
+        MemoryBucket backup = copy(first, "s3://one");
+
+        assertThat(run(backup).buckets().clusterId())
+                .isEqualTo(run(first).buckets().clusterId());
+    }
+
+    @Test
     void aLostIdentityIsTakenFromAnotherBucket() {
         var id = run(first, second).buckets().clusterId();
         first.delete(List.of(Identity.KEY)).join();
