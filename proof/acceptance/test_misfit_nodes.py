@@ -8,6 +8,7 @@ import ssl
 import subprocess
 import urllib.error
 import urllib.request
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
@@ -76,7 +77,21 @@ def start_one_of_three_with_another_token(frail: FrailCluster) -> None:
         tokens.write_text(f"node * node-{number // 2}-0123456789abcdef\nadmin * {TOKEN}\n")
         flags = ["--listen", url.removeprefix("http://"), "--dir", frail.directory / str(number)]
         frail.nodes.append(frail.launch("node", *flags, "--tokens-file", tokens, *SETTINGS))
-    wait_until(lambda: all(answers(f"{url}/healthz") for url in frail.urls), "the nodes")
+        wait_until(partial(answers, f"{url}/{'readyz' if number < 2 else 'healthz'}"), "a node")
+
+
+def test_a_node_that_its_peers_refuse_is_neither_ready_nor_healthy(frail: FrailCluster):
+    start_one_of_three_with_another_token(frail)
+
+    def is_reported() -> bool:
+        assert not answers(f"{frail.urls[2]}/readyz")
+        told = frail.status()
+        assert "is handing its shards over" not in told
+        return bool(
+            re.search(f"(?s)^unhealthy.*other nodes has made no progress on {frail.urls[2]}.*`node` token", told)
+        )
+
+    wait_until(is_reported, "the status to name the node")
 
 
 def test_a_good_token_is_never_called_unknown(frail: FrailCluster):

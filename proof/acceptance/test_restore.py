@@ -65,6 +65,28 @@ def test_a_torn_copy_is_refused_by_name_and_is_not_healthy(frail: FrailCluster) 
     frail.await_status("^healthy")
 
 
+def test_a_restore_that_stopped_half_way_is_refused_until_it_is_finished(frail: FrailCluster) -> None:
+    backup = back_up_one_row(frail)
+    for first_left_out in ("shards/000/", "shards/002/"):
+        half = {key: content for key, content in backup.items() if key < first_left_out}
+        put_back(frail, half)
+
+        refusal = frail.run("accept-loss", "--restored", "--yes", expect=1).stderr.decode()
+
+        assert "Shard 003 lacks positions" in refusal
+        assert copy(frail) == half
+    put_back(frail, backup)
+    frail.run("accept-loss", "--restored", "--yes")
+    assert frail.json("verify")["tables"] == 1
+
+
+def test_no_object_has_the_name_of_a_folder(frail: FrailCluster) -> None:
+    """Such a bucket cannot be copied to a disk, and MinIO leaves what is below the object out of listings."""
+    keys = {*back_up_one_row(frail), "probes/0"}
+
+    assert not [key for key in keys if any(other.startswith(f"{key}/") for other in keys)]
+
+
 def test_an_owner_acknowledges_nothing_into_a_log_that_was_put_back(frail: FrailCluster) -> None:
     frail.start_nodes(*NO_PACKS)
     log = f"^shards/{create(frail)[0]}/log/"

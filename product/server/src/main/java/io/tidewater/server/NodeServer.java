@@ -167,7 +167,8 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
         endpoints.addAll(new CatalogApi(client, lake, store, storage.endpoint(), storage.region()).endpoints());
-        endpoints.addAll(new MonitoringApi(address, gateway::status, metrics, threads.store()).endpoints());
+        endpoints.addAll(
+                new MonitoringApi(address, node::hasMetPeers, gateway::status, metrics, threads.store()).endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.

@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -67,6 +68,14 @@ public final class AcceptLossCommand extends Action {
                             + " was changed. Put them back, restore another backup, or drop these tables."
                             + unreadable(plan));
         }
+        if (restored && plan.barred().isEmpty() && !plan.isWhole()) {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    "the bucket is not a whole backup: it was copied while nodes ran, or has not all been put back. Nothing"
+                            + " was changed. Finish the copy, or restore another backup. If there is none, run `accept-loss`"
+                            + " without --restored first."
+                            + gapsIn(plan));
+        }
         if (deeds.isEmpty()) {
             return report(terminal, Map.of("accepted", plan.losses()), "No shard's log has lost anything.");
         }
@@ -113,6 +122,18 @@ public final class AcceptLossCommand extends Action {
             deeds.add("finish a run that was cut short");
         }
         return deeds;
+    }
+
+    private static String gapsIn(Salvage.Plan plan) {
+        return Stream.of(
+                        plan.losses().stream()
+                                .map(loss -> "Shard " + loss.shard() + " lacks positions " + (loss.kept() + 1) + " to "
+                                        + loss.reached() + "."),
+                        plan.closed().stream().map(shard -> "Shard " + shard + " lacks its split."),
+                        plan.tables().stream().map(table -> table + " is not whole."))
+                .flatMap(lines -> lines)
+                .map(line -> "\n  " + line)
+                .collect(Collectors.joining());
     }
 
     private static String effectsOf(Salvage.Plan plan) {

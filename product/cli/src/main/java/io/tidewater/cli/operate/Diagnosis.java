@@ -34,7 +34,8 @@ record Diagnosis(Reply.Status status) {
                 reasons.add(new Reason(
                         UNHEALTHY, failing + " on " + node.address() + " cannot be merged", readLog(node.address())));
             }
-            if (node.draining()) {
+            // A node that is cut off gives its shards up too, and tells of that as a stall.
+            if (node.draining() && node.stalled().count() == 0) {
                 reasons.add(new Reason(HEALTHY, node.address() + " is handing its shards over", WATCH));
             }
         }

@@ -63,7 +63,12 @@ public final class Salvage {
             Set<TableName> holed,
             Set<TableName> ahead,
             Set<TableName> stopped,
-            SortedMap<TableName, String> unreadable) {}
+            SortedMap<TableName, String> unreadable) {
+        /** Whether the logs are all there and agree, as those of one instant do. */
+        public boolean isWhole() {
+            return losses.isEmpty() && closed.isEmpty() && tables.isEmpty();
+        }
+    }
 
     private final ObjectStore store;
     private final List<ShardId> roots;

@@ -63,6 +63,9 @@ public final class Membership {
     /** How long it has been out of touch with most peers, leaving out the time for which somebody's lag explains that. */
     private long cutNanos;
 
+    private long inTouchMillis;
+    private String lastPingFailure = "they do not answer";
+    private volatile boolean metPeers;
     private boolean joined;
     private volatile boolean left;
 
@@ -80,6 +83,7 @@ public final class Membership {
         this.trust = new Trust(loop, timing, heartbeats, ownStatus, this::beat);
         this.lag = new Lag(loop, timing);
         this.rollEndsNanos = loop.nanoTime();
+        this.inTouchMillis = loop.wallMillis();
     }
 
     /** Announces this node and finds the others. Gives the count of its recent restarts. */
@@ -221,8 +225,10 @@ public final class Membership {
      * silence counts towards a cut only while both ends say, in their heartbeats, that a ping would not wait there.
      */
     private void judgeCut() {
+        metPeers = metPeers || isMost(peer -> peer.everReached);
         if (isMost(peer -> !isSuspect(peer))) {
             cutNanos = 0;
+            inTouchMillis = loop.wallMillis();
         } else if (!ownStatus.get().lagging()
                 && !isMost(peer -> !isSuspect(peer) || (peer.status != null && peer.status.lagging()))) {
             cutNanos += timing.tick().toNanos() + latenessNanos;
@@ -309,6 +315,18 @@ public final class Membership {
     /** Whether this node has long been cut from most live nodes, so that its tablets cannot reach their homes. */
     public boolean isIsolated() {
         return cutNanos > timing.isolation().toNanos();
+    }
+
+    /** The same for an operator, who would otherwise take this for a node that is stopping. */
+    public Optional<NodeStatus.Stall> isolation() {
+        return isIsolated()
+                ? Optional.of(new NodeStatus.Stall("reaching most other nodes", inTouchMillis, lastPingFailure))
+                : Optional.empty();
+    }
+
+    /** Whether this run has at some time been in touch with most live nodes. May be called from any thread. */
+    public boolean hasMetPeers() {
+        return metPeers;
     }
 
     /** Whether the node at the address is known to be dead. An unknown one is watched from now on. */
@@ -432,6 +450,12 @@ public final class Membership {
                 (replies, failure) -> {
                     peer.pinging = false;
                     peer.ticksUnanswered = Math.max(1, peer.ticksUnanswered);
+                    if (failure != null && !peer.dead) {
+                        lastPingFailure = sent.isCancelled()
+                                ? peer.address + " does not answer"
+                                : String.valueOf(
+                                        TidewaterException.from(failure).getMessage());
+                    }
                     if (failure == null
                             && replies.getFirst() instanceof Reply.Pong pong
                             && pong.status().address().equals(peer.address)) {

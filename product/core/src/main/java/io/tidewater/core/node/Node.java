@@ -183,6 +183,10 @@ public final class Node {
         membership.watchForLag(queue);
     }
 
+    public boolean hasMetPeers() {
+        return membership.hasMetPeers();
+    }
+
     public RouteFeed routes() {
         return routes;
     }

@@ -110,7 +110,7 @@ final class Steward implements Claims.Listener {
                 standing.capacity(),
                 claims.statuses(),
                 node.pool().status(failing),
-                node.stalls().found(),
+                node.stalls().found().after(membership.isolation()),
                 Envelope.FORMAT_VERSION);
     }
 
