@@ -3,6 +3,7 @@ package io.tidewater.core.merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
+import io.tidewater.core.Stalls;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.store.Due;
@@ -30,6 +31,7 @@ final class Maintainer {
         this.pool = pool;
         this.publisher = publisher;
         tenure.log().onClose(() -> rounds.values().forEach(pool::remove));
+        tenure.log().onClose(() -> rounds.values().forEach(Round::endStall));
     }
 
     /** What a round is taken to hold until it has written its files. */
@@ -70,6 +72,9 @@ final class Maintainer {
         private final Tablet home;
         private int failures;
 
+        /** From the first failure on. A round that is only long, or queued, holds up nobody. */
+        private Stalls.@Nullable Work stall;
+
         Round(Tablet home) {
             this.home = home;
         }
@@ -89,13 +94,23 @@ final class Maintainer {
             return (wantsMaintenance(home) ? rewrite(worker) : Futures.done()).whenComplete((_, failure) -> {
                 if (failure == null) {
                     rounds.remove(home);
-                } else {
-                    tenure.report("maintenance of " + home.ref().table(), failure);
+                    endStall();
+                } else if (tenure.log().isOpen()) {
+                    stall = stall == null
+                            ? tenure.stalls().begin("maintaining " + home.ref().table())
+                            : stall;
+                    stall.blame(tenure.report("maintenance of " + home.ref().table(), failure));
                     tenure.retry(failures++, () -> queue(this));
                 }
                 current = null;
                 advance();
             });
+        }
+
+        void endStall() {
+            if (stall != null) {
+                stall.end();
+            }
         }
 
         private CompletableFuture<Void> rewrite(WorkerPool.Worker worker) {
