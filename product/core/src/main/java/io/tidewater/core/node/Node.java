@@ -221,7 +221,7 @@ public final class Node {
         }
         switch (call) {
             case Call.Routed<?> routed -> steward().reception().accept(new Request(routed, checked, reply));
-            case Call.GetRoutes routes -> steward().directory().answer(routes, reply);
+            case Call.GetRoutes routes -> steward().answer(routes, reply);
             case Call.GetStatus _ -> reply.complete(steward().clusterStatus());
             case Call.ConvertRows _ ->
                 throw new TidewaterException(

@@ -2,7 +2,10 @@ package io.tidewater.core.node;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.cluster.BucketWatch;
@@ -93,9 +96,21 @@ final class Steward implements Claims.Listener {
         return succession.recovered();
     }
 
-    NodeStatus status() {
-        boolean storeReachable = node.env().store().unreachableFor().compareTo(timing.storeTimeout()) < 0
+    /** A node that cannot admit its peers would name only itself, and a client would send it every scan for ever. */
+    void answer(Call.GetRoutes call, CompletableFuture<Reply> reply) {
+        if (!reachesStore() && membership.trust().cannotJudge()) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "this node cannot read the store, so it does not know its peers");
+        }
+        directory.answer(call, reply);
+    }
+
+    private boolean reachesStore() {
+        return node.env().store().unreachableFor().compareTo(timing.storeTimeout()) < 0
                 && !buckets.lacksWhatAPeerReaches();
+    }
+
+    NodeStatus status() {
         int failing = claims.served().stream().mapToInt(Shard::failingTablets).sum();
         return new NodeStatus(
                 mine.address(),
@@ -106,7 +121,7 @@ final class Steward implements Claims.Listener {
                 standing.hasFailedLately(),
                 membership.isLagging() || !recovered().isDone(),
                 draining || membership.isIsolated(),
-                storeReachable,
+                reachesStore(),
                 standing.capacity(),
                 claims.statuses(),
                 node.pool().status(failing),
