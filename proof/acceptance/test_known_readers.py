@@ -112,3 +112,10 @@ def test_pyiceberg_reads_a_null_list_of_structs(tw: Client) -> None:
     receipt = store(tw, "known.listed", [{"l": None}], {"l": pa.list_(pa.struct({"a": pa.int64()}))})
 
     assert read_with_pyiceberg.pinned(receipt).scan().to_arrow().to_pylist() == [{"l": None}]
+
+
+@known("K10: PyIceberg takes a null to be outside every list of values")
+def test_pyiceberg_leaves_nulls_out_of_not_in(tw: Client) -> None:
+    receipt = store(tw, "known.outside", [{"k": 2}, {"k": None}], {"k": pa.int32()})
+
+    assert in_pyiceberg(receipt, "k not in (1, 5)") == 1

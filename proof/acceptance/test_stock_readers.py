@@ -287,6 +287,16 @@ def test_a_required_field_of_a_null_struct_is_null(tw: Client, spark: SparkSessi
         assert read_with_spark.pinned(spark, receipt).where(test).count() == count
 
 
+@pytest.mark.parametrize("partition_by", [["region", "tier"], ["truncate(1, region)", "bucket(4, tier)"]])
+def test_a_null_partition_is_not_unequal(tw: Client, spark: SparkSession, partition_by: list[str]) -> None:
+    table = create(tw, pa.schema({"region": pa.string(), "tier": pa.int32()}), partition_by=partition_by)
+    receipt = store(tw, table, [{"region": "eu", "tier": 1}, {"region": "us", "tier": 2}, {}])
+
+    for test in ("not (region = 'eu' and tier = 1)", "region != 'eu' or tier = 7", "tier != 1"):
+        assert len(read_with_spark.pinned(spark, receipt).where(test).collect()) == 1, test
+        assert read_with_pyiceberg.pinned(receipt).scan(test).count() == 1, test
+
+
 def test_a_filter_on_a_partition_column_skips_other_files(tw: Client) -> None:
     """Every bucket's bounds span nearly all ids, so only the partition can rule a file out."""
     table = create(tw, pa.schema({"id": "int64"}), partition_by=["bucket(16, id)"])

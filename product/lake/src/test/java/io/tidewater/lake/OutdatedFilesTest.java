@@ -135,9 +135,7 @@ class OutdatedFilesTest {
         var table = new TestTable("id long, " + column);
         RowBatch ids = Rows.of(Schema.parse("id long"), 10, id -> List.of(id));
         DataFile file = table.encode(ids.project(table.schema())).getFirst();
-        String unnamed = file.key().replace("-s0", "");
-        table.store.objects.put(unnamed, table.store.objects.remove(file.key()));
-        table.commit(new Merge(0, 1, 1, List.of(new DataFile(unnamed, file.rows(), file.sizeBytes(), file.details()))));
+        commitUnnamed(table, file, file.sizeBytes());
         BaseTable made = table.base;
         var inherited = new BaseTable(
                 made.metadataKey().replace("v-2-", "v-"), made.manifestListKey(), made.snapshotId(), false);
@@ -148,6 +146,28 @@ class OutdatedFilesTest {
         assertThat(table.lake.wantsMaintenance(table.definition, table.base)).isFalse();
         assertThat(table.rewrittenRows).isEqualTo(10L * times);
         assertThat(table.stock().rows()).hasSize(10);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "N29: a file that is too large for the heap stays as it was written",
+            withExceptions = AssertionError.class)
+    void howeverLargeTheyAre() {
+        var table = new TestTable("x double");
+        commitUnnamed(
+                table,
+                table.encode(Rows.of(table.schema(), 10, _ -> List.of(-0.0))).getFirst(),
+                200 << 20);
+
+        table.maintain();
+
+        assertThat(table.rewrittenRows).isEqualTo(10);
+    }
+
+    private static void commitUnnamed(TestTable table, DataFile file, long listedBytes) {
+        String unnamed = file.key().replace("-s0", "");
+        table.store.objects.put(unnamed, table.store.objects.remove(file.key()));
+        table.commit(new Merge(0, 1, 1, List.of(new DataFile(unnamed, file.rows(), listedBytes, file.details()))));
     }
 
     /** One row in each partition. */

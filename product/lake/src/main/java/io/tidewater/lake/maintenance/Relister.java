@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import org.apache.iceberg.PartitionSpec;
 
@@ -60,8 +61,7 @@ final class Relister {
             for (int from = 0; from < alike.size(); ) {
                 List<Manifest> some =
                         alike.subList(from, from + Policy.countToRead(table, alike.subList(from, alike.size())));
-                done = done.thenCompose(_ -> manifests.fetch(some, spec))
-                        .thenComposeAsync(fetched -> store(entriesOf(fetched), some), executor);
+                done = done.thenCompose(_ -> manifests.fetch(some, spec)).thenComposeAsync(this::store, executor);
                 from += some.size();
             }
         }
@@ -73,25 +73,33 @@ final class Relister {
         return new Sort(manifest.partitionSpecId(), manifest.is(Kind.SETTLED) ? Kind.SETTLED : Kind.FRESH);
     }
 
-    private static Iterator<ManifestEntry> entriesOf(Manifests.Fetched fetched) {
+    private CompletableFuture<Void> store(Manifests.Fetched fetched) {
+        List<Manifest> sources = fetched.manifests();
         Map<String, Long> addedBy = fetched.snapshotIdsByLocation();
-        return Iterators.map(
-                fetched.files().iterator(),
+        Function<Boolean, Iterator<ManifestEntry>> entries = withNull -> Iterators.map(
+                fetched.files()
+                        .filter(file -> DisputedPartitions.hasNull(file.partition()) == withNull)
+                        .iterator(),
                 file -> ManifestEntry.kept(file, Objects.requireNonNull(addedBy.get(file.location()))));
+        CompletableFuture<Void> others =
+                store(entries.apply(false), sources.getFirst().partitionSpecId(), sources);
+        return sources.stream().anyMatch(DisputedPartitions::listsNull)
+                ? others.thenComposeAsync(
+                        _ -> store(entries.apply(true), DisputedPartitions.SPEC_ID, sources), executor)
+                : others;
     }
 
-    private CompletableFuture<Void> store(Iterator<ManifestEntry> entries, List<Manifest> sources) {
+    private CompletableFuture<Void> store(Iterator<ManifestEntry> entries, int specId, List<Manifest> sources) {
         if (!entries.hasNext()) {
             return Futures.done();
         }
-        Sort sort = sortOf(sources.getFirst());
         Manifests.Written part = manifests.write(
-                DisputedPartitions.specOf(spec, sort.specId),
+                DisputedPartitions.specOf(spec, specId),
                 Iterators.limit(entries, Policy.filesPerManifest(table, sources)),
-                sort.kind,
+                sortOf(sources.getFirst()).kind,
                 FileSchemas.oldestOf(sources.stream().map(Manifest::path)).orElseThrow(),
                 keyPrefix + stored.size());
         stored.add(part.manifest());
-        return sink.store(List.of(part.upload())).thenComposeAsync(_ -> store(entries, sources), executor);
+        return sink.store(List.of(part.upload())).thenComposeAsync(_ -> store(entries, specId, sources), executor);
     }
 }

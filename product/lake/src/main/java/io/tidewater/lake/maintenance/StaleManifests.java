@@ -1,6 +1,7 @@
 package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.iceberg.DisputedPartitions;
 import io.tidewater.lake.iceberg.FieldChange;
 import io.tidewater.lake.iceberg.FileSchemas;
 import io.tidewater.lake.iceberg.ListedStatistics;
@@ -17,7 +18,7 @@ public final class StaleManifests {
         // A manifest that names no schema may lack a decimal's bounds.
         int needed = widened > 0 || hasDecimals(table) ? widened : Manifest.UNNAMED_SCHEMA;
         return manifests.stream()
-                .filter(manifest -> manifest.schemaId() < needed)
+                .filter(manifest -> manifest.schemaId() < needed || DisputedPartitions.listsNull(manifest))
                 .toList();
     }
 
@@ -31,6 +32,7 @@ public final class StaleManifests {
     /** Whether a version from an earlier release may have either kind. It takes one look at each column. */
     public static boolean mayBeInherited(TableDefinition table) {
         return table.schemaId() > 0
+                || !table.partitionBy().isEmpty()
                 || hasDecimals(table)
                 || FileSchemas.wereMiswritten(table.schema().fields());
     }
