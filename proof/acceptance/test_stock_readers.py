@@ -321,15 +321,16 @@ def modelled(request: pytest.FixtureRequest, tw: Client) -> tuple[Receipt, list[
     rows = model.file_of(0, model.EARLY | model.LATE)
     store(tw, table, rows)
     tw.add_column(table, "added", model.ADDED["added"][0])
+    once_renewed(tw, table)  # Now, so that its round joins none of the later files.
     for number in range(1, 5):
         store(tw, table, file := model.file_of(number, model.COLUMNS))
         rows += file
     if request.param != "as merged":
         for column, wider in model.WIDENED.items():
             tw.widen_column(table, column, wider)
-        if request.param == "widened and compacted":
-            tw.add_column(table, "last", "int")
-            return once_renewed(tw, table), rows
+    if request.param == "widened and compacted":
+        tw.add_column(table, "last", "int")
+        return once_renewed(tw, table), rows
     return tw.checkpoint(table), rows
 
 
