@@ -63,6 +63,7 @@ public final class IcebergLake implements Lake {
     private final History history;
     private final WholeHistory wholeHistory;
     private final Rewriter rewriter;
+    private final Rewriter forAlters;
     private volatile RecentFiles recent = new RecentFiles(0);
 
     /**
@@ -70,7 +71,7 @@ public final class IcebergLake implements Lake {
      *
      * @param executor runs commits, which take under a millisecond and which checkpoints wait for
      * @param maintenance runs rewrites, which can take seconds
-     * @param decoding decodes columns for scans, a millisecond or two at a time
+     * @param decoding decodes columns for scans, a millisecond or two at a time, and writes a widening's manifests
      */
     public IcebergLake(
             ObjectStore objects,
@@ -89,6 +90,8 @@ public final class IcebergLake implements Lake {
         this.history = new History(store, keepHistory, maintenance);
         this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
         this.rewriter = new Rewriter(store, manifests, commits, history, maintenance);
+        // The table's checkpoints wait for an alter, so it must not queue behind other tables' compactions.
+        this.forAlters = new Rewriter(store, manifests, commits, history, decoding);
     }
 
     /** Has scans read files from memory for a moment after they are made. */
@@ -170,7 +173,8 @@ public final class IcebergLake implements Lake {
                             List<Manifest> stale = StaleManifests.among(contents.manifests(), table);
                             return stale.isEmpty()
                                     ? onlySchema.get()
-                                    : rewriter.relist(
+                                    : forAlters
+                                            .relist(
                                                     table,
                                                     specs.of(table),
                                                     contents.parseMetadata(),
