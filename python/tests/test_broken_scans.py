@@ -1,7 +1,6 @@
 """A scan gives each row of the table that it began on once, or fails, however it is broken or read again."""
 
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Any
 from uuid import uuid4
 
@@ -159,13 +158,10 @@ def test_duckdb_with_its_default_settings_finds_nan(tw: Client) -> None:
         assert len(db.from_arrow(tw.checkpoint(table)).filter("d > 1").fetchall()) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N55: six breaks in a row end a scan, with an error")
-def test_a_scan_carries_on_after_any_number_of_breaks(tw: Client, table: str, cut: Any) -> None:
-    reader, rows = tw.scan(table).to_reader(), None
-    for _ in range(6):
+@pytest.mark.parametrize("breaks", [6, 7])
+def test_a_scan_carries_on_after_any_number_of_breaks(tw: Client, table: str, cut: Any, breaks: int) -> None:
+    reader = tw.scan(table).to_reader()
+    for _ in range(breaks):
         cut()
 
-    with suppress(TidewaterError):
-        rows = reader.read_all().num_rows
-
-    assert rows == ROWS
+    assert reader.read_all().num_rows == ROWS

@@ -136,3 +136,13 @@ def test_a_generators_rows_are_stored_as_they_were_when_it_gave_them(tw: Client)
         stream.append(refilled())
 
     assert tw.scan(table).to_arrow().to_pylist() == [{"id": 0, "items": [0, 1]}, {"id": 1, "items": [2, 3]}]
+
+
+def test_pandas_is_given_uuids_in_lists(tw: Client) -> None:
+    columns = {"ids": pa.list_(pa.uuid()), "n": pa.int64(), "box": pa.struct({"ids": pa.list_(pa.uuid())})}
+    table = tw.create_table(f"objects.t{uuid4().hex}", columns).name
+    rows = [{"ids": [uuid4()], "n": 1, "box": {"ids": [uuid4()]}}]
+    with tw.stream(table, "job") as stream:
+        stream.append(rows)
+
+    assert tw.scan(table).to_pandas().to_dict("records") == rows

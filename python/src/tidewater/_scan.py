@@ -19,6 +19,7 @@ from ._cluster import RouteTable
 from ._errors import ErrorCode, TidewaterError
 from ._held import HeldRows
 from ._http import READ_BYTES, connection_faults
+from ._probe import raise_failure_in
 from ._protocol import ROUTES, Message, position_of
 from ._readers import AllOrFailure
 from ._session import Session
@@ -31,6 +32,7 @@ _LIFE_CHECK = 2.0
 
 # A file that cannot be read breaks every response at the same place.
 _MOST_FRUITLESS_BREAKS = 5
+_FIRST_PROBE_BYTES = 16 << 20
 
 
 class _Download(io.RawIOBase):
@@ -122,6 +124,8 @@ class _Reading:
         self._breaks = self._fruitless_breaks = self._base_rows = 0
         self._token: str | None = None
         self._may_start_afresh = True
+        self._probe_bytes = _FIRST_PROBE_BYTES
+        self._read_whole_natively = False
         self._open()
         self.schema = self._reader.schema
         self._table_id = self._download.table_id
@@ -143,7 +147,7 @@ class _Reading:
                     batch = self._in_first_schema(batch)
                 if self._token is not None:
                     self._base_rows += batch.num_rows
-                    self._fruitless_breaks = 0
+                    self._fruitless_breaks, self._read_whole_natively = 0, False
                     yield batch
                 elif not batch.num_rows:
                     self._token = self._download.token
@@ -169,22 +173,34 @@ class _Reading:
         message = f"the scan broke, and a column of {self._table} has changed: run it again"
         raise TidewaterError(ErrorCode.UNAVAILABLE, message)
 
-    def _open(self) -> None:
+    def _begin(self, request: Message) -> _Download:
         query = "?resume=start" if self._token is None else f"?resume={self._token}&skip={self._base_rows}"
-        begin = partial(_Download.begin, self._session, self._table, self._request, query, self._breaks)
+        begin = partial(_Download.begin, self._session, self._table, request, query, self._breaks)
         try:
-            self._download = self._session.run(begin)
+            return self._session.run(begin)
         except TidewaterError as refusal:
             if refusal.code is ErrorCode.NO_SUCH_TABLE and self._token is not None and "@" not in self._table:
                 raise self._why_the_version_is_gone() from None
             raise
-        try:
-            # Kept, because a reader that is dropped closes its download.
-            self._source = _UntilEndMarker(self._download, READ_BYTES)
-            self._reader = pa.ipc.open_stream(self._source)
-        except TidewaterError as fault:
-            self._note_break(fault)
-            self._open()
+
+    def _open(self) -> None:
+        while True:
+            self._download = self._begin(self._request)
+            try:
+                # Kept, because a reader that is dropped closes its download.
+                self._source = _UntilEndMarker(self._download, READ_BYTES)
+                self._reader = pa.ipc.open_stream(self._source)
+                return
+            except TidewaterError as fault:
+                self._note_break(fault)
+
+    def _probe(self, fault: TidewaterError) -> None:
+        """Raises if it is the node that ends the responses. Each probe reads further, so one reaches the cause."""
+        if self._read_whole_natively:
+            raise fault
+        with _UntilEndMarker(self._begin(self._request | {"format": "native"}), READ_BYTES) as response:
+            self._read_whole_natively = raise_failure_in(response, self._probe_bytes)
+        self._probe_bytes *= 2
 
     def _why_the_version_is_gone(self) -> TidewaterError:
         """A node cannot tell a version that has expired from one of a dropped table, but the table's id can."""
@@ -207,8 +223,10 @@ class _Reading:
         self._breaks += 1
         self._fruitless_breaks += 1
         can_carry_on = self._token is not None or self._may_start_afresh
-        if not (fault.code.retryable and can_carry_on) or self._fruitless_breaks > _MOST_FRUITLESS_BREAKS:
+        if not (fault.code.retryable and can_carry_on):
             raise fault
+        if self._fruitless_breaks % (_MOST_FRUITLESS_BREAKS + 1) == 0:
+            self._probe(fault)
         if self._fruitless_breaks > 1:
             time.sleep(RETRY.after(self._fruitless_breaks - 1, Random()))
 
