@@ -146,3 +146,17 @@ def test_pandas_is_given_uuids_in_lists(tw: Client) -> None:
         stream.append(rows)
 
     assert tw.scan(table).to_pandas().to_dict("records") == rows
+
+
+@pytest.mark.parametrize("frame", [pa.table, lambda table: polars.DataFrame(table).with_columns(id=IDS)])
+def test_nanoseconds_are_refused_in_any_zone_and_at_any_depth(tw: Client, frame: Any) -> None:
+    def nested(time: pa.DataType) -> pa.DataType:
+        return pa.list_(pa.struct({"at": time}))
+
+    table = tw.create_table(f"objects.t{uuid4().hex}", {"id": pa.uuid(), "log": nested(pa.timestamp("us", "UTC"))}).name
+    given = pa.array([[{"at": 1_000}], [{"at": 1_001}]], nested(pa.timestamp("ns", "Asia/Kolkata")))
+
+    with tw.stream(table, "job", on_rejected=lambda *_: None) as stream:
+        stream.append(frame(pa.table({"log": given})))
+
+    assert tw.scan(table).to_arrow()["log"].to_pylist() == [[{"at": datetime(1970, 1, 1, 0, 0, 0, 1, UTC)}]]

@@ -75,6 +75,8 @@ class Case:
             "not csv": form != "csv",
             "text": form in ("csv", "jsonl"),
             "objects": form in ("dicts", "pandas objects"),
+            "java": False,
+            "not java": True,
         }[self.only] and not (form.startswith("pandas") and isinstance(self.given, float) and math.isnan(self.given))
 
     def as_arrow(self) -> pa.Array:

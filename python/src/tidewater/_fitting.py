@@ -131,7 +131,10 @@ class Fitter:
             for part in divide(table):
                 parts.append(_frames.as_table(part, self.schema))
                 if parts[-1] is None:
-                    yield part, range(start, start + part.num_rows)
+                    exact = _frames.with_nanoseconds_as_text(part)
+                    if exact is not part:
+                        self._check_columns(part.column_names, [_first_value(column) for column in part.columns])
+                    yield exact, range(start, start + part.num_rows)
                 start += part.num_rows
 
         converted = iter(self._converted(inexact(), rejected))

@@ -123,19 +123,42 @@ def _relaid(array: pa.Array, arrow: pa.DataType) -> pa.Array:
     return array if array.type == arrow else array.cast(arrow)
 
 
-def _sliceable_type(arrow: pa.DataType) -> pa.DataType:
+def with_nanoseconds_as_text(table: pa.Table) -> pa.Table:
+    """A node would drop them from Arrow, and refuses the row that has them in text. The table must be sliceable."""
+    for at, column in enumerate(table.columns):
+        coarse = _with_nanosecond_times_as(column.type, lambda time: pa.timestamp("us", time.tz))
+        try:
+            column.cast(coarse, safe=True)
+        except pa.ArrowInvalid:
+            in_utc = _with_nanosecond_times_as(column.type, lambda time: pa.timestamp("ns", time.tz and "UTC"))
+            text = column.cast(in_utc).cast(_with_nanosecond_times_as(column.type, lambda _: pa.string()))
+            table = table.set_column(at, table.column_names[at], text)
+    return table
+
+
+def _with_nanosecond_times_as(arrow: pa.DataType, replace: Callable[[pa.DataType], pa.DataType]) -> pa.DataType:
+    return _sliceable_type(
+        arrow, lambda leaf: replace(leaf) if pa.types.is_timestamp(leaf) and leaf.unit == "ns" else leaf
+    )
+
+
+def _without_view(arrow: pa.DataType) -> pa.DataType:
+    return _WITHOUT_VIEWS.get(arrow, arrow)
+
+
+def _sliceable_type(arrow: pa.DataType, of_leaf: Callable[[pa.DataType], pa.DataType] = _without_view) -> pa.DataType:
     if isinstance(arrow, pa.BaseExtensionType):
         return arrow
     if pa.types.is_dictionary(arrow):
-        return _sliceable_type(arrow.value_type)
+        return _sliceable_type(arrow.value_type, of_leaf)
     if isinstance(arrow, pa.ListViewType | pa.LargeListViewType) or (
         pa.types.is_decimal(arrow) and not 0 <= arrow.scale <= arrow.precision <= 38
     ):
         raise NotImplementedError
     if not arrow.num_fields:
-        return _WITHOUT_VIEWS.get(arrow, arrow)
+        return of_leaf(arrow)
     given = [arrow.field(at) for at in range(arrow.num_fields)]
-    fields = [field.with_type(_sliceable_type(field.type)) for field in given]
+    fields = [field.with_type(_sliceable_type(field.type, of_leaf)) for field in given]
     if fields == given:
         return arrow
     if pa.types.is_map(arrow):

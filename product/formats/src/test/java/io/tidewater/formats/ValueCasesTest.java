@@ -23,7 +23,6 @@ import java.nio.file.Path;
 import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
-import java.time.temporal.ChronoField;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -71,7 +70,7 @@ class ValueCasesTest {
     }
 
     static Stream<Case> javaCases() throws IOException {
-        return cases().filter(each -> !each.isOnly("text"));
+        return cases().filter(each -> !each.isOnly("text", "not java"));
     }
 
     static Stream<Case> jsonCases() throws IOException {
@@ -162,7 +161,7 @@ class ValueCasesTest {
             case byte[] _ -> Type.BINARY;
             case UUID _ -> Type.UUID;
             case LocalDate _ -> Type.DATE;
-            case LocalDateTime time -> time.get(ChronoField.NANO_OF_SECOND) % 1_000 == 0 ? Type.TIMESTAMP : null;
+            case LocalDateTime _ -> Type.TIMESTAMP;
             case Instant _ -> Type.TIMESTAMPTZ;
             case List<?> items -> {
                 List<@Nullable Type> types = items.stream()

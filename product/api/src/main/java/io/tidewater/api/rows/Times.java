@@ -22,13 +22,11 @@ public final class Times {
                 Math.floorDiv(micros, MICROS_PER_SECOND), Math.floorMod(micros, MICROS_PER_SECOND) * 1_000);
     }
 
+    /** Drops any nanoseconds, since that is how precise {@code Instant.now()} is on Linux. */
     public static long micros(Instant instant) {
         long seconds = instant.getEpochSecond();
         if (seconds < FIRST_MICRO / MICROS_PER_SECOND || seconds > LAST_MICRO / MICROS_PER_SECOND) {
             throw outOfRange();
-        }
-        if (instant.getNano() % 1_000 != 0) {
-            throw hasNanoseconds();
         }
         return seconds * MICROS_PER_SECOND + instant.getNano() / 1_000;
     }
@@ -43,10 +41,6 @@ public final class Times {
 
     public static BadRowException outOfRange() {
         return new BadRowException("the date is outside the years 1 to 9999");
-    }
-
-    public static BadRowException hasNanoseconds() {
-        return new BadRowException("a timestamp has nanoseconds: round it to microseconds");
     }
 
     static Object withoutZone(Object value) {

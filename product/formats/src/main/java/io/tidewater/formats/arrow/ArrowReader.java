@@ -61,13 +61,13 @@ public final class ArrowReader implements BatchReader {
     }
 
     public ArrowReader(InputStream in) throws IOException {
-        this(messagesOf(in), Limits.MAX_FILE_BATCH_BYTES);
+        this(messagesOf(in), Limits.MAX_FILE_BATCH_BYTES, false);
     }
 
-    private ArrowReader(ArrowMessages messages, long limit) throws IOException {
+    private ArrowReader(ArrowMessages messages, long limit, boolean dropsNanos) throws IOException {
         buffers = new Budget(limit);
         copied = new Budget(limit);
-        copier = new ArrayCopier(copied);
+        copier = new ArrayCopier(copied, dropsNanos);
         this.messages = messages;
         var stored = checked(() -> messages.readSchema(buffers));
         fields = checked(() -> ArrowSchemaParser.parse(stored));
@@ -85,17 +85,17 @@ public final class ArrowReader implements BatchReader {
     /** All the record batches as one batch of a table's schema, still to be validated. One budget covers them all. */
     public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
         try {
-            ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes);
+            ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes, false);
             return Conversion.unchecked(checked(reader::readAll), target, new Budget(limitBytes));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }
     }
 
-    /** The rows of a program's frame that fit a table. */
+    /** The rows of a program's frame that fit a table. Nanoseconds are dropped, as they are from a time object. */
     public static RowBatch decodeFrame(byte[] bytes, Schema target, int limitBytes, Rejections rejections) {
         try {
-            ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes);
+            ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes, true);
             return checked(() -> reader.new Sieve(target, limitBytes, rejections).readAll());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
