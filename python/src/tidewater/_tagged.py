@@ -60,7 +60,7 @@ def _other(value: Any, depth: int) -> Any:
     if pandas and isinstance(value, pandas.Timestamp) and value.tzinfo is not None:
         # pandas garbles the text of a time that has nanoseconds and an offset with seconds.
         value = value.tz_convert("UTC")
-    if isinstance(value, datetime) and getattr(value, "nanosecond", 0):
+    if isinstance(value, datetime) and getattr(value, "nanosecond", 0) > 0:
         return [_TOO_FINE, value.isoformat()]
     if isinstance(value, datetime):
         return ["timestamp" if value.utcoffset() is None else "timestamptz", value.isoformat()]
