@@ -1,9 +1,12 @@
 """What is still wrong after a loss or a restore."""
 
+import json
+
 import pytest
 
 from frail import FrailCluster
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, post, put_back, stop_nodes
+from test_restore import back_up_one_row
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K2: nothing shows a loss since the last heartbeat")
@@ -21,3 +24,19 @@ def test_a_log_that_loses_its_end_as_every_node_dies_is_not_served_short(frail: 
         frail.on_object("PUT", key, heartbeat)
 
     assert frail.json("accept-loss", "--dry-run").get("tables") == [TABLE]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N6: without its origin a ticket is only numbers")
+def test_an_old_clients_ticket_from_after_the_backup_is_refused_with_no_step(frail: FrailCluster) -> None:
+    backup = back_up_one_row(frail)
+    frail.start_nodes()
+    Writer(frail).append("lost")
+    ticket = post(frail, f"{TABLE}/seal")
+    ticket.pop("origin", None)
+    stop_nodes(frail)
+    put_back(frail, backup)
+    frail.start_nodes()
+    Writer(frail).append("new")
+    post(frail, f"{TABLE}/checkpoint")
+
+    assert post(frail, f"{TABLE}/checkpoint", json.dumps(ticket).encode()).get("code") == "bad_ticket"
