@@ -105,12 +105,6 @@ public final class Placement {
         return node.storeReachable() && !node.draining();
     }
 
-    /** Where shards that must go somewhere may go: to no full node, unless most are, when sparing them would sink the rest. */
-    static List<NodeStatus> targetsAmong(List<NodeStatus> nodes) {
-        List<NodeStatus> steady = nodes.stream().filter(NodeStatus::steady).toList();
-        return 2 * steady.size() >= nodes.size() ? steady : nodes;
-    }
-
     /** The nodes that can take shards, in order of address. */
     public List<NodeStatus> able() {
         return able;
@@ -150,7 +144,7 @@ public final class Placement {
 
     /** Where a draining node's shards go: the heaviest first, each to the target that it leaves lowest. */
     public List<Move> evacuate(NodeStatus leaver, List<NodeStatus> takers) {
-        var seats = new ArrayList<>(lowestFirst(targetsAmong(takers)));
+        var seats = new ArrayList<>(lowestFirst(Takers.among(takers, leaver.shards())));
         var moves = new ArrayList<Move>();
         for (ShardStatus shard : leaver.shards().stream()
                 .sorted(Comparator.comparingLong(ShardStatus::load).reversed())
@@ -237,7 +231,7 @@ public final class Placement {
         return new Burden(ShardId.shareOf(shard.id(), roots), (double) shard.load());
     }
 
-    private static double capacityOf(NodeStatus node) {
+    static double capacityOf(NodeStatus node) {
         return (double) Math.max(1, Objects.requireNonNullElse(node.capacity(), Standing.LOAD_PER_CORE));
     }
 }

@@ -1,5 +1,6 @@
 package io.tidewater.core.node;
 
+import java.util.Comparator;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
@@ -72,10 +73,13 @@ final class Succession {
         claims.served().forEach(shard -> shard.log().close(why));
     }
 
-    /** If the node whose turn it is does not act, the others step in one after another. */
+    /** If the node whose turn it is does not act, the others step in one after another, the steady first. */
     void takeOrphans(Survey survey) {
         String address = survey.self().address();
-        int rank = survey.placement().able().indexOf(survey.self());
+        int rank = survey.placement().able().stream()
+                .sorted(Comparator.comparing(node -> !node.steady()))
+                .toList()
+                .indexOf(survey.self());
         for (Directory.Orphan orphan : directory.orphans()) {
             boolean myTurn = orphan.taker().equals(address)
                     ? !orphan.overdue().isNegative()

@@ -1,5 +1,8 @@
 package io.tidewater.core.cluster;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Collection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.HashSpace;
@@ -31,6 +34,7 @@ class PlacementTest {
     private final Set<String> failedLately = new HashSet<>();
     private final Set<String> full = new HashSet<>();
     private final TreeMap<Long, Long> loadByPosition = new TreeMap<>();
+    private int queuedCheckpoints;
 
     PlacementTest() {
         owned.put("n0", new ArrayList<>(new ShardMap(ROOTS).shards()));
@@ -84,9 +88,18 @@ class PlacementTest {
     }
 
     @Test
+    void aFullNodeIsGivenNothingByAMoveADrainOrADeath() {
+        assertGivenNothingOnceAmong(full);
+    }
+
+    @Test
     void aNodeThatFailedLatelyIsGivenNothingByAMoveADrainOrADeath() {
+        assertGivenNothingOnceAmong(failedLately);
+    }
+
+    private void assertGivenNothingOnceAmong(Set<String> troubled) {
         growTo(3);
-        failedLately.add("n1");
+        troubled.add("n1");
         owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
         NodeStatus leaver = statuses().getFirst();
         List<NodeStatus> others = statuses().subList(1, 3);
@@ -102,20 +115,48 @@ class PlacementTest {
                 .containsOnly("n2");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aFullNodeInheritsNothingWhileOthersAreAtEase(int nodes) {
+        growTo(nodes);
+        full.add("n1");
+        assertThat(heirsOfTheFirst()).hasSameSizeAs(owned.get("n0")).doesNotContain("n1");
+    }
+
     @Test
-    void aFullNodeInheritsWhatItHasFollowedAndIsGivenNothingElse() {
+    void twoSurvivorsThatBothServeShareADeadNodesShards() {
+        growTo(3);
+        failedLately.add("n1");
+        assertThat(heirsOfTheFirst()).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+    }
+
+    @Test
+    void inABurstAFullSurvivorOfTwoInheritsWhatItHasFollowed() {
         growTo(3);
         full.add("n1");
+        queuedCheckpoints = 100;
+        assertThat(heirsOfTheFirst()).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+    }
+
+    @Test
+    void oneNodeIsNotGivenMoreThanItCanCarryToSpareAnother() {
+        growTo(3);
+        failedLately.add("n1");
+        owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
+        new ShardMap(ROOTS).shards().forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 10));
         List<NodeStatus> others = statuses().subList(1, 3);
-        assertThat(new Heirs(others, List.of("n0")).of(statuses().getFirst()).values())
-                .containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+
+        assertThat(heirsOfTheFirst()).contains("n1");
         assertThat(new Placement(others, ROOTS, false).evacuate(statuses().getFirst(), others))
                 .extracting(move -> move.to().address())
-                .containsOnly("n2");
+                .contains("n1");
+    }
 
-        owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
-        assertThat(new Placement(statuses(), ROOTS, false).moves())
-                .noneMatch(move -> move.to().address().equals("n1"));
+    private Collection<String> heirsOfTheFirst() {
+        List<NodeStatus> all = statuses();
+        return new Heirs(all.subList(1, all.size()), List.of("n0"))
+                .of(all.getFirst())
+                .values();
     }
 
     @Test
@@ -231,7 +272,7 @@ class PlacementTest {
                                         0,
                                         null))
                                 .toList(),
-                        new PoolStatus(1, 0, 0, 0, 0, 0),
+                        new PoolStatus(1, 0, 0, queuedCheckpoints, 0, 0),
                         NodeStatus.Stalled.NOTHING,
                         2))
                 .toList();
