@@ -71,6 +71,11 @@ public interface ObjectStore {
     /** Succeeds if that bucket takes one write and answers one read. */
     CompletableFuture<Void> probe(int stripe);
 
+    /** The request that has failed for longest, of those that were repeated since the last call. */
+    default Optional<Refusal> takeRefusal() {
+        return Optional.empty();
+    }
+
     /** Whether the store has told a request to slow down in the last few seconds. */
     boolean isThrottling();
 }

@@ -239,6 +239,10 @@ public sealed interface Call<R extends Reply> {
     @JsonTypeName("probe_bucket")
     record ProbeBucket(int bucket) implements Call<Reply.Done>, BetweenNodes {}
 
+    /** Asks whether the store takes a request like this one from a node. The object with that key is never changed. */
+    @JsonTypeName("try_request")
+    record TryRequest(String key, long sizeBytes, boolean writes) implements Call<Reply.Done>, BetweenNodes {}
+
     /** Carries a call between two nodes that cannot reach each other. */
     @JsonTypeName("relay")
     record Relay(String address, Call<?> call) implements Call<Reply>, BetweenNodes {}

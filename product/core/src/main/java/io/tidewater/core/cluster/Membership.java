@@ -66,6 +66,9 @@ public final class Membership {
     private long inTouchMillis;
     private String lastPingFailure = "they do not answer";
     private volatile boolean metPeers;
+    /** When more than half of its peers had last answered a ping, however late. */
+    private long answeredNanos;
+
     private boolean joined;
     private volatile boolean left;
 
@@ -94,6 +97,7 @@ public final class Membership {
                 .thenComposeAsync(_ -> discover(), loop)
                 .thenApply(_ -> {
                     lastTickNanos = loop.nanoTime();
+                    answeredNanos = lastTickNanos;
                     joined = true;
                     return restarts;
                 });
@@ -177,6 +181,11 @@ public final class Membership {
         return lag.isLagging();
     }
 
+    /** Whether this node's lag could be why pings go unanswered. A short one makes them late, and explains no long silence. */
+    public boolean explainsSilence() {
+        return lastTickNanos - answeredNanos > timing.longSilence().toNanos() ? lag.isJammed() : lag.isLagging();
+    }
+
     public void tick() {
         long now = loop.nanoTime();
         if (now - lastTickNanos > timing.suspicion().toNanos()) {
@@ -226,6 +235,14 @@ public final class Membership {
      */
     private void judgeCut() {
         metPeers = metPeers || isMost(peer -> peer.everReached);
+        List<Peer> near = peers.values().stream().filter(peer -> peer.watched).toList();
+        long unanswered = near.stream()
+                .filter(peer ->
+                        lastTickNanos - peer.reachedNanos > timing.isolation().toNanos())
+                .count();
+        if (unanswered == 0 || 2 * unanswered < near.size()) {
+            answeredNanos = lastTickNanos;
+        }
         if (isMost(peer -> !isSuspect(peer))) {
             cutNanos = 0;
             inTouchMillis = loop.wallMillis();

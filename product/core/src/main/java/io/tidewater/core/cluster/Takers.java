@@ -29,7 +29,7 @@ final class Takers {
     }
 
     /** In a burst every node is full by turns, so one that is not has only been lucky just now. */
-    static boolean isHurried(NodeStatus node) {
+    private static boolean isHurried(NodeStatus node) {
         return node.lagging() || node.pool().triggered() > 0;
     }
 

@@ -17,6 +17,7 @@ import io.tidewater.core.Stalls;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.cluster.PeerTransport;
 import io.tidewater.core.cluster.Timing;
+import io.tidewater.core.cluster.Trials;
 import io.tidewater.core.connection.Relaying;
 import io.tidewater.core.connection.RouteFeed;
 import io.tidewater.core.layout.ClusterFile;
@@ -54,6 +55,7 @@ public final class Node {
     private final Router router;
     private final RouteFeed routes = new RouteFeed();
     private final Relaying relaying;
+    private final Trials trials;
     private final NodeResources resources;
     private @Nullable Steward steward;
     private boolean started;
@@ -72,6 +74,7 @@ public final class Node {
         this.router = new Router(
                 List.of(address), peers, env.loop(), RouterOptions.defaults().straightToOwners());
         this.relaying = new Relaying(address, routes, env.transport());
+        this.trials = new Trials(env.store(), env.loop());
         routes.subscribe(() -> router.learn(routes.current()));
         env.transport().watch((_, health) -> {
             if (health == Transport.Health.BROKEN) {
@@ -227,11 +230,8 @@ public final class Node {
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST, "rows are converted by the node that receives them");
             case Call.Relay relay -> peers.relay(relay, reply);
-            case Call.ProbeBucket probe ->
-                env.store()
-                        .probe(probe.bucket())
-                        .whenComplete((_, failure) ->
-                                reply.complete(failure == null ? new Reply.Done() : Reply.Failure.of(failure)));
+            case Call.ProbeBucket probe -> report(env.store().probe(probe.bucket()), reply);
+            case Call.TryRequest like -> report(trials.run(like), reply);
             case Call.Introduce peer ->
                 membership
                         .trust()
@@ -248,6 +248,11 @@ public final class Node {
                 reply.complete(new Reply.Pong(status()));
             }
         }
+    }
+
+    private static void report(CompletableFuture<?> request, CompletableFuture<Reply> reply) {
+        request.whenComplete(
+                (_, failure) -> reply.complete(failure == null ? new Reply.Done() : Reply.Failure.of(failure)));
     }
 
     private static void refuse(CompletableFuture<Reply> reply, RuntimeException why) {
