@@ -14,6 +14,8 @@ from ._timing import RETRY
 
 # A hand-over takes one hint, or two if this client is far behind. More suggest nodes that disagree.
 _HINTS_FOLLOWED_AT_ONCE = 2
+# Nothing is known of the first node that a client tries, so it gets less patience than any other, and only once.
+_FIRST_CONTACT_S = 0.7
 
 
 @dataclass(eq=False)
@@ -72,6 +74,7 @@ class Router:
         self._calls: dict[_Pending, None] = {}
         # Calls wait out the pause of a node that failed, so that it gets one new connection and not one for each call.
         self._resting: set[str] = set()
+        self._contact_begun = False
         transport.watcher = self
 
     def call(self, call: Message, on_retry: Callable[[TidewaterError], None] | None = None) -> asyncio.Future[Message]:
@@ -97,6 +100,15 @@ class Router:
                 if greeter is not None and pending.target == greeter and pending.may_be_relayed:
                     pending.owner = self._owner_of(pending)
             self._loop.call_soon(self._reconsider)
+
+    def contacting(self, address: str) -> None:
+        if not self._contact_begun and len(self._nodes.seeds) > 1:
+            self._loop.call_later(_FIRST_CONTACT_S, self._leave_first_contact, address)
+        self._contact_begun = True
+
+    def _leave_first_contact(self, address: str) -> None:
+        if not self._nodes.ever_answered and not self._nodes.is_troubled(address):
+            self.changed(address, Health.SILENT)
 
     def stuck_at(self) -> set[str | None]:
         return {pending.target for pending in self._calls if self._is_stuck(pending)}
@@ -149,6 +161,7 @@ class Router:
         self._note_owner(pending)
         target = pending.target = self._target_for(pending)
         if target is not None and target not in self._resting:
+            self.contacting(target)
             pending.attempt = self._transport.send(target, pending.call)
             pending.attempt.add_done_callback(partial(self._ended, pending, target))
         if self._is_stuck(pending):

@@ -156,7 +156,7 @@ public final class Placement {
         return moves;
     }
 
-    /** The widest shards while there are too few for the nodes, and otherwise those too heavy to place. */
+    /** The widest shards while there are too few for the nodes, and otherwise those too heavy or wide to place. */
     public List<Split> splits(int shardsPerNode) {
         int shards = able.stream().mapToInt(node -> node.shards().size()).sum();
         long missing = able.stream().filter(NodeStatus::steady).count() * shardsPerNode - shards;
@@ -174,6 +174,9 @@ public final class Placement {
         }
         List<Seat> seats = lowestFirst(able);
         double mean = seats.stream().mapToDouble(Seat::level).average().orElse(0);
+        // A node may be full because of one shard that no other has room for, and only a split can help it.
+        boolean mostCope = 2 * able.stream().filter(NodeStatus::steady).count() > able.size();
+        boolean calm = seats.stream().allMatch(seat -> seat.node().steady() && excess(seat.node(), seat.burden()) == 0);
         var splits = new ArrayList<Split>();
         for (Seat seat : seats) {
             boolean stuck = seat(
@@ -187,11 +190,29 @@ public final class Placement {
                     && bestShard(seat, seats.getFirst()).isEmpty();
             double tooHeavy = stuck ? Math.min(HOT_LOAD, seat.burden().load() / 4) : hotLoad;
             seat.node().shards().stream()
-                    .filter(shard -> seat.node().steady() && shard.load() > tooHeavy)
+                    .filter(shard -> (seat.node().steady() || mostCope) && shard.load() > tooHeavy)
                     .forEach(shard ->
                             splits.add(new Split(shard.id(), seat.node().address(), true)));
+            if (calm && seat.level() > mean + BAND / 2) {
+                tooWide(seat, seats.getFirst())
+                        .ifPresent(shard ->
+                                splits.add(new Split(shard.id(), seat.node().address(), false)));
+            }
         }
         return splits;
+    }
+
+    /**
+     * Shards are halves of halves, so whole ones can leave a node a quarter over its share, and every burst then waits
+     * for that node. This is the shard to split, if none can move and half of one could.
+     */
+    private Optional<ShardStatus> tooWide(Seat giver, Seat taker) {
+        if (giver.level() - taker.level() <= BAND || bestShard(giver, taker).isPresent()) {
+            return Optional.empty();
+        }
+        return giver.node().shards().stream()
+                .max(Comparator.comparingInt(shard -> shard.id().length()))
+                .filter(shard -> levelWith(taker, shard, PRICE / 2) < giver.level());
     }
 
     private List<Seat> lowestFirst(List<NodeStatus> nodes) {
@@ -199,7 +220,9 @@ public final class Placement {
                 .map(node -> seat(
                         node,
                         node.shards().stream().map(this::burdenOf).reduce(new Burden(0, 0), (a, b) -> a.plus(b, 1))))
-                .sorted(Comparator.comparingDouble(Seat::level))
+                // Of two that differ only by rounding, the one with fewer logs to write takes first.
+                .sorted(Comparator.<Seat>comparingLong(seat -> Math.round(seat.level() * 1e6))
+                        .thenComparingInt(seat -> seat.node().shards().size()))
                 .toList();
     }
 

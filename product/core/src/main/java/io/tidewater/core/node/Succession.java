@@ -1,6 +1,5 @@
 package io.tidewater.core.node;
 
-import java.util.Comparator;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
@@ -9,6 +8,7 @@ import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.shard.Shard;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,8 +1,5 @@
 package io.tidewater.core.cluster;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Collection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.HashSpace;
@@ -13,6 +10,7 @@ import io.tidewater.core.Settings;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -23,6 +21,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The placement's rule, applied again and again to a model of a cluster. */
 class PlacementTest {
@@ -45,7 +45,7 @@ class PlacementTest {
         for (int nodes : List.of(2, 3, 4, 7, 30, 300)) {
             growTo(nodes);
             assertThat(owned.keySet())
-                    .allSatisfy(node -> assertThat(spaceOf(node) * nodes).isBetween(0.65, 1.3));
+                    .allSatisfy(node -> assertThat(spaceOf(node) * nodes).isBetween(0.75, 1.2));
         }
     }
 
@@ -157,6 +157,16 @@ class PlacementTest {
         return new Heirs(all.subList(1, all.size()), List.of("n0"))
                 .of(all.getFirst())
                 .values();
+    }
+
+    @Test
+    void aNodeThatOneShardHasMadeFullSplitsIt() {
+        growTo(3);
+        full.add("n1");
+        ShardId heavy = owned.get("n1").getFirst();
+        loadByPosition.put(heavy.start(), 2 * CAPACITY);
+        assertThat(new Placement(statuses(), ROOTS, true).splits(4))
+                .containsExactly(new Placement.Split(heavy.name(), "n1", true));
     }
 
     @Test
