@@ -35,7 +35,8 @@ public final class Trials {
         String key = siblingOf(like.key(), zeros.length);
         if (Origin.of(like.key()).isEmpty() || key.equals(like.key())) {
             // The protocol lists its other folders, which must hold nothing foreign.
-            String probe = Striping.PROBES + store.buckets().numberOf(like.key()).orElse(0);
+            String probe =
+                    Striping.PROBES + store.buckets().numberOf(like.key()).orElse(0);
             return store.overwrite(probe, zeros).thenRun(() -> store.overwrite(probe, new byte[0]));
         }
         return store.overwrite(key, zeros).whenCompleteAsync((_, _) -> delete(key, FIRST_REPEAT), loop);

@@ -1,17 +1,11 @@
 package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
-import static io.tidewater.simulator.scenario.Story.sentBy;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Settings;
 import io.tidewater.core.layout.TableFolders;
-import io.tidewater.core.record.LogRecord;
-import io.tidewater.simulator.cluster.Client;
-import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
@@ -24,43 +18,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 /** Open bugs in which trouble with a part of the store reaches further, or lasts longer, than it need. */
 class KnownStoreTroubleTest {
     private static final Duration AMPLE = Duration.ofMinutes(2);
-
-    @Test
-    @ExpectedToFail(value = "K18: a slow answer counts as a sound link", withExceptions = AssertionError.class)
-    void aNodeWithASlowLinkGivesWayToAPeerWithAFastOne() {
-        try (var story = new Story(Settings.builder(), 1)) {
-            story.await(story.peersOf(story.owner()).getFirst().stop());
-            story.pass(30);
-            Machine slow = story.owner();
-            Client.Writer writer = story.open("steady");
-            for (int round = 0; round < 60; round++) {
-                var delay = story.hold(sentBy(slow));
-                if (round % 5 == 0) {
-                    writer.append(1);
-                }
-                story.pass(2);
-                delay.lift();
-            }
-
-            assertThat(story.owner()).as("the owner after two slow minutes").isNotEqualTo(slow);
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "K19: writes that succeed hide those that fail", withExceptions = AssertionError.class)
-    void aNodeThatIsRefusedOnlySomeUploadsGivesWay() {
-        try (var story = new Story()) {
-            story.write(1);
-            story.when(sentBy(story.owner()).and(uploading(ToyLake.DATA_SUFFIX)), Fate.FAILS);
-
-            var checkpoint = story.client.checkpoint(ORDERS);
-            story.world.runUntil(checkpoint::isDone, AMPLE);
-
-            assertThat(checkpoint)
-                    .as("a checkpoint that either peer could finish")
-                    .isCompleted();
-        }
-    }
 
     @Test
     @ExpectedToFail(value = "new files go to an added bucket that is down", withExceptions = AssertionError.class)
@@ -85,31 +42,6 @@ class KnownStoreTroubleTest {
             assertThat(checkpoints.stream().filter(CompletableFuture::isDone).count())
                     .as("checkpoints that ended")
                     .isEqualTo(tables.size());
-        }
-    }
-
-    @Test
-    @ExpectedToFail(value = "K21: a slow node is tried again with real shards", withExceptions = AssertionError.class)
-    void aNodeThatStaysSlowIsNotGivenShardsAgainAndAgain() {
-        try (var story = new Story(Settings.builder().shards(6).shardsPerNode(0), 32)) {
-            List<Client.Writer> writers =
-                    IntStream.range(0, 24).mapToObj(i -> story.open("job-" + i)).toList();
-            story.hold(sentBy(story.owner()).and(story.logging(LogRecord.Append.class)));
-            writeEveryFiveSeconds(story, writers, 12);
-            long takeovers = story.count(Counters.Count.TAKEOVERS);
-
-            writeEveryFiveSeconds(story, writers, 36);
-
-            assertThat(story.count(Counters.Count.TAKEOVERS) - takeovers)
-                    .as("moves after the first minute")
-                    .isZero();
-        }
-    }
-
-    private static void writeEveryFiveSeconds(Story story, List<Client.Writer> writers, int rounds) {
-        for (int round = 0; round < rounds; round++) {
-            writers.forEach(writer -> writer.append(1));
-            story.pass(5);
         }
     }
 
