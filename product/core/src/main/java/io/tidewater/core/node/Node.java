@@ -116,7 +116,8 @@ public final class Node {
                         restarts -> {
                             started = true;
                             steward().start(restarts);
-                            routes.follow(this::handle, steward().directory().routes());
+                            routes.follow(
+                                    this::awaitRoutes, steward().directory().routes());
                         },
                         env.loop());
     }
@@ -248,6 +249,13 @@ public final class Node {
                 reply.complete(new Reply.Pong(status()));
             }
         }
+    }
+
+    /** A client may be refused the routes, but this node's own feed would end for good. */
+    private CompletableFuture<Reply> awaitRoutes(Call.GetRoutes call) {
+        var reply = new CompletableFuture<Reply>();
+        inbox.runNow(() -> steward().directory().answer(call, reply));
+        return reply;
     }
 
     private static void report(CompletableFuture<?> request, CompletableFuture<Reply> reply) {
