@@ -119,3 +119,11 @@ def test_pyiceberg_leaves_nulls_out_of_not_in(tw: Client) -> None:
     receipt = store(tw, "known.outside", [{"k": 2}, {"k": None}], {"k": pa.int32()})
 
     assert in_pyiceberg(receipt, "k not in (1, 5)") == 1
+
+
+@known("K10: PyIceberg cuts the prefix of not like to the partition's width")
+def test_pyiceberg_finds_other_text_in_a_truncated_partition(tw: Client) -> None:
+    tw.create_table("known.cut", {"code": "string"}, partition_by=["truncate(1, code)"])
+    receipt = store(tw, "known.cut", [{"code": "test-1"}, {"code": "tokyo"}])
+
+    assert in_pyiceberg(receipt, "code not like 'test%'") == 1
