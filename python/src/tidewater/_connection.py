@@ -38,6 +38,10 @@ class Listener(Protocol):
         """Raises if the node that has said hello is not to be used. Nothing is sent to it meanwhile."""
         ...
 
+    def judge(self, connection: "Connection", cause: TidewaterError) -> TidewaterError:
+        """What the calls of a connection that was never admitted are told."""
+        ...
+
     def answered(self, reply: Message) -> None: ...
 
     def greeted(self, connection: "Connection", node: str, routes: Message) -> None: ...
@@ -135,7 +139,8 @@ class Connection:
         except Exception as failure:
             cause = failure.exceptions[0] if isinstance(failure, ExceptionGroup) else failure
             garbled = TidewaterError(ErrorCode.UNAVAILABLE, f"{self.address} sent what is not Tidewater's: {cause!r}")
-            self.close(cause if isinstance(cause, TidewaterError) else garbled)
+            fault = cause if isinstance(cause, TidewaterError) else garbled
+            self.close(self._listener.judge(self, fault) if self._allowance is None else fault)
 
     async def _write(self, socket: Socket) -> None:
         while await self._has_unwritten.wait():

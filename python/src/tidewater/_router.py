@@ -67,6 +67,8 @@ class Router:
         self._transport = transport
         self._connect_timeout = connect_timeout
         self._connect_timer: asyncio.TimerHandle | None = None
+        # Runs from when another cluster's node answers, until one of this client's own does.
+        self._stranger_timer: asyncio.TimerHandle | None = None
         self._nodes = Nodes(seeds, random)
         self._table = RouteTable()
         self._search = RouteSearch(self, transport, self._nodes, random)
@@ -88,6 +90,9 @@ class Router:
 
     def changed(self, address: str, health: Health) -> None:
         self._nodes.changed(address, health)
+        if health is Health.UP and self._stranger_timer is not None:
+            self._stranger_timer.cancel()
+            self._stranger_timer = None
         if health is not Health.CLOSED:
             self._loop.call_soon(self._reconsider)
 
@@ -110,6 +115,11 @@ class Router:
         if not self._nodes.ever_answered and not self._nodes.is_troubled(address):
             self.changed(address, Health.SILENT)
 
+    def met_stranger(self, address: str) -> None:
+        """A cluster that is down is waited for, but one whose address has passed to another is unlikely to return."""
+        if self._connect_timeout is not None and self._stranger_timer is None and not self._nodes.connected:
+            self._stranger_timer = self._loop.call_later(self._connect_timeout, self._replaced, address)
+
     def stuck_at(self) -> set[str | None]:
         return {pending.target for pending in self._calls if self._is_stuck(pending)}
 
@@ -123,9 +133,19 @@ class Router:
         if not self._nodes.ever_answered:
             message = f"no node answered in {self._connect_timeout:g} s at {', '.join(self._nodes.seeds)}"
             message += self._nodes.last_fault and f": {self._nodes.last_fault}"
-            self._search.stop()
-            for pending in self._calls:
-                pending.fail(TidewaterError(ErrorCode.UNAVAILABLE, message))
+            self._fail_all(message)
+
+    def _replaced(self, address: str) -> None:
+        self._stranger_timer = None
+        self._fail_all(
+            f"{address} belongs to another cluster than the one that this client has been using, and no node of that"
+            " one answers: connect again, or restart the process, to use the new cluster"
+        )
+
+    def _fail_all(self, message: str) -> None:
+        self._search.stop()
+        for pending in self._calls:
+            pending.fail(TidewaterError(ErrorCode.UNAVAILABLE, message))
 
     def _withdraw(self, pending: _Pending) -> None:
         del self._calls[pending]

@@ -58,6 +58,10 @@ final class Lineage implements Admission {
         return runs.get(address);
     }
 
+    List<String> members() {
+        return members;
+    }
+
     @Override
     public void learned(Reply.Routes routes) {
         cluster = cluster == null ? routes.cluster() : cluster;

@@ -168,8 +168,9 @@ final class Link implements Dialer.Receiver {
     }
 
     @Override
-    public void closed(TidewaterException why) {
+    public void closed(TidewaterException cause) {
         if (!closed) {
+            TidewaterException why = credits == null ? links.judge(address, cause) : cause;
             closed = true;
             pipe.close();
             names.forEach(links::forget);

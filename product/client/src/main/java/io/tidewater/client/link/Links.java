@@ -33,6 +33,7 @@ public final class Links implements Transport, AutoCloseable {
     private final Map<String, Link> byAddress = new LinkedHashMap<>();
     private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
     private final Lineage lineage = new Lineage(this);
+    private final Rebuffs rebuffs = new Rebuffs();
     private volatile Admission admission = lineage;
     private long tickDueNanos;
     private boolean ticking;
@@ -106,6 +107,11 @@ public final class Links implements Transport, AutoCloseable {
     /** A seed is often another name for a node, which should not get a second connection under its own. */
     boolean alias(String address, Link link) {
         return byAddress.putIfAbsent(address, link) == null;
+    }
+
+    /** What the calls of a connection that was never admitted are told. */
+    TidewaterException judge(String address, TidewaterException cause) {
+        return rebuffs.judge(address, cause, lineage.members(), loop.nanoTime());
     }
 
     Admission admission() {
