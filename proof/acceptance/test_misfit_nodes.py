@@ -69,6 +69,18 @@ def test_a_node_whose_certificate_names_another_host_does_not_become_ready(frail
     assert "tls-cert is not for this node's address" in frail.log()
 
 
+def test_a_certificate_for_a_name_serves_for_its_absolute_form(frail: FrailCluster):
+    flags, trust = certify(frail, "node.example")
+    hosts = frail.directory / "hosts"
+    hosts.write_text("127.0.0.1 localhost node.example.\n")
+    frail.env["JAVA_TOOL_OPTIONS"] = f"-Djdk.net.hosts.file={hosts}"
+
+    frail.launch_nodes(*flags, "--advertise", f"node.example.:{urlsplit(frail.urls[0]).port}")
+
+    wait_until(lambda: not frail.nodes_are_alive() or is_ready(frail, trust), "a verdict")
+    assert frail.nodes_are_alive(), frail.log()
+
+
 def start_one_of_three_with_another_token(frail: FrailCluster) -> None:
     frail.urls.append(f"http://127.0.0.1:{free_port()}")
     frail.env["TIDEWATER_TOKEN"] = TOKEN

@@ -108,7 +108,8 @@ public final class HttpListener implements AutoCloseable {
             return;
         }
         try {
-            encryption.requireNamed(address.getHost().replaceAll("[\\[\\]]", ""));
+            // A certificate has neither an IPv6 address's brackets nor an absolute name's last dot.
+            encryption.requireNamed(address.getHost().replaceAll("[\\[\\]]|\\.$", ""));
         } catch (SSLException e) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST,
