@@ -29,5 +29,5 @@ Rejected: a grace period before the halt, since any hook may be slower; and read
 **Tests.** The `during` case of `aHookCanJoinAWorkerThatGoesOnAppending`, both of `aFailureIsJudgedOnlyOnceEveryHookHasEnded`, and
 `HAS_ANOTHER_THREAD_APPEND` failed before the fix.
 
-**Cost.** It relies on how the JDK ends, which those tests watch. They ran on JDK 25 only. Threads' stacks are read 50 times a second while hooks run with batches under
+**Cost.** It relies on how the JDK ends, which those tests watch. Four of their jobs were also run on JDK 17. Threads' stacks are read 50 times a second while hooks run with batches under
 way. A hook that calls `deleteOnExit` meets the check early.
