@@ -22,7 +22,7 @@ If it relapses all the same, the wait is 5 minutes and doubles to 80, unless mos
 
 **Tests.** `HandicapTest`. Three of its cases were expected failures, and are unchanged. Others cover a refused folder, large bodies, refused reads, the return, and trouble that all nodes share.
 
-**What remains.** A fault that no trial repeats is still tried with real shards, though seldom. Trials other than the plain probe wait until no node of an earlier release is about.
+**What remains.** A fault that no trial repeats is still tried with real shards, though seldom, and a refusal of one shard's log moves nothing (`KnownHandicapsTest`). Trials other than the plain probe wait until no node of an earlier release is about.
 
 **Cost.** A node that is out uploads one trial every 10 s, as does one peer, and so does a node with a table that is broken for all. A trial whose nodes both die before deleting it can stay as an orphan.
 A node that stalls for 6 s twice in five minutes stands idle for five.

@@ -73,6 +73,10 @@ public final class Placement {
     private final double allCapacity;
     private final double slack;
     private final double hotLoad;
+    private final boolean atRest;
+
+    /** A node that is steady then has probably only caught up for a moment. */
+    private final boolean mostAreFull;
 
     /**
      * Places shards among these nodes.
@@ -91,6 +95,12 @@ public final class Placement {
                 .sum();
         this.slack = Math.min(1, excess(allLoad, Math.max(1, allCapacity))) * (atRest ? SLACK_AT_REST : 1);
         this.hotLoad = HOT_LOAD * (atRest ? PRICE : 1);
+        this.atRest = atRest;
+        this.mostAreFull = 2
+                        * able.stream()
+                                .filter(node -> !node.steady() && !node.failedLately())
+                                .count()
+                > able.size();
     }
 
     /**
@@ -123,6 +133,11 @@ public final class Placement {
             }
             // One that lacks its share of the hash space, as after a long absence, is no matter of lumpy load.
             boolean lacksItsShare = taker.level() < FAIR_SHARE - BAND;
+            // While the load is rising, it still measures less than it is.
+            boolean hasRoom = atRest && excess(taker.node(), taker.burden()) < 1;
+            if (mostAreFull && !hasRoom && !lacksItsShare) {
+                break;
+            }
             if (!lacksItsShare && giver.level() - taker.level() <= BAND + slackOf(giver)) {
                 continue;
             }
@@ -169,7 +184,7 @@ public final class Placement {
                     .limit(Math.min(missing, 1 + shards / 4))
                     .toList();
         }
-        if (shards >= MOST_SHARDS_FACTOR * shardsPerNode * able.size()) {
+        if (mostAreFull || shards >= MOST_SHARDS_FACTOR * shardsPerNode * able.size()) {
             return List.of();
         }
         List<Seat> seats = lowestFirst(able);

@@ -194,7 +194,7 @@ public final class Shard {
     /** A failing pass is often why appends are refused, so both are told. */
     private @Nullable String problem() {
         return Stream.concat(
-                        streams.refusal().or(waiting::problem).stream(),
+                        Stream.concat(streams.refusal().stream(), waiting.problem().stream()),
                         Stream.concat(merger.causes().stream(), lacks.problem().stream())
                                 .limit(1))
                 .reduce((refusal, cause) -> refusal + "; " + cause)

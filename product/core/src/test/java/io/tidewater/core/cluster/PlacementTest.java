@@ -170,6 +170,18 @@ class PlacementTest {
     }
 
     @Test
+    void whileMostNodesAreFullOnlyOneThatHasLongHadRoomIsGivenMore() {
+        growTo(3);
+        full.addAll(List.of("n0", "n1"));
+        owned.get("n0").forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 3));
+        assertThat(new Placement(statuses(), ROOTS, false).moves()).isEmpty();
+        assertThat(new Placement(statuses(), ROOTS, true).moves()).hasSize(1);
+
+        loadByPosition.put(owned.get("n2").getFirst().start(), 2 * CAPACITY);
+        assertThat(new Placement(statuses(), ROOTS, true).splits(4)).isEmpty();
+    }
+
+    @Test
     void shardsAreStillDealtWhenEveryNodeIsFull() {
         growTo(3);
         full.addAll(owned.keySet());
