@@ -12,6 +12,8 @@ from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, post, 
 from test_buckets import fill
 from test_known_buckets import move_some_to_an_added_bucket
 
+TRASH_LISTS = r"^trash/.*\d$"
+
 
 def back_up_one_row(cluster: FrailCluster) -> dict[str, bytes]:
     cluster.start_nodes()
@@ -108,12 +110,13 @@ def test_trash_that_a_lost_part_filed_deletes_nothing(frail: FrailCluster) -> No
     writer = Writer(frail)
     writer.append("kept")
     frail.run("checkpoint", TABLE)
-    wait_until(lambda: frail.keys("^trash/"), "trash")
+    wait_until(lambda: frail.keys(TRASH_LISTS), "trash")
     kept, trash = set(frail.keys(log)), set(frail.keys("^trash/"))
     writer.append("lost")
     frail.run("checkpoint", TABLE)
-    wait_until(lambda: set(frail.keys("^trash/")) - trash, "more trash")
+    wait_until(lambda: set(frail.keys(TRASH_LISTS)) - trash, "more trash")
     frail.kill_nodes()
+    late = {key: content for key, content in copy(frail, TRASH_LISTS).items() if key not in trash}
     delete(frail, set(frail.keys(log)) - kept)
     # As if no heartbeat had been due since.
     delete(frail, frail.keys("nodes/"))
@@ -121,7 +124,12 @@ def test_trash_that_a_lost_part_filed_deletes_nothing(frail: FrailCluster) -> No
     assert frail.json("accept-loss", "--yes")["accepted"]
 
     assert frail.json("verify")["sound"]
+    # As if their owner had been paused while it sent them.
+    for key, content in late.items():
+        frail.on_object("PUT", key, content)
+    assert frail.json("verify")["sound"]
     frail.start_nodes(*settings)
+    wait_until(lambda: not late.keys() & frail.keys(TRASH_LISTS), "the lists to fall due")
     assert notes(frail) == ["kept"]
 
 

@@ -71,7 +71,10 @@ final class LogCheck {
     private void readTrash(String key) {
         Keys.numberIn(key);
         Filing.of(key).ifPresent(filing -> reportedPositions.merge(filing.shard(), filing.position(), Math::max));
-        Envelope.TRASH.read(key, fetch(key), Trash.class).keys().forEach(inventory::doom);
+        Trash list = Envelope.TRASH.read(key, fetch(key), Trash.class);
+        if (Filing.permitFor(key).map(inventory.under(Keys.TRASH)::contains).orElse(true)) {
+            list.keys().forEach(inventory::doom);
+        }
     }
 
     private void readShardObject(String key) {

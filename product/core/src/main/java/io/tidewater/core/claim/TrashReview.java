@@ -12,6 +12,7 @@ import io.tidewater.core.manifest.Tablet;
 import io.tidewater.store.ObjectStore;
 import java.util.Collections;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Gatherers;
@@ -40,7 +41,8 @@ final class TrashReview {
     }
 
     List<String> unsafe(List<Remnant> woundBack) {
-        List<Doubted> lists = await(store.list(Keys.TRASH)).stream()
+        var stored = new LinkedHashSet<>(await(store.list(Keys.TRASH)));
+        List<Doubted> lists = stored.stream()
                 .gather(Gatherers.mapConcurrent(
                         AT_ONCE, key -> read(key, woundBack).toList()))
                 .flatMap(List::stream)
@@ -49,6 +51,8 @@ final class TrashReview {
         boolean anyIsLater = lists.stream().anyMatch(Doubted::namesWhatIsInUse);
         return lists.stream()
                 .filter(list -> list.namesWhatIsInUse()
+                        // A list that has yet to land cannot be judged.
+                        || !Filing.permittedBy(list.key()).map(stored::contains).orElse(true)
                         || list.relatives().stream().anyMatch(left -> mayBeLater(list.filing(), left, anyIsLater)))
                 .map(Doubted::key)
                 .toList();
