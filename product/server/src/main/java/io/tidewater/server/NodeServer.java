@@ -47,10 +47,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,7 +79,7 @@ public final class NodeServer implements AutoCloseable {
             Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
                     .openOrCreate(settings.protocol().shards());
             s3.keepWarm();
-            return new Storage(buckets, s3.endpoint().orElse(null), s3.region());
+            return new Storage(buckets, s3::endpoint, s3.region());
         });
         LOG.info("Listening at {}, on the store {}", server.address, settings.get(Options.STORE));
         server.own(new WarmUp(settings, server.directory, server.node));
@@ -87,11 +88,11 @@ public final class NodeServer implements AutoCloseable {
 
     /** A node of a cluster of its own, which ends with it. */
     static NodeServer startInMemory(ServerSettings settings) {
-        return start(settings, _ -> new Storage(new MemoryBucket(), null, "none"));
+        return start(settings, _ -> new Storage(new MemoryBucket(), _ -> Optional.empty(), "none"));
     }
 
     /** The buckets, and how outside readers reach them. */
-    private record Storage(Bucket bucket, @Nullable URI endpoint, String region) {}
+    private record Storage(Bucket bucket, IntFunction<Optional<URI>> endpoints, String region) {}
 
     private static NodeServer start(ServerSettings settings, Function<Deque<AutoCloseable>, Storage> openStorage) {
         var opened = new ArrayDeque<AutoCloseable>();
@@ -166,7 +167,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
-        endpoints.addAll(new CatalogApi(client, lake, store, storage.endpoint(), storage.region()).endpoints());
+        endpoints.addAll(new CatalogApi(client, lake, store, storage.endpoints(), storage.region()).endpoints());
         endpoints.addAll(
                 new MonitoringApi(address, node::hasMetPeers, gateway::status, metrics, threads.store()).endpoints());
         endpoints.addAll(Console.endpoints());

@@ -11,6 +11,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Environment;
 import io.tidewater.core.claim.Witness;
+import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.Envelope;
 import java.time.Duration;
 import java.util.List;
@@ -82,7 +83,7 @@ public final class Membership {
         this.ownStatus = ownStatus;
         this.onChange = onChange;
         this.witness = new Witness(env.store(), () -> loop.sleep(timing.suspicion()));
-        this.heartbeats = new Heartbeats(env.store(), loop, timing.tick());
+        this.heartbeats = new Heartbeats(env.store(), loop, timing);
         this.trust = new Trust(loop, timing, heartbeats, ownStatus, this::beat);
         this.lag = new Lag(loop, timing);
         this.rollEndsNanos = loop.nanoTime();
@@ -90,9 +91,9 @@ public final class Membership {
     }
 
     /** Announces this node and finds the others. Gives the count of its recent restarts. */
-    public CompletableFuture<Integer> join() {
-        return Upgrade.ifNeeded(env, timing)
-                .thenRun(() -> NewBuckets.watch(env))
+    public CompletableFuture<Integer> join(ClusterFile cluster) {
+        return Upgrade.ifNeeded(cluster, env, timing)
+                .thenAccept(current -> NewBuckets.watch(env, current))
                 .thenCompose(_ -> beat().exceptionally(_ -> null))
                 .thenComposeAsync(_ -> discover(), loop)
                 .thenApply(_ -> {
@@ -120,16 +121,6 @@ public final class Membership {
     }
 
     /** Learns what the last run of this node left, and stores the positions in its heartbeat as marks. */
-    private CompletableFuture<?> inherit() {
-        return heartbeats
-                .newest(address)
-                .exceptionallyCompose(
-                        failure -> TidewaterException.from(failure).code() == ErrorCode.CORRUPT
-                                ? CompletableFuture.completedFuture(Optional.empty())
-                                : CompletableFuture.failedFuture(failure))
-                .thenComposeAsync(last -> last.isEmpty() ? Futures.done() : inherit(last.get()), loop);
-    }
-
     private CompletableFuture<Void> inherit(Heartbeat last) {
         boolean recent = loop.wallMillis() - last.status().startedAtMillis()
                 < timing.oblivion().toMillis();
@@ -575,11 +566,11 @@ public final class Membership {
     private CompletableFuture<Void> beat() {
         lastHeartbeatNanos = loop.nanoTime();
         if (inherited == null || inherited.isCompletedExceptionally()) {
-            inherited = loop.resume(inherit());
+            inherited = loop.resume(heartbeats.inherit(address, this::inherit));
         }
         return inherited.thenCompose(_ -> left
                 ? CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "this node is stopping"))
-                : heartbeats.write(new Heartbeat(ownStatus.get(), restarts, true)));
+                : heartbeats.write(ownStatus.get(), restarts));
     }
 
     private CompletableFuture<Void> discover() {

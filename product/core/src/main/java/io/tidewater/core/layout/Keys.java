@@ -37,6 +37,11 @@ public final class Keys {
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(address.getBytes(StandardCharsets.UTF_8));
     }
 
+    /** Where one of the buckets that the cluster began with keeps its copies of the heartbeats. */
+    public static String heartbeatsIn(int bucket) {
+        return bucket == 0 ? NODES : MIRRORS + bucket + "/" + NODES;
+    }
+
     public static boolean isHeartbeat(String key) {
         return key.startsWith(NODES) || key.startsWith(SPARE_NODES);
     }

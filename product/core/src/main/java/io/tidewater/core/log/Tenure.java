@@ -61,7 +61,7 @@ public final class Tenure {
             Supplier<Duration> gather) {
         this.manifest = manifest;
         this.log = new ShardLog(manifest, env, counters, settings.retention(), gather);
-        this.uploads = new Uploads(manifest, env.store().buckets());
+        this.uploads = new Uploads(manifest, env.store());
         this.env = env;
         this.settings = settings;
         this.counters = counters;

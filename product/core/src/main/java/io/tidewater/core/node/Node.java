@@ -22,6 +22,7 @@ import io.tidewater.core.connection.Relaying;
 import io.tidewater.core.connection.RouteFeed;
 import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.ShardMap;
+import io.tidewater.core.layout.SpareRecords;
 import io.tidewater.core.merge.WorkerPool;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.pack.ReadAhead;
@@ -101,7 +102,10 @@ public final class Node {
 
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */
     public CompletableFuture<Void> start() {
-        return ClusterFile.openOrCreate(env.store(), settings.shards())
+        return SpareRecords.backUp(
+                        ClusterFile.openOrCreate(env.store(), settings.shards()),
+                        env.store(),
+                        () -> env.loop().sleep(new Timing(settings.failureTimeout()).storeTimeout()))
                 .thenComposeAsync(
                         cluster -> {
                             RandomGenerator random = env.loop().random();
@@ -109,7 +113,7 @@ public final class Node {
                                     address, new UUID(random.nextLong(), random.nextLong()).toString());
 
                             steward = new Steward(claim, resources, new ShardMap(cluster.roots()), membership, peers);
-                            return membership.join();
+                            return membership.join(cluster);
                         },
                         env.loop())
                 .thenAcceptAsync(

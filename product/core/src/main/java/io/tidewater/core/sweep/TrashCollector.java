@@ -3,6 +3,7 @@ package io.tidewater.core.sweep;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.claim.Witness;
+import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.Filing;
 import io.tidewater.core.layout.Keys;
@@ -12,6 +13,7 @@ import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.ObjectStore;
+import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -38,6 +40,7 @@ public final class TrashCollector {
     private final TrashLists lists;
     private final ObjectStore store;
     private final ShardId shard;
+    private final Witness witness;
     private long filed;
     private long rounds;
     private String emptiedThrough = "";
@@ -47,6 +50,8 @@ public final class TrashCollector {
         this.lists = new TrashLists(tenure, this::delete);
         this.store = tenure.env().store();
         this.shard = tenure.manifest().shard();
+        Duration grace = new Timing(tenure.settings().failureTimeout()).storeTimeout();
+        this.witness = new Witness(store, () -> tenure.env().loop().sleep(grace));
     }
 
     public void start() {
@@ -71,7 +76,7 @@ public final class TrashCollector {
         add(listsByKey, packs, now + tenure.settings().packRetention().toMillis());
         add(listsByKey, files, readUntil + retention / MARGIN_DIVISOR);
         // A log that lost this position would use these objects again. With the mark it is refused instead.
-        return tenure.resume(new Witness(store).keep(shard.name(), position))
+        return tenure.resume(witness.keep(shard.name(), position))
                 .thenCompose(_ -> lists.file(listsByKey))
                 .thenCompose(permitted -> permitted
                         ? tenure.log().commit(new LogRecord.Filed(packs.size(), files.size()), ShardLog.Pace.GATHER)
@@ -139,13 +144,16 @@ public final class TrashCollector {
         });
     }
 
+    /** While the first bucket is down the known folders go, and the list stays for any in a bucket that is not known. */
     private CompletableFuture<Void> deleteFolders(List<TableFolders> dropped) {
-        return tenure.resume(AddedBucket.learnAll(store))
+        CompletableFuture<Void> learnt = AddedBucket.learnAll(store);
+        return tenure.resume(learnt.exceptionally(_ -> null))
                 .thenCompose(_ -> Prefixes.delete(
                         tenure,
                         Counters.Count.DELETED_OBJECTS,
                         dropped.stream()
                                 .flatMap(table -> table.all(store.buckets()).stream())
-                                .map(Prefixes.Garbage::allUnder)));
+                                .map(Prefixes.Garbage::allUnder)))
+                .thenCompose(_ -> learnt);
     }
 }
