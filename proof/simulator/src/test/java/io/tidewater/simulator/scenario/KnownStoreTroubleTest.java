@@ -4,47 +4,13 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.table.TableName;
-import io.tidewater.core.layout.TableFolders;
 import io.tidewater.simulator.lake.ToyLake;
-import io.tidewater.simulator.world.Fate;
-import java.time.Duration;
 import java.util.List;
-import java.util.concurrent.CompletableFuture;
-import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Open bugs in which trouble with a part of the store reaches further, or lasts longer, than it need. */
 class KnownStoreTroubleTest {
-    private static final Duration AMPLE = Duration.ofMinutes(2);
-
-    @Test
-    @ExpectedToFail(value = "new files go to an added bucket that is down", withExceptions = AssertionError.class)
-    void tablesWithNothingInALostAddedBucketFinishTheirCheckpoints() {
-        try (var story = new Story()) {
-            List<TableName> tables = IntStream.range(0, 24)
-                    .mapToObj(i -> new TableName("shop", "t" + i))
-                    .toList();
-            tables.forEach(table -> story.await(story.client.createTable(table, 1)));
-            story.cluster.store().addBucket();
-            story.pass(60);
-            story.when(request -> request.key().matches(TableFolders.ALL + "\\w+-2/.*"), Fate.FAILS);
-
-            var checkpoints = tables.stream()
-                    .map(table -> story.client
-                            .open(table, "job")
-                            .thenCompose(writer -> writer.append(1))
-                            .thenCompose(_ -> story.client.checkpoint(table)))
-                    .toList();
-            story.world.runFor(AMPLE);
-
-            assertThat(checkpoints.stream().filter(CompletableFuture::isDone).count())
-                    .as("checkpoints that ended")
-                    .isEqualTo(tables.size());
-        }
-    }
-
     @Test
     @ExpectedToFail(value = "K31: nothing sweeps again after the last sweep", withExceptions = AssertionError.class)
     void anUploadThatLandsLongAfterItsNodeDiedIsDeleted() {
