@@ -76,6 +76,28 @@ class ShutdownHooksTest {
         assertThat(run(LateJob.class, hook)).contains("the hook has ended").endsWith("exit " + status);
     }
 
+    @Test
+    void whatAHookAppendsAfterMakingATemporaryFileIsCheckedToo() throws Exception {
+        assertThat(run(TemporaryFileJob.class, ""))
+                .contains("may not be stored")
+                .endsWith("exit 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"whenComplete", "handle", "exceptionally"})
+    void aHandlerThatExitsHasSeenItsFailure(String handler) throws Exception {
+        assertThat(run(ExitingJob.class, handler))
+                .doesNotContain("may not be stored")
+                .endsWith("exit 3");
+    }
+
+    @Test
+    void anExitOnTheClientsThreadDoesNotWaitForThatThread() throws Exception {
+        assertThat(run(ExitingJob.class, "anotherWriter"))
+                .contains("may not be stored: System.exit was called in a callback")
+                .endsWith("exit 1");
+    }
+
     private static String run(Class<?> main, String argument) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Process job = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), main.getName(), argument)
@@ -247,6 +269,62 @@ class ShutdownHooksTest {
                 }
                 System.out.println("the hook has ended");
             }));
+        }
+    }
+
+    /** Its hook's first batch is stored once the hook is waiting to add a file, and its last is refused. */
+    static final class TemporaryFileJob {
+        private TemporaryFileJob() {}
+
+        public static void main(String[] arguments) {
+            var first = new CompletableFuture<Reply>();
+            TableWriter writer =
+                    connect(PATIENCE.multipliedBy(10), append -> append.offset() == 0 ? first : fenced()).stream(
+                            "web.clicks", "job");
+            var hook = new Thread(() -> {
+                Job.after(Duration.ofMillis(300), new CompletableFuture<>()).join();
+                writer.append(ROW);
+                first.completeOnTimeout(new Reply.Appended(1), 300, TimeUnit.MILLISECONDS);
+                Path.of(UUID.randomUUID().toString()).toFile().deleteOnExit();
+                writer.append(ROW);
+            });
+            // The hook's last steps are then quick enough to fit in any gap.
+            connect(PATIENCE.multipliedBy(10), append -> fenced()).stream("web.clicks", "warm")
+                    .append(ROW)
+                    .exceptionally(thrown -> 0L)
+                    .join();
+            Runtime.getRuntime().addShutdownHook(hook);
+        }
+    }
+
+    /** It exits on the client's thread at its first failure, with more batches under way. */
+    static final class ExitingJob {
+        private ExitingJob() {}
+
+        public static void main(String[] arguments) {
+            var refusal = new CompletableFuture<Reply>();
+            Tidewater client = connect(
+                    PATIENCE.multipliedBy(10),
+                    append -> append.stream().equals("job") ? refusal : new CompletableFuture<>());
+            TableWriter writer = client.stream("web.clicks", "job");
+            CompletableFuture<Long> first = writer.append(ROW);
+            writer.append(ROW);
+            switch (arguments[0]) {
+                case "whenComplete" -> first.whenComplete((offset, thrown) -> exit());
+                case "handle" -> first.handle((offset, thrown) -> exit());
+                default -> first.exceptionally(thrown -> exit());
+            }
+            if (arguments[0].equals("anotherWriter")) {
+                client.stream("web.clicks", "other").append(ROW);
+            }
+            refusal.complete(fenced().join());
+            new CompletableFuture<>().join();
+        }
+
+        @SuppressWarnings("SystemExitOutsideMain")
+        private static long exit() {
+            System.exit(3);
+            return 0;
         }
     }
 

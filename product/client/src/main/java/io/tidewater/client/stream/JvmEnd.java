@@ -17,6 +17,9 @@ final class JvmEnd {
     private static final String LAST_STEP = "java.io.DeleteOnExitHook";
     private static final long POLL_MILLIS = 20;
 
+    /** A file is best added when nothing is left to check, but a thread that never stops appending must not prevent it. */
+    private static final int CHECKS_BEFORE_A_FILE = 10;
+
     private final BooleanSupplier needsCheck;
     private final Runnable check;
 
@@ -31,7 +34,15 @@ final class JvmEnd {
     /** Completes once the present keeper holds the gate. */
     private @Nullable CompletableFuture<Boolean> kept;
 
-    JvmEnd(BooleanSupplier needsCheck, Runnable check) {
+    private enum Waiter {
+        NOBODY,
+        /** A hook, say, that is calling {@code deleteOnExit}, and may go on appending. */
+        FILE,
+        JVM
+    }
+
+    /** {@code onExit} runs first, on the thread that ends the JVM. */
+    JvmEnd(Runnable onExit, BooleanSupplier needsCheck, Runnable check) {
         this.needsCheck = needsCheck;
         this.check = check;
         try {
@@ -40,6 +51,7 @@ final class JvmEnd {
                 @SuppressWarnings("UnsynchronizedOverridesSynchronized") // Only the JVM calls it, once.
                 public void start() {
                     ender = Thread.currentThread();
+                    onExit.run();
                     super.start();
                 }
             });
@@ -76,18 +88,35 @@ final class JvmEnd {
         synchronized (monitor) {
             holding.complete(true);
             try {
+                int checks = 0;
                 while (!retires()) {
-                    if (isWanted()) {
-                        check.run();
-                        // It may be a hook that wants to add a file, and then goes on appending.
-                        monitor.wait(POLL_MILLIS);
-                    } else {
+                    Waiter waiter = waiterAtGate();
+                    if (waiter == Waiter.NOBODY) {
                         Thread.sleep(POLL_MILLIS);
+                        continue;
+                    }
+                    check.run();
+                    if (waiter == Waiter.JVM || ++checks % CHECKS_BEFORE_A_FILE == 0) {
+                        openBriefly(monitor);
                     }
                 }
             } catch (InterruptedException interrupted) {
                 check.run();
             }
+        }
+    }
+
+    /** A hook that appends meanwhile is kept until the gate is held again, or the JVM could follow it through. */
+    @SuppressWarnings("WaitNotInLoop") // It waits for nothing but time.
+    private void openBriefly(Object monitor) throws InterruptedException {
+        var holdingAgain = new CompletableFuture<Boolean>();
+        synchronized (this) {
+            kept = holdingAgain;
+        }
+        try {
+            monitor.wait(POLL_MILLIS);
+        } finally {
+            holdingAgain.complete(true);
         }
     }
 
@@ -99,14 +128,19 @@ final class JvmEnd {
     }
 
     /** A thread that runs the hooks and cannot be seen may be waiting too. */
-    private boolean isWanted() {
+    private Waiter waiterAtGate() {
         Thread known = ender;
         var stacks = Stream.concat(
                         Stream.ofNullable(known).map(Thread::getStackTrace),
                         Thread.getAllStackTraces().values().stream())
                 .toList();
-        return stacks.stream().anyMatch(stack -> isIn(LAST_STEP, stack))
-                || stacks.stream().noneMatch(stack -> isIn("java.lang.Shutdown", stack));
+        var enders = stacks.stream()
+                .filter(stack -> isIn("java.lang.Shutdown", stack))
+                .toList();
+        if (enders.isEmpty() || enders.stream().anyMatch(stack -> isIn(LAST_STEP, stack))) {
+            return Waiter.JVM;
+        }
+        return stacks.stream().anyMatch(stack -> isIn(LAST_STEP, stack)) ? Waiter.FILE : Waiter.NOBODY;
     }
 
     private static boolean isIn(String className, StackTraceElement[] stack) {

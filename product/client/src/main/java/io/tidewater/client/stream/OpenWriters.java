@@ -12,19 +12,26 @@ import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.function.BooleanSupplier;
 
 /** Keeps a client, or its JVM, from ending well while rows that its writers took are not stored. Thread-safe. */
 public final class OpenWriters {
     /** Writers with a batch under way, or with a failure that the application has not seen. */
     private static final Map<StreamWriter, OpenWriters> UNSETTLED = new ConcurrentHashMap<>();
 
-    private static final JvmEnd END = new JvmEnd(() -> !UNSETTLED.isEmpty(), OpenWriters::storeOrFail);
+    private static final JvmEnd END =
+            new JvmEnd(OpenWriters::noteExit, () -> !UNSETTLED.isEmpty(), OpenWriters::storeOrFail);
 
     private final Duration patience;
+    private final BooleanSupplier onClientsThread;
+
+    /** The thread that would send the batches is waiting for the JVM to end. */
+    private volatile boolean stranded;
 
     /** A wait is given up once no batch has been acknowledged for {@code patience}. */
-    public OpenWriters(Duration patience) {
+    public OpenWriters(Duration patience, BooleanSupplier onClientsThread) {
         this.patience = patience;
+        this.onClientsThread = onClientsThread;
     }
 
     void track(StreamWriter writer, boolean unsettled) {
@@ -40,7 +47,11 @@ public final class OpenWriters {
         List<StreamWriter> writers = UNSETTLED.keySet().stream()
                 .filter(writer -> equals(UNSETTLED.get(writer)))
                 .toList();
-        awaitOrStop(writers);
+        if (stranded) {
+            stop(writers, "System.exit was called in a callback, on the thread that sends the batches");
+        } else {
+            awaitOrStop(writers);
+        }
         List<TidewaterException> failures = writers.stream()
                 .map(StreamWriter::takeUnseenFailure)
                 .filter(Objects::nonNull)
@@ -86,12 +97,22 @@ public final class OpenWriters {
                 // It goes on for as long as batches are acknowledged.
             }
         } while (acknowledgedBy(writers) > before);
+        stop(writers, why);
+    }
+
+    private static void stop(List<StreamWriter> writers, String why) {
         var cause = new TidewaterException(ErrorCode.UNAVAILABLE, why);
         writers.forEach(writer -> writer.stop(cause));
     }
 
     private static long acknowledgedBy(List<StreamWriter> writers) {
         return writers.stream().mapToLong(StreamWriter::acknowledgedBatches).sum();
+    }
+
+    /** Runs on the thread that ends the JVM, which returns from no callback that it is in. */
+    private static void noteExit() {
+        Outcome.noteHandledOnThisThread();
+        UNSETTLED.values().forEach(client -> client.stranded = client.onClientsThread.getAsBoolean());
     }
 
     /** Only a halt can still change the exit status. */
