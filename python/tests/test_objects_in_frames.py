@@ -1,10 +1,12 @@
 """Series and frames that hold Python's own objects."""
 
-from collections.abc import Iterator
+from array import array
+from collections.abc import Callable, Iterator
 from datetime import UTC, date, datetime
 from decimal import Decimal
 from itertools import groupby
-from typing import Any
+from types import MappingProxyType, SimpleNamespace
+from typing import Any, NamedTuple
 from uuid import uuid4
 
 import pandas
@@ -136,6 +138,66 @@ def test_a_generators_rows_are_stored_as_they_were_when_it_gave_them(tw: Client)
         stream.append(refilled())
 
     assert tw.scan(table).to_arrow().to_pylist() == [{"id": 0, "items": [0, 1]}, {"id": 1, "items": [2, 3]}]
+
+
+class Pair(NamedTuple):
+    id: int
+    items: Any
+
+
+@pytest.mark.parametrize(
+    "row_of",
+    [
+        lambda state: Pair(0, state.items),
+        lambda state: Pair(0, iter(state.items)),
+        lambda state: MappingProxyType({"id": 0, "items": state.items}),
+        lambda state: {"id": 0, "items": state.counts.keys()},
+        lambda state: {"id": 0, "items": state.array},
+    ],
+    ids=["named tuple", "its iterator", "read-only mapping", "view of a dict", "array"],
+)
+def test_so_are_those_in_other_containers(tw: Client, row_of: Callable[[SimpleNamespace], Any]) -> None:
+    table = tw.create_table(f"objects.t{uuid4().hex}", {"id": "int64", "items": pa.list_(pa.int64())}).name
+
+    def growing() -> Iterator[Any]:
+        state = SimpleNamespace(items=[], counts={}, array=array("q"))
+        for number in range(2):
+            state.items.append(number)
+            state.counts[number] = 1
+            state.array.append(number)
+            yield row_of(state)
+
+    with tw.stream(table, "job") as stream:
+        stream.append(growing())
+
+    assert tw.scan(table).to_arrow()["items"].to_pylist() == [[0], [0, 1]]
+
+
+def test_a_handler_gets_a_generators_own_row_unless_that_has_changed(tw: Client) -> None:
+    table = tw.create_table(f"objects.t{uuid4().hex}", {"id": "int64"}).name
+    kept, refilled = {"id": "kept"}, {"id": "refilled"}
+    rejected: list[Any] = []
+
+    def rows() -> Iterator[dict[str, Any]]:
+        yield kept
+        yield refilled
+        refilled["id"] = "later"
+
+    with tw.stream(table, "job", on_rejected=lambda row, _: rejected.append(row)) as stream:
+        stream.append(rows())
+
+    assert rejected == [kept, {"id": "refilled"}]
+    assert rejected[0] is kept
+
+
+def test_a_handler_may_take_its_row_out_of_the_list(tw: Client) -> None:
+    table = tw.create_table(f"objects.t{uuid4().hex}", {"id": "int64"}).name
+    rows: list[Any] = [{"id": "bad"}, {"id": "worse"}, {"id": 1}]
+
+    with tw.stream(table, "job", on_rejected=lambda row, _: rows.remove(row)) as stream:
+        stream.append(rows)
+
+    assert rows == [{"id": 1}]
 
 
 def test_pandas_is_given_uuids_in_lists(tw: Client) -> None:

@@ -85,9 +85,14 @@ class Fitter:
             raise TypeError("append takes rows, not a query: collect() it first")
         elif isinstance(rows, Mapping | str | bytes):
             raise TypeError("append takes a table, a frame or a list of dicts: write [row], or pyarrow.table(columns)")
-        else:
-            listed = rows if isinstance(rows, list) else [_objects.as_it_is_now(row) for row in rows]
+        elif isinstance(rows, list | tuple):
+            # A handler may change the job's list.
+            listed = list(rows)
             parts, row_at = self._from_dicts(listed, rejected), listed.__getitem__
+        else:
+            taken = [(row, _objects.as_it_is_now(row)) for row in rows]
+            copies = [copy for _, copy in taken]
+            parts, row_at = self._from_dicts(copies, rejected), lambda at: _objects.own_unless_changed(*taken[at])
         if self._on_rejected is not None:
             for number in sorted(rejected):
                 self._on_rejected(row_at(number), _refusal(number, rejected[number]))
