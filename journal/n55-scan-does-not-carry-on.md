@@ -24,3 +24,9 @@ one by one, and still fails if one struct has both gained and widened fields.
 raised, and now names its file. Otherwise the scan goes on. It still gives up if the native response is whole and Arrow's breaks six times more.
 Trying for ever was rejected, as it would never report an unreadable file, and so was a mark in the Arrow stream, which changes the protocol.
 `test_a_scan_carries_on_after_any_number_of_breaks` was expected to fail before. `test_a_python_scan_names_a_file_that_fails_it_midway` has the other side.
+
+## A widening beside a struct's new field
+
+An independent model-run test of these fixes found that a Java scan threw "a column has changed" if it broke after both, though every value fitted. Python's carried
+on. `FirstSchema` left out added columns, but not added fields, before it narrowed the rows. It now leaves out both, at no cost.
+`BrokenScansTest.andWhenAStructHasGainedAFieldAsWell` failed before the fix.

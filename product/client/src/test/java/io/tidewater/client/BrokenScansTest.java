@@ -183,6 +183,20 @@ class BrokenScansTest {
         assertThat(client.scan(TABLE).readAll()).isEqualTo(row(IDS, 1));
     }
 
+    @Test
+    void andWhenAStructHasGainedAFieldAsWell() throws IOException {
+        Map<String, ?> values = Map.of("id", 1, "box", Map.of("a", 2));
+        RowBatch first = RowBatch.builder(Schema.parse("id int, box struct<a int>"))
+                .addRow(values)
+                .build();
+        RowBatch later = RowBatch.builder(Schema.parse("id long, box struct<a long, b string>"))
+                .addRow(values)
+                .build();
+        responses.addAll(List.of(rows("t1", first).cut(), rows("t1", later)));
+
+        assertThat(client.scan(TABLE).readAll()).isEqualTo(first);
+    }
+
     @ParameterizedTest
     @CsvSource({"int, long, 5000000000", "float, double, 0.1"})
     void butFailsIfANewValueNeedsTheWiderType(String narrow, String wide, String value) throws IOException {

@@ -5,6 +5,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.IntStream;
@@ -19,7 +20,7 @@ final class FirstSchema {
         if (areAmong(first.fields(), now)) {
             return Optional.of(batch.project(first));
         }
-        RowBatch wide = batch.project(new Schema(now.subList(0, Math.min(first.size(), now.size()))));
+        RowBatch wide = batch.project(new Schema(withoutAdded(now, first.fields())));
         try {
             RowBatchBuilder builder = RowBatch.builder(first);
             wide.rows().forEach(builder::addRow);
@@ -29,6 +30,19 @@ final class FirstSchema {
         } catch (BadRowException tooWide) {
             return Optional.empty();
         }
+    }
+
+    /** Columns and fields are only ever added at the end. */
+    private static List<Field> withoutAdded(List<Field> now, List<Field> first) {
+        return IntStream.range(0, Math.min(first.size(), now.size()))
+                .mapToObj(i -> {
+                    Type is = now.get(i).type();
+                    Type was = first.get(i).type();
+                    return is.kind() == was.kind()
+                            ? now.get(i).withType(is.withChildren(withoutAdded(is.children(), was.children())))
+                            : now.get(i);
+                })
+                .toList();
     }
 
     private static boolean areAmong(List<Field> first, List<Field> now) {
