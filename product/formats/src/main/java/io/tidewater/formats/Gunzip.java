@@ -18,6 +18,7 @@ public final class Gunzip extends GZIPInputStream {
 
     private final Counted source;
     private long countAtFill;
+    private boolean reading;
 
     private Gunzip(Counted source) throws IOException {
         super(source, BUFFER_BYTES);
@@ -45,14 +46,24 @@ public final class Gunzip extends GZIPInputStream {
 
     @Override
     public int read(byte[] bytes, int offset, int length) {
+        // The JDK calls this again for each member, so a long run of empty ones would overflow the stack.
+        if (reading) {
+            return 0;
+        }
+        reading = true;
         try {
-            int count = super.read(bytes, offset, length);
+            int count;
+            do {
+                count = super.read(bytes, offset, length);
+            } while (count == 0 && length > 0);
             if (count < 0 && !onlyATrailerFollowed()) {
                 throw new IOException("what follows its last whole member is no member");
             }
             return count;
         } catch (IOException e) {
             throw damaged(e);
+        } finally {
+            reading = false;
         }
     }
 
