@@ -20,6 +20,7 @@ import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -128,6 +129,31 @@ class ShutdownHooksTest {
         Tidewater client = afterAFailureSeenThroughAllOf();
 
         client.stream("web.clicks", "job").close();
+
+        assertThatThrownBy(client::close).hasMessageContaining("may not be stored");
+    }
+
+    @Test
+    void aJobThatGaveUpWaitingAndAskedWhereToResumeIsNotToldAgain() {
+        var answer = new CompletableFuture<Reply>();
+        Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
+        CompletableFuture<Long> slow = client.stream("web.clicks", "job").append(ROW);
+        assertThatThrownBy(() -> slow.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+
+        assertThat(client.stream("web.clicks", "job").cursor()).isNull();
+        answer.complete(fenced().join());
+
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @Test
+    void butOneThatNeverLookedAtItsBatchesIs() {
+        var answer = new CompletableFuture<Reply>();
+        Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
+        client.stream("web.clicks", "job").append(ROW);
+
+        assertThat(client.stream("web.clicks", "job").cursor()).isNull();
+        answer.complete(fenced().join());
 
         assertThatThrownBy(client::close).hasMessageContaining("may not be stored");
     }

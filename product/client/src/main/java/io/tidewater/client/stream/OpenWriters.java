@@ -67,13 +67,13 @@ public final class OpenWriters {
         END.holdIfNeeded();
     }
 
-    /** The writers of a stream that have failed without the application's knowledge, as far as can be told. */
-    static List<StreamWriter> failedOn(TableDefinition table, String stream) {
+    /** The writers of a stream that have failed, or that the application has given up waiting for. */
+    static List<StreamWriter> inDoubtOn(TableDefinition table, String stream) {
         return UNSETTLED.keySet().stream()
                 .filter(writer -> writer.name().equals(stream)
                         && writer.table().name().equals(table.name())
                         && writer.table().id().equals(table.id())
-                        && writer.hasFailed())
+                        && writer.isInDoubt())
                 .toList();
     }
 

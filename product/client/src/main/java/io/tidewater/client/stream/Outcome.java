@@ -14,7 +14,7 @@ import java.util.function.Supplier;
 
 /**
  * A future that knows when its failure reaches the application, so that only one that nobody saw is reported again. A
- * handler that throws has only passed the failure on.
+ * handler that throws has only passed the failure on. The writer is also told of a wait that timed out.
  */
 final class Outcome<T> extends CompletableFuture<T> {
     /** The futures whose handlers a thread is in. */
@@ -57,6 +57,9 @@ final class Outcome<T> extends CompletableFuture<T> {
     public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
         try {
             return super.get(timeout, unit);
+        } catch (TimeoutException givenUp) {
+            onFailureSeen.run();
+            throw givenUp;
         } finally {
             noteSeen();
         }

@@ -38,11 +38,18 @@ public final class StreamWriter {
     private @Nullable TidewaterException ended;
     private @Nullable TidewaterException failure;
     private boolean failureSeen;
+
+    /** The application's wait for batches that are still under way has timed out. */
+    private boolean givenUpOn;
+
+    /** The application has learnt from a later writer what became of the batches so far. */
+    private boolean superseded;
+
     private long storedOffset;
     private long acknowledgedBatches;
 
-    /** Earlier writers of the stream that had failed. A job that asks where to resume knows what they have lost. */
-    private volatile List<StreamWriter> failedBefore;
+    /** Earlier writers of the stream that were in doubt. A job that asks where to resume knows what they have lost. */
+    private volatile List<StreamWriter> doubtedBefore;
 
     StreamWriter(
             TableDefinition table,
@@ -50,8 +57,8 @@ public final class StreamWriter {
             StreamOptions options,
             Pipeline pipeline,
             @Nullable OpenWriters writers,
-            List<StreamWriter> failedBefore) {
-        this.failedBefore = failedBefore;
+            List<StreamWriter> doubtedBefore) {
+        this.doubtedBefore = doubtedBefore;
         this.writers = writers;
         this.storedOffset = opened.nextOffset();
         this.table = table;
@@ -93,8 +100,8 @@ public final class StreamWriter {
     }
 
     private void noteResuming() {
-        failedBefore.forEach(StreamWriter::noteFailureSeen);
-        failedBefore = List.of();
+        doubtedBefore.forEach(StreamWriter::noteSuperseded);
+        doubtedBefore = List.of();
     }
 
     public CompletableFuture<Long> append(RowBatch batch) {
@@ -176,8 +183,13 @@ public final class StreamWriter {
         pipeline.abandon(cause);
     }
 
-    synchronized boolean hasFailed() {
-        return failure != null;
+    synchronized boolean isInDoubt() {
+        return failure != null || givenUpOn;
+    }
+
+    private synchronized void noteSuperseded() {
+        superseded = true;
+        noteFailureSeen();
     }
 
     synchronized long acknowledgedBatches() {
@@ -202,12 +214,14 @@ public final class StreamWriter {
 
     private synchronized void noteFailureSeen() {
         failureSeen = failure != null;
+        givenUpOn = bufferedBytes > 0;
         track();
     }
 
     private void fail(TidewaterException cause) {
         failure = failure == null ? cause : failure;
         ended = failure;
+        failureSeen |= superseded;
     }
 
     private void track() {
@@ -249,8 +263,9 @@ public final class StreamWriter {
         synchronized (this) {
             checkOpen();
             bufferedBytes += size;
+            superseded = false;
             track();
-            failedBefore = List.of();
+            doubtedBefore = List.of();
             newest = acknowledged;
             pipeline.submit(nextOffset, encoded, newCursor, stored);
             nextOffset += encoded.rowCount();
@@ -265,6 +280,7 @@ public final class StreamWriter {
         CompletableFuture<Void> freed = null;
         synchronized (this) {
             bufferedBytes -= size;
+            givenUpOn &= bufferedBytes > 0;
             if (thrown != null) {
                 fail(TidewaterException.from(thrown));
             } else {

@@ -51,12 +51,12 @@ public final class Streams {
     public CompletableFuture<StreamWriter> open(TableDefinition table, String stream, StreamOptions options) {
         int tablet = HashSpace.tabletOf(stream, table.tablets());
         var open = new Call.OpenStream(table.name(), table.id(), tablet, stream, Ids.draw(scheduler), options.epoch());
-        List<StreamWriter> failed = writers == null ? List.of() : OpenWriters.failedOn(table, stream);
+        List<StreamWriter> inDoubt = writers == null ? List.of() : OpenWriters.inDoubtOn(table, stream);
         return Operation.run(
                 caller,
                 operation -> take(operation, open.replacing(0), 1).thenApply(opened -> {
                     var pipeline = new Pipeline(caller, scheduler, open, opened.token());
-                    return new StreamWriter(table, opened, options, pipeline, writers, failed);
+                    return new StreamWriter(table, opened, options, pipeline, writers, inDoubt);
                 }));
     }
 
