@@ -432,6 +432,15 @@ def test_names_with_dots(tw: Client, spark: SparkSession, read: Reader) -> None:
     assert read_with_spark.pinned(spark, receipt).where("`a.b` = 1").toArrow().to_pylist() == rows[:1]
 
 
+def test_names_with_dots_inside_lists_and_maps(tw: Client) -> None:
+    item, value = pa.struct({"a.b": pa.int64()}), {"a.b": 7}
+    schema = pa.schema({"id": pa.int64(), "l": pa.list_(pa.list_(item)), "m": pa.map_(pa.string(), pa.list_(item))})
+    rows = [{"id": 1, "l": [[value]], "m": [("k", [value])]}]
+    receipt = store(tw, create(tw, schema), rows)
+
+    assert read_with_pyiceberg.pinned(receipt).scan("id = 1").to_arrow().to_pylist() == rows
+
+
 def test_two_partition_columns_of_one_decimal_type(tw: Client, read: Reader) -> None:
     cents = pa.decimal128(9, 2)
     rows = [{"id": 1, "a": Decimal("1.50"), "b": Decimal("2.50")}]

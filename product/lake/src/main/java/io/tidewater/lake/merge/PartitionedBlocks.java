@@ -93,11 +93,10 @@ public final class PartitionedBlocks implements BlockCodec {
         return new Partitioner(rows, specs.of(table, schemaId));
     }
 
-    /** The schema of blocks and files, which differs from the table's only inside nested columns. */
+    /** The schema of blocks and files, which differs from the table's only inside nested columns and in its {@link StoredNames}. */
     static Schema writtenSchema(Schema schema) {
-        return schema.fields().stream().anyMatch(field -> field.type().isNested())
-                ? IcebergSchemas.asReadersSee(schema)
-                : schema;
+        boolean nested = schema.fields().stream().anyMatch(field -> field.type().isNested());
+        return StoredNames.of(nested ? IcebergSchemas.asReadersSee(schema) : schema);
     }
 
     static RowBatch asWritten(RowBatch rows) {

@@ -3,7 +3,6 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.core.Iterators;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
@@ -101,7 +100,7 @@ public final class PageBlocks {
             }
             long rows = writer.finish().rows();
             byte[] bytes = file.array();
-            Iterator<RowBatch> stored = ParquetReader.ofDataFile(
+            return ParquetReader.ofDataFile(
                             "a pack's blocks",
                             rows,
                             file.size(),
@@ -109,7 +108,6 @@ public final class PageBlocks {
                                     bytes, Math.max(0, file.size() - ParquetReader.SHORT_FOOTER_BYTES), file.size()),
                             range -> ByteBuffer.wrap(bytes, (int) range.offset(), range.length()))
                     .batches(schema, bytes);
-            return Iterators.map(stored, batch -> new RowBatch(schema, batch.rowCount(), batch.columns()));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -15,7 +15,6 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import java.util.ArrayList;
-import java.util.HashSet;
 import java.util.List;
 import org.apache.iceberg.types.TypeUtil;
 import org.apache.parquet.format.ConvertedType;
@@ -71,14 +70,13 @@ final class WrittenSchema {
             List<String> parentPath,
             int parentDefinition,
             int repetition) {
-        List<String> names = storedNames(siblings);
         for (int i = 0; i < siblings.size(); i++) {
             Field field = siblings.get(i);
             List<Field> fields = plus(parents, field);
             List<Integer> positions = plus(parentPositions, i);
-            List<String> path = plus(parentPath, names.get(i));
+            List<String> path = plus(parentPath, field.name());
             int definition = parentDefinition + (field.required() ? 0 : 1);
-            SchemaElement element = element(field, names.get(i));
+            SchemaElement element = element(field);
             elements.add(element);
             List<Field> children = field.type().children();
             switch (field.type()) {
@@ -95,22 +93,8 @@ final class WrittenSchema {
         }
     }
 
-    /** Readers go by field id. PyIceberg takes a dot in a file's names for a step into a struct, so it is escaped as Iceberg does. */
-    private static List<String> storedNames(List<Field> siblings) {
-        var names = new ArrayList<>(siblings.stream().map(Field::name).toList());
-        var taken = new HashSet<>(names);
-        names.replaceAll(name -> {
-            String stored = name.replace(".", "_x2E");
-            while (!stored.equals(name) && !taken.add(stored)) {
-                stored += "_";
-            }
-            return stored;
-        });
-        return names;
-    }
-
-    private static SchemaElement element(Field field, String name) {
-        var element = new SchemaElement(name)
+    private static SchemaElement element(Field field) {
+        var element = new SchemaElement(field.name())
                 .setField_id(field.id())
                 .setRepetition_type(field.required() ? FieldRepetitionType.REQUIRED : FieldRepetitionType.OPTIONAL);
         return switch (field.type().kind()) {
