@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * What a metadata file says of one {@link Segment}, which is enough to plan expiry without reading it.
  *
- * @param replacedAtMillis the time of the first append after its first snapshot
+ * @param replacedAtMillis the time of the first append after its first snapshot, or the greatest long until a round has seen one
  */
 public record SegmentRef(String key, int snapshots, long replacedAtMillis) {
     private static final String PROPERTY = "tidewater.history";
