@@ -9,8 +9,12 @@ These were known from the project's own tests of the readers.
 type of its own name, and old manifests are written again after the next commit. Test: `test_two_partition_columns_of_one_decimal_type`.
 
 **A dotted name in PyIceberg's filters: fixed.** It worked on a table of Iceberg's own writer, which escapes the dot in Parquet's names.
-Ours now writes `a_x2Eb` too, with an underscore more if a sibling has that name. Every reader goes by field id. Test: `test_names_with_dots`,
+Ours now writes `a_x2Eb` too, with an underscore more if a sibling has that name. Names inside lists and maps [stay as they are](new-escaped-dots-went-too-far.md). Test: `test_names_with_dots`,
 which was expected to fail before. Cost: whoever opens a data file without Iceberg sees the escaped name.
+
+**Open: a struct with a required field, added inside a list.** An independent model-run test of the fixes to tables found that PyIceberg fails on older
+files, as it did with the last release: it makes the nulls itself, and Arrow refuses them. Listing the field as optional would not reach the schemas that
+tables already have. Expected to fail: `test_pyiceberg_reads_rows_older_than_a_struct_inside_a_list`.
 
 **Open,** each with an expected-to-fail test in `HistoryTest`: a new plain stream once history has expired, and the cap of 30,000 snapshots.
 Neither was changed:

@@ -127,3 +127,12 @@ def test_pyiceberg_finds_other_text_in_a_truncated_partition(tw: Client) -> None
     receipt = store(tw, "known.cut", [{"code": "test-1"}, {"code": "tokyo"}])
 
     assert in_pyiceberg(receipt, "code not like 'test%'") == 1
+
+
+@known("K10: PyIceberg cannot make nulls of a struct with a required field, inside a list")
+def test_pyiceberg_reads_rows_older_than_a_struct_inside_a_list(tw: Client) -> None:
+    store(tw, "known.inner", [{"l": [{"a": 1}]}], {"l": pa.list_(pa.struct({"a": pa.int64()}))})
+    tw.add_column("known.inner", "l.s", pa.struct([pa.field("r", pa.int64(), nullable=False)]))
+    table = read_with_pyiceberg.pinned(tw.checkpoint("known.inner"))
+
+    assert unless_it_raises(pa.ArrowInvalid, lambda: table.scan().to_arrow().num_rows) == 1
