@@ -3,6 +3,7 @@ package io.tidewater.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.BaseTable;
@@ -114,6 +115,21 @@ class OutdatedFilesTest {
 
         assertThat(schemasOf(table)).map(Schema::names).containsOnly(List.of("id", "part", "status"));
         assertThat(table.stock().rows()).hasSize(6).containsExactlyInAnyOrderElementsOf(table.rows());
+    }
+
+    @Test
+    void anAddedStructIsStoredWithAllItsRequiredFields() {
+        var table = new TestTable("id long, part int");
+        table.append(rows(table, 1));
+        var added = Type.parse("struct<n int, tags list<string> not null, more struct<ids list<int>> not null>");
+
+        table.alter(table.schema().addColumn("s", added));
+        table.maintain();
+
+        assertThat(schemasOf(table).getFirst().field("s").type().children())
+                .map(Field::name)
+                .containsExactly("n", "tags", "more");
+        assertThat(table.stock().rows()).hasSize(1).containsExactlyElementsOf(table.rows());
     }
 
     @Test

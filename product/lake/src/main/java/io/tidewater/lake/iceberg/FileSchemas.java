@@ -67,7 +67,8 @@ public final class FileSchemas {
 
     /**
      * The {@code later} schema without the lists and maps, and the fields inside them, that none of the {@code held} has.
-     * PyIceberg reads a list of structs that a file lacks as null, and one that is stored as null as empty.
+     * PyIceberg reads a list of structs that a file lacks as null, and one that is stored as null as empty. A required field
+     * stays whole, since readers refuse a struct without it if release 0.1 listed the schema.
      */
     public static Schema padded(List<Schema> held, Schema later) {
         var ids = new HashSet<Integer>();
@@ -80,7 +81,9 @@ public final class FileSchemas {
         for (Field field : fields) {
             Type type = field.type();
             boolean repeats = repeated || isRepeated(type);
-            if (held.contains(field.id()) || !repeats) {
+            if (field.required() && !held.contains(field.id())) {
+                kept.add(field);
+            } else if (held.contains(field.id()) || !repeats) {
                 List<Field> children = padded(type.children(), held, repeats);
                 if (!type.isNested() || !children.isEmpty()) {
                     kept.add(type.isNested() ? field.withType(type.withChildren(children)) : field);
