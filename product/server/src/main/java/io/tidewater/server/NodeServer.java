@@ -115,7 +115,8 @@ public final class NodeServer implements AutoCloseable {
         this.opened = opened;
         var threads = own(new NodeThreads(settings.get(Options.SCANS)));
         var connections = new Connections(settings.find(Options.CONNECTIONS).orElseGet(Connections::affordable));
-        var listener = own(new HttpListener(exposure.socket(), exposure.tls(), threads.eventLoops(), connections));
+        var listener = own(new HttpListener(
+                exposure.socket(), exposure.tls(), threads.eventLoops(), connections, CatalogApi.DIALECT));
         address = exposure.address(listener.port());
         listener.requireCertifiedFor(address);
         directory = directoryOf(settings, address);

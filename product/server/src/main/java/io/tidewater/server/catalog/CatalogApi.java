@@ -7,6 +7,7 @@ import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Handler;
+import io.tidewater.server.http.HttpListener.Dialect;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.store.ObjectStore;
 import java.net.URI;
@@ -19,6 +20,8 @@ import java.util.function.IntFunction;
 
 /** The read-only Iceberg REST catalog, with a default warehouse and one, {@code fresh}, that checkpoints first. */
 public final class CatalogApi {
+    public static final Dialect DIALECT = new Dialect("/iceberg/", CatalogErrors::of);
+
     private static final String ROOT = "/iceberg/v1";
     private static final String DEFAULT_WAREHOUSE = "tidewater";
     private static final String FRESH = "fresh";
