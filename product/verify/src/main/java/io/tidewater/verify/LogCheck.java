@@ -51,7 +51,7 @@ final class LogCheck {
 
     /** The manifests of the unsplit shards, but for those that do not replay. */
     List<Manifest> run(List<ShardId> firstShards) {
-        faults.checkEach(inventory.under(Keys.NODES), OBJECTS_AT_ONCE, this::readHeartbeat);
+        faults.checkEach(inventory.heartbeats(), OBJECTS_AT_ONCE, this::readHeartbeat);
         faults.checkEach(inventory.under(Keys.TRASH), OBJECTS_AT_ONCE, this::readTrash);
         faults.checkEach(inventory.under(Keys.SHARDS), OBJECTS_AT_ONCE, this::readShardObject);
         faults.checkEach(firstShards, SHARDS_AT_ONCE, root -> await(witness.readMarks(root)));

@@ -143,6 +143,8 @@ public final class Salvage {
             copyAside(historyOf(closing.shard()).toList());
             save(closing);
         }
+        // They have been copied aside, and snapshots cover their positions.
+        await(store.delete(remains.damaged()));
     }
 
     /** A restore is of the whole store, so one bar that tells of it speaks for the shards that its run did not reach. */

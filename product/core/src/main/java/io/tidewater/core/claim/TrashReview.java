@@ -67,10 +67,13 @@ final class TrashReview {
                 .map(filing -> new Doubted(key, filing, relatives, namesWhatIsInUse(key)));
     }
 
+    /** A damaged list may name anything. */
     private boolean namesWhatIsInUse(String key) {
         return await(store.find(key))
-                .filter(bytes -> !Collections.disjoint(
-                        inUse, Envelope.TRASH.read(key, bytes, Trash.class).keys()))
+                .filter(bytes -> Envelope.isDamaged(bytes)
+                        || !Collections.disjoint(
+                                inUse,
+                                Envelope.TRASH.read(key, bytes, Trash.class).keys()))
                 .isPresent();
     }
 

@@ -272,6 +272,60 @@ class SalvageTest {
         assertThat(faults).singleElement().asString().contains(Keys.logOf(away.shard()), "had reached");
     }
 
+    @Test
+    void aDamagedHeartbeatIsPassedOver() {
+        bucket.put(Keys.heartbeat("http://node"), new byte[40]);
+        loseTheHomesEnd();
+
+        accept(store);
+
+        assertThat(new StoredCluster(store).tables()).hasSize(1);
+    }
+
+    @Test
+    void aDamagedTrashListIsSetAsideAndTheShardsOpen() {
+        String list = trash(home.shard(), home.position(), "old");
+        damage(list);
+        loseTheHomesEnd();
+
+        accept(store);
+
+        assertThat(rowsAway()).isEqualTo(1);
+        assertThat(bucket.objects())
+                .containsKey(Salvage.GIVEN_UP + NOW + "/" + list)
+                .doesNotContainKey(list);
+    }
+
+    @Test
+    void aDamagedLogObjectIsGivenUpThoughItIsTheLast() {
+        append();
+        String last = Keys.log(away.shard(), away.position());
+        damage(last);
+        assertThat(new Salvage(store, false, NOW).plan().losses())
+                .containsExactly(new Salvage.Loss(away.shard().name(), away.position() - 1, away.position()));
+
+        accept(store);
+
+        assertThat(rowsAway()).isEqualTo(1);
+        assertThat(bucket.objects())
+                .containsKey(Salvage.GIVEN_UP + NOW + "/" + last)
+                .doesNotContainKey(last);
+    }
+
+    @Test
+    void aLogObjectThatIsWholeButMakesNoSenseHereIsNotGivenUp() {
+        String next = Keys.log(away.shard(), away.position() + 1);
+        bucket.put(next, Envelope.LOG.write(List.of("of a later release")));
+
+        assertThatThrownBy(() -> accept(store)).hasMessageContaining(next);
+    }
+
+    private void damage(String key) {
+        byte[] bytes = bucket.objects().get(key).clone();
+        bytes[bytes.length / 2] ^= 1;
+        bucket.put(key, bytes);
+    }
+
     private void loseTheHomesEnd() {
         log(home, new LogRecord.Seal(HOME));
         log(home, new LogRecord.Seal(HOME));
