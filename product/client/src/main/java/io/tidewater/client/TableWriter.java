@@ -2,6 +2,7 @@ package io.tidewater.client;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.client.stream.OpenWriters;
 import io.tidewater.client.stream.StreamWriter;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -14,10 +15,12 @@ import org.jspecify.annotations.Nullable;
 public final class TableWriter implements AutoCloseable {
     private final StreamWriter writer;
     private final Waiter waiter;
+    private final @Nullable OpenWriters writers;
 
-    TableWriter(StreamWriter writer, Waiter waiter) {
+    TableWriter(StreamWriter writer, Waiter waiter, @Nullable OpenWriters writers) {
         this.writer = writer;
         this.waiter = waiter;
+        this.writers = writers;
     }
 
     public Schema schema() {
@@ -53,14 +56,20 @@ public final class TableWriter implements AutoCloseable {
         return whenReady().saveCursor(cursor);
     }
 
+    private <T> T await(CompletableFuture<T> future) {
+        return writers == null || future.isDone()
+                ? waiter.await(future)
+                : writers.whileApplicationWaits(() -> waiter.await(future));
+    }
+
     private StreamWriter whenReady() {
-        waiter.await(writer.whenReady());
+        await(writer.whenReady());
         return writer;
     }
 
     /** Waits until every batch so far is durable, and returns the next offset. */
     public long flush() {
-        return waiter.await(writer.flush());
+        return await(writer.flush());
     }
 
     public StreamWriter async() {
@@ -70,6 +79,6 @@ public final class TableWriter implements AutoCloseable {
     /** Waits for every acknowledgement, or throws. */
     @Override
     public void close() {
-        waiter.await(writer.close());
+        await(writer.close());
     }
 }

@@ -70,7 +70,7 @@ class ValueCasesTest {
     }
 
     static Stream<Case> javaCases() throws IOException {
-        return cases().filter(each -> !each.isOnly("text", "not java"));
+        return cases().filter(each -> !each.isOnly("text", "files"));
     }
 
     static Stream<Case> jsonCases() throws IOException {

@@ -54,13 +54,10 @@ class PartitionTest {
         RowBatch batch = Rows.edges(table.schema(), 60, new Random(3));
         RowBatch both = RowBatch.concat(List.of(batch, batch));
         table.append(batch);
-        int partitions = (int) table.stock().files().stream()
-                .map(file -> file.partition().toString())
-                .distinct()
-                .count();
+        int partitions = table.stock().files().size();
         table.append(batch);
 
-        // Nulls and the lowest integers lie in a spec of their own, and a round takes one spec.
+        // The lowest integers lie in a spec of their own, and a round takes one spec.
         table.finish(table.startRewrite());
         table.finish(table.startRewrite());
 

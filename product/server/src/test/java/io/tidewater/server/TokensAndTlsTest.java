@@ -205,13 +205,12 @@ class TokensAndTlsTest {
     }
 
     @Test
-    void aSessionIsResumedOnlyAtTheNodeThatBeganIt() throws Exception {
+    void aSessionOfOneNodeIsResumedAtAnother() throws Exception {
         SSLContext tls = trusting(keys).sslContext();
         long first = askOver(tls, "TLSv1.3", admin.address()).getCreationTime();
         TestCluster.eventually("the clock has moved", () -> System.currentTimeMillis() > first);
 
-        assertThat(askOver(tls, "TLSv1.3", admin.address()).getCreationTime()).isEqualTo(first);
-        assertThat(askOver(tls, "TLSv1.3", peer).getCreationTime()).isGreaterThan(first);
+        assertThat(askOver(tls, "TLSv1.3", peer).getCreationTime()).isEqualTo(first);
     }
 
     @Test

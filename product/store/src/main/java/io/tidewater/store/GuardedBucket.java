@@ -2,6 +2,7 @@ package io.tidewater.store;
 
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -71,8 +72,8 @@ public final class GuardedBucket implements Bucket {
     }
 
     @Override
-    public Optional<StoreTime> storeTime(String prefix) {
-        return bucket.storeTime(prefix);
+    public OptionalLong listedAtMillis(String prefix) {
+        return bucket.listedAtMillis(prefix);
     }
 
     @Override

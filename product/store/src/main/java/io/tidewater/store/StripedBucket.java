@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -103,9 +104,9 @@ public final class StripedBucket implements Bucket {
     }
 
     @Override
-    public Optional<StoreTime> storeTime(String prefix) {
+    public OptionalLong listedAtMillis(String prefix) {
         return numbered(buckets.numberOf(prefix).orElseThrow(() -> unheardOf(prefix)))
-                .storeTime(prefix);
+                .listedAtMillis(prefix);
     }
 
     @Override
@@ -132,11 +133,9 @@ public final class StripedBucket implements Bucket {
         return stripes.computeIfAbsent(number, _ -> opener.apply(buckets.added().get(number - buckets.first())));
     }
 
-    private TidewaterException unheardOf(String key) {
+    private static TidewaterException unheardOf(String key) {
         return new TidewaterException(
-                ErrorCode.UNAVAILABLE,
-                key + " is in a bucket that this node has not heard of yet. If that lasts, the record buckets/"
-                        + buckets.known() + " is lost: put it back, or add the same bucket again before any other");
+                ErrorCode.UNAVAILABLE, key + " is in a bucket that this node has not heard of yet");
     }
 
     private static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> requests) {

@@ -88,19 +88,13 @@ public sealed interface Reply {
      * One tablet's part of a ticket.
      *
      * @param receipt from the home, the current base table, which may cover the ticket already
-     * @param origin from the home, for the ticket
      */
     @JsonTypeName("sealed")
     record Sealed(
             String tableId,
             int tablets,
             long generation,
-            @Nullable Receipt receipt,
-            @Nullable String origin) implements Reply {
-        public Sealed(String tableId, int tablets, long generation, @Nullable Receipt receipt) {
-            this(tableId, tablets, generation, receipt, null);
-        }
-    }
+            @Nullable Receipt receipt) implements Reply {}
 
     /**
      * How far a tablet's sealed generations have come.

@@ -13,7 +13,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The client's end of one connection. Calls have no timeout here: it is the connection that is watched. On the loop. */
@@ -46,8 +45,7 @@ final class Link implements Dialer.Receiver {
 
     private boolean pinging = true;
     private boolean accepted;
-    private long storedSincePing;
-    private int largestAheadOfPing;
+    private boolean carriedSincePing;
     private boolean silent;
     private boolean flushDue;
     private boolean closed;
@@ -115,7 +113,7 @@ final class Link implements Dialer.Receiver {
                 if (answer.reply() instanceof Reply.Routes routes) {
                     links.admission().learned(routes);
                 }
-                storedSincePing += answer.reply() instanceof Reply.Appended ? Math.max(1, outgoing.rowBytes()) : 0;
+                carriedSincePing |= answer.reply() instanceof Reply.Appended;
                 credits.ended(outgoing);
                 outgoing.reply.complete(answer.reply());
             }
@@ -126,7 +124,7 @@ final class Link implements Dialer.Receiver {
             }
         } else if (frame instanceof Frame.Alive alive && alive.id() != 0) {
             if (heardNanos - pingNanos < REPLACE_NANOS) {
-                endPatience();
+                links.patienceNanos.remove(address);
             }
             pinging = false;
             pingNanos = heardNanos;
@@ -168,9 +166,8 @@ final class Link implements Dialer.Receiver {
     }
 
     @Override
-    public void closed(TidewaterException cause) {
+    public void closed(TidewaterException why) {
         if (!closed) {
-            TidewaterException why = credits == null ? links.judge(address, cause) : cause;
             closed = true;
             pipe.close();
             names.forEach(links::forget);
@@ -207,36 +204,15 @@ final class Link implements Dialer.Receiver {
      * Replacing it loses the batch that is on its way, so one batch gets ever longer to arrive on a link that is slow.
      */
     private void replaceIfLate(long now) {
-        int largest = largestBatch(outgoing -> true);
-        boolean midBatch =
-                credits != null && storedSincePing < Math.max(1, largest) && now - heardNanos < REPLACE_NANOS;
-        Links.Patience earned = links.patience.get(address);
-        long patience = midBatch && earned != null ? earned.nanos() : REPLACE_NANOS;
+        boolean midBatch = credits != null && !carriedSincePing && now - heardNanos < REPLACE_NANOS;
+        long patience = midBatch ? links.patienceNanos.getOrDefault(address, REPLACE_NANOS) : REPLACE_NANOS;
         boolean queued = accepted && credits == null;
         if (now - pingNanos >= (queued ? Dialer.LONGEST_QUEUE.toNanos() : patience)) {
             if (midBatch) {
-                links.patience.put(address, new Links.Patience(2 * patience, largest));
+                links.patienceNanos.put(address, 2 * patience);
             }
             closed(new TidewaterException(ErrorCode.UNAVAILABLE, address + " did not answer"));
         }
-    }
-
-    /** A quick ping that left ahead of the slow batch says nothing about the time that it needs. */
-    private void endPatience() {
-        Links.Patience earned = links.patience.get(address);
-        if (earned != null
-                && (largestAheadOfPing >= earned.batchBytes()
-                        || largestBatch(outgoing -> true) < earned.batchBytes())) {
-            links.patience.remove(address);
-        }
-    }
-
-    private int largestBatch(Predicate<Outgoing> among) {
-        return unanswered.values().stream()
-                .filter(among)
-                .mapToInt(Outgoing::rowBytes)
-                .max()
-                .orElse(0);
     }
 
     private boolean isOwed() {
@@ -283,8 +259,7 @@ final class Link implements Dialer.Receiver {
 
     private void ping() {
         pinging = true;
-        storedSincePing = 0;
-        largestAheadOfPing = largestBatch(outgoing -> outgoing.queue == null);
+        carriedSincePing = false;
         pingNanos = links.loop.nanoTime();
         write(new Frame.Ping(1));
         links.tickSoon();

@@ -26,8 +26,4 @@ final class Outgoing {
         this.reply = reply;
         this.madeNanos = madeNanos;
     }
-
-    int rowBytes() {
-        return call instanceof Call.Append append ? append.rows().length : 0;
-    }
 }

@@ -10,7 +10,6 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import java.nio.charset.StandardCharsets;
-import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -38,27 +37,15 @@ public final class StreamWriter {
     private @Nullable TidewaterException ended;
     private @Nullable TidewaterException failure;
     private boolean failureSeen;
-
-    /** The application's wait for batches that are still under way has timed out. */
-    private boolean givenUpOn;
-
-    /** The application has learnt from a later writer what became of the batches so far. */
-    private boolean superseded;
-
     private long storedOffset;
     private long acknowledgedBatches;
-
-    /** Earlier writers of the stream that were in doubt. A job that asks where to resume knows what they have lost. */
-    private volatile List<StreamWriter> doubtedBefore;
 
     StreamWriter(
             TableDefinition table,
             StreamState opened,
             StreamOptions options,
             Pipeline pipeline,
-            @Nullable OpenWriters writers,
-            List<StreamWriter> doubtedBefore) {
-        this.doubtedBefore = doubtedBefore;
+            @Nullable OpenWriters writers) {
         this.writers = writers;
         this.storedOffset = opened.nextOffset();
         this.table = table;
@@ -84,24 +71,13 @@ public final class StreamWriter {
     }
 
     /** The offset that the next appended row will get. */
-    public long nextOffset() {
-        noteResuming();
-        synchronized (this) {
-            return nextOffset;
-        }
+    public synchronized long nextOffset() {
+        return nextOffset;
     }
 
     /** The newest cursor that is known to be stored: just after opening, the one that the previous writer left. */
-    public @Nullable String cursor() {
-        noteResuming();
-        synchronized (this) {
-            return cursor;
-        }
-    }
-
-    private void noteResuming() {
-        doubtedBefore.forEach(StreamWriter::noteSuperseded);
-        doubtedBefore = List.of();
+    public synchronized @Nullable String cursor() {
+        return cursor;
     }
 
     public CompletableFuture<Long> append(RowBatch batch) {
@@ -183,15 +159,6 @@ public final class StreamWriter {
         pipeline.abandon(cause);
     }
 
-    synchronized boolean isInDoubt() {
-        return failure != null || givenUpOn;
-    }
-
-    private synchronized void noteSuperseded() {
-        superseded = true;
-        noteFailureSeen();
-    }
-
     synchronized long acknowledgedBatches() {
         return acknowledgedBatches;
     }
@@ -214,14 +181,12 @@ public final class StreamWriter {
 
     private synchronized void noteFailureSeen() {
         failureSeen = failure != null;
-        givenUpOn = bufferedBytes > 0;
         track();
     }
 
     private void fail(TidewaterException cause) {
         failure = failure == null ? cause : failure;
         ended = failure;
-        failureSeen |= superseded;
     }
 
     private void track() {
@@ -263,9 +228,7 @@ public final class StreamWriter {
         synchronized (this) {
             checkOpen();
             bufferedBytes += size;
-            superseded = false;
             track();
-            doubtedBefore = List.of();
             newest = acknowledged;
             pipeline.submit(nextOffset, encoded, newCursor, stored);
             nextOffset += encoded.rowCount();
@@ -280,7 +243,6 @@ public final class StreamWriter {
         CompletableFuture<Void> freed = null;
         synchronized (this) {
             bufferedBytes -= size;
-            givenUpOn &= bufferedBytes > 0;
             if (thrown != null) {
                 fail(TidewaterException.from(thrown));
             } else {

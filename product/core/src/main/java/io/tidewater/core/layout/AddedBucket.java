@@ -18,18 +18,14 @@ public record AddedBucket(String url) {
 
     /** Tells the store of every bucket that had been added before this call. */
     public static CompletableFuture<Void> learnAll(ObjectStore store) {
-        return learnFrom("", store);
-    }
-
-    static CompletableFuture<Void> learnFrom(String folder, ObjectStore store) {
         int next = store.buckets().known();
-        String key = folder + keyOf(next);
+        String key = keyOf(next);
         return store.find(key).thenCompose(found -> {
             if (found.isEmpty()) {
                 return Futures.done();
             }
             store.buckets().add(next, Envelope.CLUSTER.read(key, found.get(), AddedBucket.class).url);
-            return learnFrom(folder, store);
+            return learnAll(store);
         });
     }
 

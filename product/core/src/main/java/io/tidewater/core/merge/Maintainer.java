@@ -3,7 +3,6 @@ package io.tidewater.core.merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
-import io.tidewater.core.Stalls;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.store.Due;
@@ -31,7 +30,6 @@ final class Maintainer {
         this.pool = pool;
         this.publisher = publisher;
         tenure.log().onClose(() -> rounds.values().forEach(pool::remove));
-        tenure.log().onClose(() -> rounds.values().forEach(Round::endStall));
     }
 
     /** What a round is taken to hold until it has written its files. */
@@ -62,18 +60,13 @@ final class Maintainer {
     private boolean wantsMaintenance(Tablet tablet) {
         return tablet.isHome()
                 && !tablet.isDropped()
-                && tenure.env()
-                        .lake()
-                        .wantsMaintenance(tablet.definition(), tablet.home().base())
+                && tablet.home().base().wantsMaintenance()
                 && tenure.log().isOpen();
     }
 
     private final class Round implements WorkerPool.Job {
         private final Tablet home;
         private int failures;
-
-        /** From the first failure on. A round that is only long, or queued, holds up nobody. */
-        private Stalls.@Nullable Work stall;
 
         Round(Tablet home) {
             this.home = home;
@@ -94,12 +87,8 @@ final class Maintainer {
             return (wantsMaintenance(home) ? rewrite(worker) : Futures.done()).whenComplete((_, failure) -> {
                 if (failure == null) {
                     rounds.remove(home);
-                    endStall();
-                } else if (tenure.log().isOpen()) {
-                    stall = stall == null
-                            ? tenure.stalls().begin("maintaining " + home.ref().table())
-                            : stall;
-                    stall.blame(tenure.report("maintenance of " + home.ref().table(), failure));
+                } else {
+                    tenure.report("maintenance of " + home.ref().table(), failure);
                     tenure.retry(failures++, () -> queue(this));
                 }
                 current = null;
@@ -107,14 +96,7 @@ final class Maintainer {
             });
         }
 
-        void endStall() {
-            if (stall != null) {
-                stall.end();
-            }
-        }
-
         private CompletableFuture<Void> rewrite(WorkerPool.Worker worker) {
-            Due due = worker.due();
             return tenure.uploads()
                     .withLot(
                             home.definition(),
@@ -123,9 +105,7 @@ final class Maintainer {
                                             .rewrite(
                                                     home.definition(),
                                                     home.home().base(),
-                                                    lot.keyPrefix(),
-                                                    tenure.commitTimeMillis(),
-                                                    objects -> tenure.upload(objects, due)))
+                                                    lot.keyPrefix()))
                                     .thenCompose(rewrite -> {
                                         worker.holds(rewrite.uploads().stream()
                                                 .mapToLong(file -> file.bytes().length)

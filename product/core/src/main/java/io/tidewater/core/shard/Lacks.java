@@ -5,12 +5,10 @@ import io.tidewater.core.manifest.Needs;
 import io.tidewater.core.manifest.Tablet;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.LinkedHashMap;
-import java.util.Map;
+import java.util.LinkedHashSet;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
-import java.util.function.Predicate;
 
 /**
  * Looks once for each upload that a shard names when it is taken. A copy that was made while nodes ran replays like a
@@ -28,7 +26,7 @@ final class Lacks {
 
     private final Tenure tenure;
     private final Queue<Need> unseen = new ArrayDeque<>();
-    private final Map<Need, String> missing = new LinkedHashMap<>();
+    private final Set<Need> missing = new LinkedHashSet<>();
     private int looking;
 
     Lacks(Tenure tenure) {
@@ -47,19 +45,10 @@ final class Lacks {
     }
 
     Optional<String> problem() {
-        return problemAmong(_ -> true);
-    }
-
-    Optional<String> problemOf(Tablet tablet) {
-        return problemAmong(tablet::equals);
-    }
-
-    private Optional<String> problemAmong(Predicate<Tablet> tablets) {
-        return missing.keySet().stream()
-                .filter(need -> tablets.test(need.tablet()) && need.stands())
+        return missing.stream()
+                .filter(Need::stands)
                 .findFirst()
-                .map(need ->
-                        need.tablet().ref().table() + " cannot be read: object " + missing.get(need) + " is missing");
+                .map(need -> need.tablet().ref().table() + " cannot be read: object " + need.key() + " is missing");
     }
 
     private void lookOn() {
@@ -71,14 +60,14 @@ final class Lacks {
 
     /** One that is missing may be put back, so it is looked for again. */
     private void look(Need need) {
-        tenure.resume(Needs.lack(tenure.env().store(), need.key())).whenComplete((gone, failure) -> {
+        tenure.resume(Needs.isMissing(tenure.env().store(), need.key())).whenComplete((gone, failure) -> {
             looking--;
-            if (failure == null && gone.isPresent() && need.stands()) {
-                missing.put(need, gone.get());
+            if (failure == null && gone && need.stands()) {
+                missing.add(need);
             } else if (failure == null) {
                 missing.remove(need);
             }
-            if (failure != null || missing.containsKey(need)) {
+            if (failure != null || missing.contains(need)) {
                 tenure.after(tenure.settings().sweepInterval(), () -> {
                     unseen.add(need);
                     lookOn();

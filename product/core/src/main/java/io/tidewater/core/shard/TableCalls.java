@@ -95,7 +95,11 @@ final class TableCalls {
         return tenure.uploads()
                 .withLot(
                         definition,
-                        lot -> tenure.resume(env.lake().create(definition, lot.keyPrefix(), tenure.commitTimeMillis()))
+                        lot -> tenure.resume(env.lake()
+                                        .create(
+                                                definition,
+                                                lot.keyPrefix(),
+                                                env.loop().wallMillis()))
                                 .thenCompose(version -> tenure.log()
                                         .commit(
                                                 new LogRecord.Creating(

@@ -1,6 +1,5 @@
 package io.tidewater.formats.arrow;
 
-import io.tidewater.api.rows.BadRowException;
 import io.tidewater.formats.batch.Budget;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -13,33 +12,29 @@ import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** The stream form: one message after another, and an end marker. */
+/** The stream form: one message after another, and an end marker that may be left out. */
 final class StreamMessages extends ArrowMessages {
     private static final int FIRST_READ_BYTES = 1 << 20;
 
     private final PushbackInputStream in;
     private final int firstReadBytes;
 
-    /** The format lets a writer leave it out, but nothing else tells a whole file or pipe from one whose writer died. */
-    private final boolean needsEndMarker;
-
     StreamMessages(InputStream in) {
-        this(in, FIRST_READ_BYTES, true);
+        this(in, FIRST_READ_BYTES);
     }
 
     StreamMessages(byte[] whole) {
-        this(new ByteArrayInputStream(whole), Math.max(1, whole.length), false);
+        this(new ByteArrayInputStream(whole), Math.max(1, whole.length));
     }
 
-    private StreamMessages(InputStream in, int firstReadBytes, boolean needsEndMarker) {
-        this.needsEndMarker = needsEndMarker;
+    private StreamMessages(InputStream in, int firstReadBytes) {
         this.in = new PushbackInputStream(in);
         this.firstReadBytes = firstReadBytes;
     }
 
     @Override
     Schema readSchema(Budget budget) throws IOException {
-        Frame first = hasMore() ? next(budget) : null;
+        Frame first = next(budget);
         if (first == null || first.header().headerType() != MessageHeader.Schema) {
             throw malformed("it does not start with a schema");
         }
@@ -49,12 +44,7 @@ final class StreamMessages extends ArrowMessages {
     @Override
     @Nullable
     Frame next(Budget budget) throws IOException {
-        boolean more = hasMore();
-        if (!more && needsEndMarker) {
-            throw new BadRowException(
-                    "the Arrow stream has no end marker: it was cut short, or its writer was not closed");
-        }
-        Frame frame = more ? readFrame(budget) : null;
+        Frame frame = hasMore() ? readFrame(budget) : null;
         if (frame == null && hasMore()) {
             throw malformed("more bytes follow the end of the stream");
         }

@@ -13,7 +13,6 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.TableFolders;
 import io.tidewater.lake.IcebergLake;
-import io.tidewater.lake.iceberg.IcebergSchemas;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.object.CheckedKeys;
@@ -112,7 +111,9 @@ public final class PinnedVersions {
         String list = version.base().manifestListKey();
         if (list == null) {
             Metadata metadata = Metadata.parse(version.base().metadataKey(), version.metadataJson());
-            return IcebergSchemas.areListedIn(metadata, version.definition().schemas());
+            Metadata own = Metadata.blank(metadata.tableUuid(), metadata.parseSpec())
+                    .next(version.definition(), List.of(), List.of(), 0);
+            return own.schemas().equals(metadata.schemas());
         }
         // A copy, because other readers may share a cached future, and this one's leaving cancels it.
         return list.equals(current.manifestListKey())

@@ -113,14 +113,12 @@ public final class ToyLake implements Lake {
     }
 
     @Override
-    public CompletableFuture<Version> alter(
-            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis, Sink sink) {
+    public CompletableFuture<Version> alter(TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis) {
         return append(table, parent, List.of(), keyPrefix, nowMillis);
     }
 
     @Override
-    public CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink) {
+    public CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix) {
         return load(base)
                 .thenCompose(before -> read(store, before.files())
                         .thenApplyAsync(

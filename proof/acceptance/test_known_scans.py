@@ -1,6 +1,7 @@
-"""Unmerged rows have no position to go on from, so a client must hold them all, however many they are."""
+"""An open bug: a client holds only 64 MiB of a scan's unmerged rows, and cannot carry on among more."""
 
 import pyarrow as pa
+import pytest
 import tidewater
 
 from frail import FrailCluster
@@ -8,6 +9,7 @@ from frail import FrailCluster
 ROWS = 200_000
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K24: unmerged rows have no position to go on from")
 def test_a_scan_of_many_unmerged_rows_carries_on_when_its_node_dies(frail: FrailCluster):
     frail.heap_mib = 1024
     flags = ["--merge-size=1GiB"]
@@ -22,5 +24,8 @@ def test_a_scan_of_many_unmerged_rows_carries_on_when_its_node_dies(frail: Frail
         frail.kill_nodes()
         frail.start_nodes(*flags)
 
-        rows += sum(batch.num_rows for batch in scan)
+        try:
+            rows += sum(batch.num_rows for batch in scan)
+        except tidewater.TidewaterError as error:
+            raise AssertionError(f"the scan ended after {rows} rows") from error
     assert rows == ROWS

@@ -1,1 +1,0 @@
-../history/history_check/clocks.py
