@@ -158,7 +158,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | N29 | [Spark missed rows that hold -0.0](n29-spark-negative-zero.md) |
 | N30 | [Spark missed rows in a range of uuids](n30-spark-uuid-range.md) |
 | N31 | [Polars gave no rows for a filter on a wide decimal without bounds](n31-polars-skips-decimals.md) |
-| N32 | [PyIceberg's `!=` on an added column returns null rows until compaction](n32-pyiceberg-not-equal.md) |
+| N32 | [PyIceberg's `!=` on an added column returned null rows](n32-pyiceberg-not-equal.md) |
 | N33 | [A failed command exited 0 when its output's pipe closed](n33-closed-pipe-exits-0.md) |
 | N34 | [A shorter `retention` deleted receipts an hour early](n34-shorter-retention-deletes-receipts.md) |
 | N35 | [A node that had not heard of a bucket called a live receipt expired](n35-receipt-in-unheard-bucket.md) |
@@ -169,11 +169,15 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | N40 | [Scans of merged rows ran a node out of memory after many added columns](n40-scan-after-added-columns.md) |
 | N41 | [Scans of one small, sparse batch ran a node out of memory](n41-scans-of-sparse-rows.md) |
 | N42 | [A burst of jobs that read their receipt of a wide, often altered table ended a node](n42-readers-of-a-long-schema-history.md) |
+| N43 | [A node could not start on a full disk, or stayed up without serving](n43-no-start-on-a-full-disk.md) |
 | N44 | [`append` ran out of memory on a Parquet file whose large values lay together](n44-parquet-clustered-values-oom.md) |
 | N45 | [With one bucket down, a split shard in another could not change owner](n45-split-shard-needs-its-parents-bucket.md) |
 | N46 | [No node could start while any one bucket was down](n46-no-start-with-a-bucket-down.md) |
 | N47 | [With the first bucket down, a silent owner was never replaced](n47-silent-owner-with-first-bucket-down.md) |
 | N48 | [After a restart, a node wrote to an added bucket that it could not use](n48-restart-uses-untried-bucket.md) |
+| N49, K18 | [A transfer over a slow link was cut off and begun again for ever](n49-slow-transfers-start-again.md) |
+| N50 | [A large batch on a slow link was sent again without end](n50-large-batch-on-a-slow-link.md) |
+| N51 | [A batch that left out a very wide list was never acknowledged](n51-wide-lists-that-are-left-out.md) |
 | N52 | [Creating a deep, wide table had its node counted as dead](n52-deep-schema-stalls-the-node.md) |
 | N53 | [The Spark follower failed for good one `history` after its first run](n53-spark-follower-dies.md) |
 | N54 | [The Spark follower stuck on a table that commits seldom](n54-follower-stuck-on-a-quiet-table.md) |
@@ -207,48 +211,95 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | K8 | [A look-up that could not get its version in 3 s answered with the last one](k8-stale-look-up.md) |
 | K9 | [With every node down, the stored table could be an hour old](k9-stored-table-an-hour-old.md) |
 | K10 | [Stock readers give wrong rows with no error](k10-stock-readers-wrong-rows.md) |
-| K11 | [Some values are treated differently by the way in](k11-values-by-way-in.md) |
+| K11 | [Some values were treated differently by the way in](k11-values-by-way-in.md) |
 | K12 | [A stale open fenced a live writer](k12-stale-open-fences-live-writer.md) |
 | K13 | [Clocks that differed shortened the life of a receipt](k13-wrong-clocks-shorten-receipts.md) |
+| K16 and N57 | [One survivor took every shard, and a full node was given a dead node's](k16-one-survivor-takes-every-shard.md) |
+| K19 | [K19, and parts of K18 and K21: a node that the store served worse than its peers kept its shards](k19-a-node-that-the-store-serves-worse.md) |
+| K20 | [A broken table that was still written to stopped the healthy ones](k20-broken-table-fills-the-backlog.md) |
 | K21 | [At three quarters of capacity, shards went on splitting and moving](k21-placement-does-not-rest.md) |
+| K17 and K22 | [Does trouble end when its cause does?](k22-does-overload-end.md) |
+| K24 | [A scan with over 64 MiB of unmerged rows could not carry on](k24-scans-of-many-unmerged-rows.md) |
 | K26 | [Idle connections' stream bindings filled a node's heap](k26-bindings-fill-the-heap.md) |
 | K27 | [A client that pinged held its credit for good, and starved every table](k27-credit-held-by-pings.md) |
+| K28 | [The key of TLS session tickets never changed, and commands mapped their cache at a fixed address](k28-lasting-keys-and-addresses.md) |
+| K29 | [Readers missed files in other buckets and at other endpoints](k29-tables-in-several-places.md) |
 | K30 | [PyIceberg and Polars failed on legal tables](k30-stock-readers-fail-loudly.md) |
 | K32 | [A WebSocket that broke the rules was closed without a word, and text was ignored](k32-websocket-closed-without-a-word.md) |
 | K33 | [A test's MinIO did not start, and two test clusters could pick one port](k33-test-ports.md) |
+| K34 and K36 | [Tests that had been loosened, deleted or skipped](k34-limits-that-were-loosened.md) |
 | X9 | [Loads left out rows of empty cells and hidden names without a word](x9-rows-left-out-in-silence.md) |
+| | [A node with an absolute name refused its own certificate](new-absolute-name-refuses-its-certificate.md) |
 | | [Log writes waited in the queue of scans' reads](new-appends-queue-behind-scans.md) |
 | | [A plain `multiprocessing.Process` could append only five batches a second](new-appends-wait-in-a-plain-process.md) |
+| | [An Arrow stream that was cut between two messages loaded in part](new-arrow-stream-cut-between-messages.md) |
+| | [A future that was wrapped for asyncio and never awaited made a job exit 0 without its rows](new-asyncio-hides-a-failed-stream.md) |
 | | [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](new-bar-passes-for-own-object.md) |
+| | [A node that could not read the store blocked takeovers and hung scans, once its peers had restarted](new-blind-node-holds-every-shard.md) |
 | | [A done-callback that called `result()` made a Python job exit 0 without its rows](new-callback-hides-a-failed-stream.md) |
+| | [A client waited for ever when another cluster had taken its addresses](new-client-waits-for-a-replaced-cluster.md) |
+| | [Commands overlooked the heartbeats in other buckets](new-commands-overlook-spare-heartbeats.md) |
+| | [One damaged object stopped `accept-loss`](new-damage-stops-accept-loss.md) |
 | | [The fix for N31 swells the manifests of very wide tables of decimals](new-decimal-bounds-swell-manifests.md) |
 | | [A data set's description had Parquet files refused as an Iceberg table's](new-description-taken-for-iceberg.md) |
 | | [DuckDB's filters on a receipt missed rows that hold NaN or -0.0](new-duckdb-filters-lose-nan.md) |
 | | [A job that ran a DuckDB `LIMIT` on a receipt never exited](new-duckdb-limit-hangs-the-exit.md) |
 | | [DuckDB read a Python scan as garbage when a column was widened](new-duckdb-misreads-a-widened-scan.md) |
+| | [Escaping the dots in Parquet's names changed exports, and made PyIceberg read nulls](new-escaped-dots-went-too-far.md) |
 | | [The Java client's exit hook cost rows in programs that had a hook of their own](new-exit-hook-fights-the-programs-own.md) |
+| | [`System.exit` in a Java callback hung for 30 s and lost its status](new-exit-in-a-callback.md) |
+| | [A log that could not be trimmed, and maintenance that always failed, showed as healthy](new-failing-upkeep-looks-healthy.md) |
 | | [A forwarded request with many appends to one stream had no deadline](new-forwarded-appends-have-no-deadline.md) |
+| | [Rows from a generator were stored as they stood after its last row](new-generators-read-late.md) |
 | | [Going back in the middle of a roll fenced live writers](new-going-back-fences-writers.md) |
+| | [The fixes for wrong loads refused five kinds of sound input](new-good-inputs-refused.md) |
+| | [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](new-hook-appends-after-a-temporary-file.md) |
 | | [Python stored a `map()` or a generator as an empty list in a large batch](new-iterators-stored-empty.md) |
 | | [The Java client's exit check blocked a hook's join, and halted a hook in its catch](new-java-hooks-joined-and-halted.md) |
+| | [Arrow or Parquet files that were joined loaded in part](new-joined-files-load-in-part.md) |
 | | [A killed `accept-loss --restored`, finished without the flag, left old tickets valid](new-killed-restore-finished-plainly.md) |
+| | [A snapshot's count of left-out rows overflowed](new-left-out-rows-overflow.md) |
 | | [Smaller faults of loading, from a tester's leads](new-loading-leads.md) |
 | | [`table locations` and `manifest --store` read a log that was known to be short](new-locations-of-a-short-log.md) |
 | | [A look-up that met a hand-over or a split answered without the merged rows](new-look-up-stale-during-hand-over.md) |
 | | [A look-up of a busy table on a slow store chased ever newer merges](new-look-ups-chase-a-busy-table.md) |
+| | [A lost `buckets/N` was not named, and `status TABLE` named another table's file](new-lost-bucket-record-unnamed.md) |
 | | [Thousands of jobs that added the same column hung the whole shard](new-many-alters-wedge-shard.md) |
+| | [A node with the wrong certificate or `node` token looked healthy, and gave good tokens a 401](new-misfit-node-looks-healthy.md) |
 | | [NaN in a pandas Series of dicts was no longer null](new-nan-in-a-series-of-dicts.md) |
 | | [After `accept-loss`, a table of several tablets never checkpointed again](new-no-checkpoint-after-accept-loss.md) |
+| | [While the first or second bucket was down, no shard deleted anything](new-no-deletion-with-a-bucket-down.md) |
+| | [A node with one live bucket and one copied bucket joined the cluster, and rows were lost](new-node-on-one-copied-bucket.md) |
+| | [PyIceberg's `not like` skips a truncated partition](new-not-like-skips-a-truncated-partition.md) |
 | | [A null struct or map given as a pyarrow scalar was stored as a value](new-null-arrow-struct.md) |
+| | [Python could not append a batch whose lists of structs with a uuid were all null](new-null-lists-of-uuids.md) |
+| | [Spark and PyIceberg gave the rows of a null partition for `!=`](new-null-partition-is-unequal.md) |
+| | [Restoring a backup from before the upgrade hung every running client](new-old-backup-gets-a-new-id.md) |
+| | [A clean restore of an old backup left its trash for ever, as the "last copy" of rows](new-old-trash-called-last-copy.md) |
+| | [`to_pandas()` failed on a list of uuids](new-pandas-fails-on-lists-of-uuids.md) |
 | | [Large ids in a pandas frame's named index were rounded when one was missing](new-pandas-index-rounds-ids.md) |
+| | [`probes/0` was both an object and a folder](new-probe-hides-marks.md) |
 | | [A split under a long queue of batches took part of a node's row memory for good](new-queue-behind-large-batch-overflows.md) |
+| | [A quiet table's metadata file grew with every round of a rewrite](new-quiet-table-metadata-grows.md) |
 | | [A Python reader that had raised ended cleanly when it was read on](new-reader-ends-cleanly-after-an-error.md) |
+| | [Refusing `routes` could end a node's own feed of routes](new-refused-routes-end-the-feed.md) |
+| | [Two fixes overlooked that release 0.1 listed required fields in optional structs](new-required-fields-of-release-01.md) |
+| | [`accept-loss --restored` accepted a torn copy, and dropped whole tables](new-restored-accepts-a-torn-copy.md) |
+| | [A Java job that timed out and resumed was told that its rows might be lost](new-resume-after-a-deadline.md) |
 | | [After K21's fix, a node that came back to a busy cluster got no shard](new-returning-node-gets-nothing.md) |
 | | [A scan of 300 rows waited 18 s behind other readers, if its table had a list](new-small-scans-wait-for-tables-with-lists.md) |
+| | [A deposed owner could store its snapshot over a restored log](new-snapshot-over-anothers-log.md) |
+| | [A PySpark job that left its stream open succeeded without its rows](new-spark-task-drops-its-rows.md) |
 | | [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](new-split-in-a-heartbeat.md) |
 | | [A split moved sound tables into a bucket that was down](new-split-into-a-lost-bucket.md) |
+| | [A starting node refused catalog requests in Tidewater's own form](new-starting-node-catalog-error.md) |
+| | [A stranger with other tokens, at a dead node's address, ended open writers](new-strangers-401-ends-writers.md) |
 | | [Five ways in which unusual files changed values, with exit 0](new-text-files-change-values.md) |
 | | [With every node down, no example alert paged](new-total-outage-pages-nobody.md) |
 | | [One node with a typo in the first bucket's URL damaged the running cluster](new-typo-in-first-bucket.md) |
 | | [Unread replies held up every other large reply of their token](new-unread-replies-hold-up-the-token.md) |
 | | [A change of owner made an unread table miss its version](new-unread-version-skipped-by-restart.md) |
+| | [`verify` found faults that were none](new-verify-finds-false-faults.md) |
+| | [`verify` read none of a table's data while a history segment was missing](new-verify-stops-at-a-history-segment.md) |
+| | [A paused node that woke after a restore or `accept-loss` had live files deleted](new-woken-node-files-trash.md) |
+| | [A node with a wrong clock emptied a table's history](new-wrong-clock-empties-history.md) |

@@ -20,3 +20,16 @@ exchange. The history check was not run again.
 clients send and old nodes forward, is exactly what a new writer of that kind sends, so it can still fence. So can a
 late HTTP request to the table route. The checkers still let an open get `stream_fenced` when a rival's overlaps it: it
 had the stream, its answer was lost, and the rival replaced it, so it fences nobody.
+
+## Many opens at once
+
+**Found by** an independent model-run test of this fix: 100 simultaneous opens of one stream took 18 s, against 0.6 s in the released build.
+
+**Cause.** Each round had one winner, and every loser tried again, so there were as many rounds as opens.
+
+**Fix.** An open whose third try is held fails with `stream_fenced`, unless its epoch is the higher. Two would not do, since the second may lose to a dead
+client's late open. Whoever beats the third has named a token that is newer than this open, so it was alive meanwhile, and could as well have fenced it.
+
+**Test.** `open-gives-way-to-living-rivals.json`, which failed before the fix. On a real node that shared a busy machine, 100 opens then took 2.1 s, and 97 gave way.
+
+**Cost.** The losers of such a race hear of it from the open. In the released build they heard from their first append.

@@ -22,6 +22,10 @@ quarter over the limit of a log to split. A load that has risen by a tenth withi
 **Test.** `LoadedPlacementTest`, unchanged, which failed before. Its two cases for a heavy load were also run with the world's seed changed by hand: 32 of 32 passed, on four seeds that had
 failed and twelve that were new. The constants were chosen on seeds 1 to 16 of that same workload, with eight nodes. Thirty nodes were not run.
 
-**Still open.** A node that stays slow is given shards again and again: `KnownStoreTroubleTest.aNodeThatStaysSlowIsNotGivenShardsAgainAndAgain`.
+**Later, on seeds that nobody chose.** Two more faults showed, in 2 of 16 seeds and in 3 of 32. In a cluster at three times its capacity, a node that had caught up for a moment was given a shard, or split
+one. Nothing enforced the manual's "shards stay" while most nodes are full, and now `Placement` does (`PlacementTest.whileMostNodesAreFullOnlyOneThatHasLongHadRoomIsGivenMore`). And a stuck log hid from the
+status that appends were waiting for credit; both are now told. The two cases then passed on 48 seeds from 6,892, and the other four had passed on the first 32 of those.
+
+A node that stays slow has [an entry of its own](k19-a-node-that-the-store-serves-worse.md).
 
 **Cost.** A busy cluster is balanced less finely. The busiest node ended at 0.83 to 0.92 of its capacity, against 0.81 to 0.90, after 6 to 26 takeovers against 32 to 44.

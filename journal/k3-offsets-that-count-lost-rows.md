@@ -17,3 +17,6 @@ could then publish a file twice.
 **Tests.** `test_lost_log.py`, `test_accept_loss.py` and `MendingTest`. The script does not expect the refusal, and ends on it without a verdict.
 
 **Cost.** Streams of that tablet which lost nothing are stopped too.
+
+**A run that was killed** had stopped some streams, so the next found nothing wrong with them and did not name their tables. It now names every table
+that has a stopped stream (`SalvageTest`).

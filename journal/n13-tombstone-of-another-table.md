@@ -21,5 +21,9 @@ have no names, so it would not mend a table that was hit.
 The script that showed it now ends right.
 
 **Cost.** A new kind of log record, written only for a table that shares its id with a dropped one. A node of the previous
-release cannot read a log that holds one. A call for another tablet of a dropped table asks the home before it is refused.
+release cannot read a log that holds one, so none is written while such a node may be running, and the table is `unavailable` until then
+(`ReinstallerTest`). `proof/fixtures/records` has one as stored. A call for another tablet of a dropped table asks the home before it is refused.
 A home whose own shard has the tombstone still refuses to create a table with that id, and now says why.
+
+**The same mistake in `accept-loss`.** After a home lost its end, a missing tablet beside a tombstone was taken for a drop that the home had lost, and the
+table was dropped. It now counts only if the tablet had published rows, and so had existed. Otherwise the table stays (`MendingTest`).

@@ -16,3 +16,11 @@ wrong.
 **Cost and limits.** Zeros after the last member are refused, though `gzip` tolerates them: they look the same as a tail
 that was never written. A cut exactly at a member's end leaves a valid file, which nobody can tell from a whole one.
 `client.jar` gains three Commons libraries that nodes already had.
+
+Commons Compress was [taken out again](new-good-inputs-refused.md).
+
+## Many empty members
+
+An independent model-run test of that change found that `append` ended in a `StackOverflowError` on 20,000 empty members in a row, which `gzip` reads. The JDK's
+reader calls itself for each member that gives no bytes. `Gunzip` now returns from that inner call and loops, at no cost.
+`GzipMembersTest.soAreThoseAfterAnyNumberOfEmptyOnes` failed before the fix.

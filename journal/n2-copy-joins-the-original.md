@@ -17,6 +17,17 @@ up to three nodes that it does know.
 **What cannot be done.** If none of those answers, a copy at the original's addresses looks exactly like a restart of every node, or like a move to
 another endpoint, both of which a client must follow. Everything that it could compare has been copied. The manual says not to do that.
 
+A second look found no fix either. Starting a copy where the original stood is the very act by which a cluster is moved or restored. The bytes in the store, the
+processes and their answers are the same whether or not the operator means to go back to the original later, so no rule of a client's can follow one and refuse the other.
+
+| a client could compare | why that fails |
+| --- | --- |
+| a secret or a counter in the store | It is copied. A copy of a stopped cluster lacks nothing |
+| the offsets that it was acknowledged | It does: a copy that lacks them answers `offset_gap`. A current copy has them |
+| the store's endpoint | It would refuse every move, and nodes that each have a gateway. It would miss a copy behind the same name |
+
+None of these was built.
+
 **Tests.** `StrangersTest`, also with heartbeats that are replicated into the copy, and `test_lineage.py`. The script that starts a staging copy
 passes. The drill's script still reports a fault, wrongly: it appends a row to the copy, and then expects the copy to be unchanged.
 Its own output shows the right result: no table was wrong beside the original, no row reached the original, and the copy afterwards

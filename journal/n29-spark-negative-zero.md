@@ -9,7 +9,11 @@ every value. The dictionary stays, so files are no larger.
 
 **Test.** `test_spark_filters_as_the_model_does`. The script now says right.
 
-**Still open.** The counts are in each file's footer, so older files keep the fault until compaction rewrites them, and large ones
-for good. Rewriting every older file that has such a column was not attempted.
+**Older files.** The counts are in each file's footer, so [maintenance writes again](n32-pyiceberg-not-equal.md) every file of an earlier release in a table
+that has such a column. It starts without a commit. Tests: `OutdatedFilesTest`, and `FixtureTest` on files of both formats. On a table that the last
+release wrote, `delta = 0` went from 0 rows to 100 after the upgrade.
 
-**Cost.** No pruning by dictionary for these types.
+Files are chosen by name and not by footer, so some are rewritten that had no dictionary. Reading footers first would need a record of the files that
+were found sound. A file over a sixteenth of the heap is left.
+
+**Cost.** No pruning by dictionary for these types. After an upgrade such tables are read and written once, and take up to twice their space for `history`.

@@ -9,7 +9,6 @@ every value. The dictionary stays, so files are no larger.
 
 **Test.** `test_spark_filters_as_the_model_does`. The script now says right.
 
-**Still open.** The counts are in each file's footer, so older files keep the fault until compaction rewrites them, and large ones
-for good. Rewriting every older file that has such a column was not attempted.
+**Older files** are written again by maintenance, as for [N29](n29-spark-negative-zero.md), which has the tests and the cost of that.
 
 **Cost.** No pruning by dictionary for these types.

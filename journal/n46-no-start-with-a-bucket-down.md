@@ -12,9 +12,14 @@ the wrong one. So each later bucket sits behind a `GuardedBucket`, whose check r
 waits up to 10 s for the checks. It stops for a bucket that is unfit, or that answers with a refusal such as 403, and goes on
 without one that gives 5xx or nothing.
 
-**Still open.** A node cannot start while the *first* bucket is down, since that alone holds `cluster` and the list of added buckets.
+**The first bucket** alone held `cluster` and the list of added buckets, so it took a second fix. Running nodes keep copies of both in the second bucket (`SpareRecords`).
+If the first is down, the second must show an identity with the given URLs, its own place, and that copy. The identity alone would not do: it is written before the cluster
+is whole, and before an upgrade raises its level. The first bucket then goes behind the same guard as the others, with its own checks. Only it can say that *no* further bucket was added, so sweeps still ask it.
 
-**Tests.** `test_buckets.py::test_nodes_start_while_the_second_bucket_is_down` fails on the released build. `ClusterBucketsTest` covers a bucket that comes
+A node may not overwrite its last run's heartbeat unread, and only the first bucket can say that there is none. So after a clean stop a node never wrote a heartbeat, and no peer
+trusted it. It now writes only the second copy until it has read the first.
+
+**Tests.** `test_buckets.py::test_nodes_start_while_a_bucket_is_down` fails on the released build, and `BucketDownTest` without the second fix. `ClusterBucketsTest` covers a bucket that comes
 back, one that comes back empty, and one that refuses the node.
 
-**Cost.** A start beside a silent bucket takes 10 s longer than a normal one. The first start after an upgrade still needs every bucket.
+**Cost.** A start beside a silent bucket takes 10 s longer than a normal one. The first start after an upgrade still needs every bucket, and so do commands that open the store.

@@ -12,7 +12,9 @@ simpler, but then each restart would send some files of the added bucket's table
 table in two buckets. So a start waits for the trials, side by side. Through the guard of [N3](n3-copy-deletes-from-added-bucket.md) they now cover
 listing and deleting too.
 
-**Still open.** An added bucket that works at first and is lost later holds up the tables that are about to move into it, until the node restarts.
+**A bucket that is lost later** held up the tables that were about to move into it. Once it has been silent for 20 s, their files go to the folder that they had before, which
+sweeps look in anyway. A home tablet whose table is there already waits. Other tablets cannot know that, so a long outage can leave such a table with files in two buckets.
+`BucketDownTest.tablesWithNothingInALostAddedBucketFinishTheirCheckpoints` fails without this.
 
 **Test.** `test_buckets.py::test_a_restarted_node_keeps_away_from_an_added_bucket_that_refuses_it` fails on the released build.
 

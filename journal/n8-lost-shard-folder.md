@@ -7,7 +7,7 @@ their files orphans.
 
 **Cause.** A stopping node turns its heartbeat into marks, and those lay inside the folder that they vouch for.
 
-**Fix.** Each mark is also stored under `probes/<n>/marks/` in the first two buckets, and a shard gets one when it is first served. The old key is still
+**Fix.** Each mark is also stored under `mirrors/<n>/marks/` in the first two buckets, and a shard gets one when it is first served. The old key is still
 written, for nodes of the last release. Stores from before this have no such copies, so a takeover that finds a log empty also looks for uploads
 of a later epoch and for a child's snapshot, replays again, and refuses.
 

@@ -10,3 +10,5 @@ Found by an independent model-run test of this round's fixes, against the releas
 **Test.** `test_a_description_of_a_data_set_makes_no_iceberg_table` failed before the fix. The tester's script passes.
 
 **Cost.** None was seen.
+
+**Found again.** `20240101-sales.metadata.json` starts with a number too. The whole name must now be one that Iceberg gives, with its UUID. The same test has that case, and failed with it.

@@ -10,3 +10,7 @@ table that never met Tidewater. Our example said that the filters stay in DuckDB
 **Still open.** A program that gives DuckDB a receipt with its default settings gets the same wrong answer, and so does the tester's
 script. DuckDB gave the right rows from a bare stream capsule, but an exporter cannot choose to be taken as one. It has a test that is
 expected to fail, and the catalog's manual names the limit.
+
+**Tried again,** with `d > 1` over a NaN. A table, a reader, a dataset, and an object with only `__arrow_c_stream__`, with or without `__arrow_c_schema__`, all
+lose the row, and none of them has met Tidewater. Besides the bare capsule, only a source with a `string_view` column keeps it, since DuckDB then filters by itself.
+That would mean a column that the table lacks, for every reader of a receipt, so it was not kept.

@@ -16,8 +16,10 @@ cannot finish joining that hook meanwhile. The client's hook does not give up wh
 
 **Tests.** Five cases of `ShutdownHooksTest` failed before the fix. The tester's script passes, but for `allOf`.
 
-**Still open.** `allOf` reads a future without calling it, so a failure that was caught there is repeated by `close()`. It has a test
-that is expected to fail.
+**`allOf`, later.** It reads a future without calling it, so that look cannot be seen. Counting a future's dependents was rejected, since an
+`allOf` that nobody joins would then hide a loss. Instead, a job that opens the stream again and asks where to resume counts as told. Merely opening does not.
+`norIsOneThatCameThroughAllOfOnceTheJobHasAskedWhereToResume` failed before that. A job that does not resume still hears of the failure twice.
+The way of waiting that is described here was [replaced](new-java-hooks-joined-and-halted.md).
 
 **Cost.** The JVM joins only its hooks, so one that has a pool's threads append must close the writer afterwards, as in the released
 build. If a thread that is no hook begins to wait during shutdown, and the cluster stays down, the JVM ends with a line on standard

@@ -14,3 +14,5 @@ rejected: this release raises none, so no token would have a hash.
 **Cost.** Writers that open in those minutes are fenced after a restore only by `accept-loss --restored`, like those from before the upgrade.
 
 **Not fixed.** A node that never met an old one, as the last of a roll, gives hashed tokens at once. Going back from there fences their writers, and the manual says so.
+A second look found no way round it: an old node takes only the counter, and a token that is only the counter is what N6 was. A client could strip the hash for an
+old node, but old clients could not, and a longer wait only moves the moment. `GoingBackTest` has the case, which is expected to fail.

@@ -94,7 +94,6 @@
                   <include>com.github.ben-manes.caffeine:*</include>
                   <include>com.github.luben:zstd-jni</include>
                   <include>com.google.flatbuffers:*</include>
-                  <include>commons-io:commons-io</include>
                   <include>de.siegmar:fastcsv</include>
                   <include>info.picocli:*</include>
                   <include>io.airlift:aircompressor</include>
@@ -109,8 +108,6 @@
                   <include>io.tidewater:*</include>
                   <include>io.vertx:vertx-core</include>
                   <include>org.apache.arrow:arrow-format</include>
-                  <include>org.apache.commons:commons-compress</include>
-                  <include>org.apache.commons:commons-lang3</include>
                   <include>org.apache.commons:commons-text</include>
                   <include>org.apache.iceberg:iceberg-api</include>
                   <include>org.apache.iceberg:iceberg-bundled-guava</include>

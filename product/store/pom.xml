@@ -51,6 +51,12 @@
       <groupId>io.netty</groupId>
       <artifactId>netty-transport-classes-epoll</artifactId>
     </dependency>
+    <dependency>
+      <groupId>io.netty</groupId>
+      <artifactId>netty-transport-native-epoll</artifactId>
+      <classifier>linux-x86_64</classifier>
+      <scope>test</scope>
+    </dependency>
     <!-- BoringSSL, for each common platform. Netty falls back on the JDK's TLS on any other. -->
     <dependency>
       <groupId>io.netty</groupId>

@@ -94,6 +94,7 @@ def lose_a_checkpoint(cluster: FrailCluster, tablet: int) -> None:
 def test_a_writer_whose_rows_the_home_lost_is_stopped_and_the_table_can_be_mended(frail: FrailCluster) -> None:
     lose_a_checkpoint(frail, 0)
     assert frail.json("accept-loss", "--yes")["tables_with_holes"] == [TABLE]
+    frail.run("verify")
 
     frail.start_nodes()
     assert Writer(frail, AT_HOME).offset == 0

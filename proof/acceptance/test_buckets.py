@@ -4,6 +4,7 @@ import re
 
 import pytest
 import tidewater
+from pyiceberg.catalog.rest import RestCatalog
 
 from frail import FrailCluster, StoreRequest, behave
 from harness import PATIENCE_S, wait_until
@@ -91,10 +92,31 @@ def test_a_lost_cluster_object_is_named_and_can_be_put_back(frail: FrailCluster)
     write_and_checkpoint(frail, TABLES, 2)
 
 
-def test_nodes_start_while_the_second_bucket_is_down(frail: FrailCluster):
+def test_readers_are_told_the_endpoint_of_each_tables_bucket(frail: FrailCluster):
+    first = frail.env["AWS_ENDPOINT_URL"]
+    second = f"http://127.0.0.1:{frail.proxy.store_port}"
+    keys = {name: value for name, value in frail._store().items() if name != "s3.endpoint"}
+    frail.env["TIDEWATER_ENDPOINT"] = f"{first},{second},{first}"
+    fill(frail, TWO + ",s3://lake/third")
+    frail.proxy.mischief = lambda request: 403 if "second" in request.path else None
+
+    catalog = RestCatalog("tidewater", uri=f"{frail._node()}/iceberg", **keys)
+
+    assert [catalog.load_table(table).scan().to_arrow().num_rows for table in TABLES] == [1] * len(TABLES)
+    wait_until(lambda: len(listing(frail, "third/mirrors/2/nodes/")) == 2, "heartbeats in the third bucket")
+
+
+@pytest.mark.parametrize("down", ["first", "second"])
+def test_nodes_start_while_a_bucket_is_down(frail: FrailCluster, down: str):
     fill(frail, TWO)
+    wait_until(lambda: listing(frail, "second/mirrors/1/cluster"), "the copy of the cluster's object")
     frail.kill_nodes()
-    frail.proxy.mischief = lambda request: 500 if "second" in request.path or b"<Key>second/" in request.body else None
+
+    def refuse(request: StoreRequest) -> int | None:
+        in_second = "second" in request.path or b"<Key>second/" in request.body
+        return 500 if in_second == (down == "second") else None
+
+    frail.proxy.mischief = refuse
     frail.launch_nodes()
 
     def is_served(table: str) -> bool:
@@ -104,7 +126,7 @@ def test_nodes_start_while_the_second_bucket_is_down(frail: FrailCluster):
         except OSError:
             return False
 
-    wait_until(lambda: any(map(is_served, TABLES)), "the tables of the first bucket")
+    wait_until(lambda: any(map(is_served, TABLES)), "the tables of the other bucket")
     frail.proxy.mischief = behave
     write_and_checkpoint(frail, TABLES, 2)
 

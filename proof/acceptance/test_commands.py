@@ -39,6 +39,16 @@ def test_what_scan_writes_append_reads_from_a_gzipped_file_or_a_pipe(cluster, tm
     assert cluster.json("stream", "list", copy) == []
 
 
+def test_a_scan_to_parquet_keeps_the_dots_in_names(cluster):
+    row = {"user.name": "ada", "s": {"a.b": 1}}
+    cluster.run("table", "create", "source.dotted", "--columns", '"user.name" string, s struct<"a.b": long>')
+    cluster.run("append", "source.dotted", "-", "--format", "jsonl", stdin=json.dumps(row).encode())
+
+    written = cluster.run("scan", "source.dotted", "--format", "parquet").stdout
+
+    assert pq.read_table(pa.BufferReader(written)).to_pylist() == [row]
+
+
 def test_a_killed_append_resumes_and_every_row_lands_once(cluster, tmp_path):
     total = 10_000_000
     file = numbers(tmp_path / "numbers.parquet", total)

@@ -5,6 +5,7 @@ import shutil
 from collections.abc import Callable
 
 import pytest
+import tidewater
 
 from frail import FrailCluster, StoreRequest
 from harness import PATIENCE_S, wait_until
@@ -92,6 +93,20 @@ def test_the_files_of_a_base_table(frail: FrailCluster, damage: Damage) -> None:
         scan_fails_naming(frail, key)
         repair()
     every_note_comes_back(frail)
+
+
+def test_a_python_scan_names_a_file_that_fails_it_midway(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
+        client.create_table(TABLE, {"part": "int64", "note": "string"}, partition_by=["part"])
+        with client.stream(TABLE, "job") as stream:
+            stream.append([{"part": row % 2, "note": f"{row:01000}"} for row in range(4000)])
+        client.checkpoint(TABLE)
+        for key in frail.keys(r"\.parquet$"):
+            repair = restart_with(frail, remove, key)
+            with pytest.raises(tidewater.TidewaterError, match=re.escape(key)):
+                client.scan(TABLE).to_arrow()
+            repair()
 
 
 @pytest.mark.parametrize(

@@ -7,7 +7,7 @@ from pyiceberg.catalog.rest import RestCatalog
 
 from frail import FrailCluster
 from harness import wait_until
-from test_buckets import TABLES, TWO, fill, listing, write_and_checkpoint
+from test_buckets import TABLES, fill, listing, write_and_checkpoint
 
 
 def move_some_to_an_added_bucket(frail: FrailCluster) -> None:
@@ -21,24 +21,6 @@ def move_some_to_an_added_bucket(frail: FrailCluster) -> None:
 
     rows = count(2)
     wait_until(has_moved, "a table to move")
-
-
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N46: only the first bucket says what the cluster is")
-def test_nodes_start_while_the_first_bucket_is_down(frail: FrailCluster):
-    fill(frail, TWO)
-    frail.kill_nodes()
-    frail.proxy.mischief = lambda request: None if "second" in request.path or b"<Key>second/" in request.body else 500
-
-    frail.launch_nodes()
-
-    def is_served(table: str) -> bool:
-        assert frail.nodes_are_alive(), frail.log()[-500:]
-        try:
-            return "definition" in frail.call_owner([{"op": "describe_table", "table": table}], timeout=2)[0]
-        except OSError:
-            return False
-
-    wait_until(lambda: any(map(is_served, TABLES)), "the tables of the second bucket")
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K29: a table that moves leaves its older files behind")

@@ -59,9 +59,15 @@ def unless_it_raises(kind: type[BaseException], count: Callable[[], int]) -> int
         return failure
 
 
+def outgrow(tw: Client, table: str) -> None:
+    """Adds so many fields that maintenance leaves the table's older files as they are."""
+    tw.add_column(table, "many", pa.struct({f"f{n}": pa.int64() for n in range(300)}))
+
+
 @known("N32: PyIceberg takes null != 'ok' for true in a file that lacks the column")
 def test_pyiceberg_leaves_rows_older_than_a_column_out_of_not_equal(tw: Client) -> None:
     store(tw, "known.added", [{"id": 1}], {"id": pa.int64()})
+    outgrow(tw, "known.added")
     tw.add_column("known.added", "status", "string")
 
     assert in_pyiceberg(store(tw, "known.added", [{"id": 2, "status": "bad"}]), "status != 'ok'") == 1
@@ -79,6 +85,7 @@ def test_polars_filters_on_a_date_in_a_struct(tw: Client) -> None:
 @known("N65: Polars looks for a struct's new field in older files")
 def test_polars_filters_on_a_field_added_to_a_struct(tw: Client) -> None:
     store(tw, "known.grown", [{"s": {"a": 1}}], {"s": pa.struct({"a": pa.int64()})})
+    outgrow(tw, "known.grown")
     tw.add_column("known.grown", "s.b", "long")
     receipt = store(tw, "known.grown", [{"s": {"a": 2, "b": 3}}])
     test = pl.col("s").struct.field("b") == 3
@@ -107,9 +114,25 @@ def test_pyiceberg_reads_a_null_list_of_structs(tw: Client) -> None:
     assert read_with_pyiceberg.pinned(receipt).scan().to_arrow().to_pylist() == [{"l": None}]
 
 
-@known("K30: PyIceberg takes a dot in a name for a step into a struct")
-def test_pyiceberg_filters_on_a_dotted_name(tw: Client) -> None:
-    receipt = store(tw, "known.dotted", [{"a.b": 1}], {"a.b": pa.int64()})
-    test = EqualTo("a.b", 1)  # type: ignore
+@known("K10: PyIceberg takes a null to be outside every list of values")
+def test_pyiceberg_leaves_nulls_out_of_not_in(tw: Client) -> None:
+    receipt = store(tw, "known.outside", [{"k": 2}, {"k": None}], {"k": pa.int32()})
 
-    assert unless_it_raises(pa.ArrowInvalid, lambda: in_pyiceberg(receipt, test)) == 1
+    assert in_pyiceberg(receipt, "k not in (1, 5)") == 1
+
+
+@known("K10: PyIceberg cuts the prefix of not like to the partition's width")
+def test_pyiceberg_finds_other_text_in_a_truncated_partition(tw: Client) -> None:
+    tw.create_table("known.cut", {"code": "string"}, partition_by=["truncate(1, code)"])
+    receipt = store(tw, "known.cut", [{"code": "test-1"}, {"code": "tokyo"}])
+
+    assert in_pyiceberg(receipt, "code not like 'test%'") == 1
+
+
+@known("K10: PyIceberg cannot make nulls of a struct with a required field, inside a list")
+def test_pyiceberg_reads_rows_older_than_a_struct_inside_a_list(tw: Client) -> None:
+    store(tw, "known.inner", [{"l": [{"a": 1}]}], {"l": pa.list_(pa.struct({"a": pa.int64()}))})
+    tw.add_column("known.inner", "l.s", pa.struct([pa.field("r", pa.int64(), nullable=False)]))
+    table = read_with_pyiceberg.pinned(tw.checkpoint("known.inner"))
+
+    assert unless_it_raises(pa.ArrowInvalid, lambda: table.scan().to_arrow().num_rows) == 1

@@ -4,6 +4,7 @@ from collections.abc import Iterator
 from datetime import date
 from itertools import count
 from pathlib import Path
+from uuid import UUID
 
 import pandas as pd
 import pyarrow as pa
@@ -71,6 +72,15 @@ def test_unfinished_output_stays_out_however_the_folder_is_named(cluster: Cluste
     assert "no files" in refusal(cluster, "out/_temporary", "out/_SUCCESS")
 
 
+def test_unfinished_output_loads_if_no_wildcard_could_have_named_it(cluster: Cluster) -> None:
+    save("out/_temporary/part.csv", 1)
+    assert "out/_temporary/." in refusal(cluster, *as_a_shell_expands("out/*"))
+    assert load(cluster, "out/_temporary/.") == [(1, None)]
+
+    save("out/a/part.csv", 2)
+    assert load(cluster, "out/_temporary") == [(1, None)]
+
+
 def test_a_hidden_name_that_a_shell_may_have_matched_is_refused(cluster: Cluster) -> None:
     save("out/done/part.csv", 1)
     save("out/_staging/part.csv", 2)
@@ -119,7 +129,15 @@ def test_a_link_that_leads_nowhere_is_refused_where_it_could_hold_rows(cluster: 
     assert load(cluster, "days/*-01/*.csv") == [(1, FIRST)]
 
 
-@pytest.mark.parametrize("log", ["_delta_log/0.json", ".hoodie/0.commit", "metadata/v2.metadata.json"])
+@pytest.mark.parametrize(
+    "log",
+    [
+        "_delta_log/0.json",
+        ".hoodie/0.commit",
+        "metadata/v2.metadata.json",
+        f"metadata/00001-{UUID(int=1)}.gz.metadata.json",
+    ],
+)
 def test_the_files_of_a_lake_table_are_refused_however_they_are_named(cluster: Cluster, log: str) -> None:
     part = "lake/orders/data/dt=2026-09-01/part.parquet"
     save(part, 1)
@@ -156,6 +174,15 @@ def test_a_range_with_the_name_of_a_column_must_have_its_values(cluster: Cluster
     assert "rename one of them" in refusal(cluster, "other.parquet", columns="id long")
 
 
+@pytest.mark.parametrize(("cast", "column"), [("float64", "double"), ("float32", "float"), ("str", "string")])
+def test_a_column_that_was_cast_still_has_its_ranges_values(cluster: Cluster, cast: str, column: str) -> None:
+    index = pd.RangeIndex(2**24, 2**24 + 3, name="id")
+    frame = pd.DataFrame({"id": index}, index).astype(cast)
+    frame.to_parquet("cast.parquet")
+
+    assert load(cluster, "cast.parquet", columns=f"id {column}") == [(value,) for value in frame["id"].tolist()]
+
+
 def test_stray_quotes_in_a_tsv_file_do_not_swallow_rows(cluster: Cluster) -> None:
     place("titles.tsv").write_text('id\ttitle\n1\t"Cut sho\n2\tPlain\n3\tBlue 12"\n')
     columns = "id long, title string"
@@ -183,7 +210,8 @@ def test_rows_of_empty_cells_are_counted_or_kept(cluster: Cluster, columns: str,
 
 def test_a_description_of_a_data_set_makes_no_iceberg_table(cluster: Cluster) -> None:
     save("project/exports/part.parquet", 1)
-    place("project/metadata/sales.metadata.json").touch()
+    for name in ("sales", "20240101-sales", "v2.sales"):
+        place(f"project/metadata/{name}.metadata.json").touch()
     assert load(cluster, "project/exports") == [(1, None)]
 
     place("project/metadata/snap-1.avro").touch()

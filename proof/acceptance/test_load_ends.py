@@ -95,6 +95,45 @@ def test_a_gzip_file_that_is_cut_between_its_members_appends_nothing(cluster: Cl
     assert ids(cluster, table) == [1, 2]
 
 
+def test_a_gzip_header_may_have_any_extra_field(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster), tmp_path / "rows.jsonl.gz"
+    plain = gzip.compress(b'{"id": 1}\n')
+    file.write_bytes(2 * (plain[:3] + b"\x04" + plain[4:10] + b"\x05\x00hello" + plain[10:]))
+
+    cluster.run("append", table, file)
+
+    assert ids(cluster, table) == [1, 1]
+
+
+def test_an_arrow_stream_that_is_cut_between_its_messages_appends_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    table, file = create(cluster), tmp_path / "rows.arrows"
+    rows = pa.table({"id": [1]})
+
+    with pa.OSFile(str(file), "wb") as out, pa.ipc.new_stream(out, rows.schema) as writer:
+        writer.write(rows)
+        assert b"no end marker" in cluster.run("append", table, file, expect=1).stderr
+        writer.write(rows)
+    cluster.run("append", table, file)
+
+    assert ids(cluster, table) == [1, 1]
+
+
+@pytest.mark.parametrize(("form", "counts"), [("arrow", (1, 3)), ("arrow", (3, 0)), ("parquet", (3, 3))])
+def test_files_with_footers_that_were_joined_append_nothing(
+    cluster: Cluster, tmp_path: Path, form: str, counts: tuple[int, int]
+) -> None:
+    table, file = create(cluster), tmp_path / f"rows.{form}"
+    schema, parts = pa.schema({"id": pa.int64()}), []
+    for rows in counts:
+        with (pq.ParquetWriter if form == "parquet" else pa.ipc.new_file)(str(file), schema) as writer:
+            writer.write_table(pa.table({"id": range(rows)}, schema))
+        parts.append(file.read_bytes())
+    file.write_bytes(b"".join(parts))
+
+    assert b"several files" in cluster.run("append", table, file, expect=1).stderr
+    assert ids(cluster, table) == []
+
+
 def test_a_load_that_cannot_print_its_result_can_be_resumed(cluster: Cluster, tmp_path: Path) -> None:
     table, file = create(cluster), tmp_path / "rows.csv"
     save(file, [1, 2])

@@ -1,12 +1,18 @@
 """The manual's backup and restore, and what a cluster makes of one that was done wrongly."""
 
+import re
+import subprocess
 import time
 from contextlib import suppress
 from pathlib import Path
 
 from frail import FrailCluster
-from harness import wait_until
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, put_back, stop_nodes
+from harness import PATIENCE_S, wait_until
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, post, put_back, stop_nodes
+from test_buckets import fill
+from test_known_buckets import move_some_to_an_added_bucket
+
+TRASH_LISTS = r"^trash/.*\d$"
 
 
 def back_up_one_row(cluster: FrailCluster) -> dict[str, bytes]:
@@ -61,6 +67,28 @@ def test_a_torn_copy_is_refused_by_name_and_is_not_healthy(frail: FrailCluster) 
     frail.await_status("^healthy")
 
 
+def test_a_restore_that_stopped_half_way_is_refused_until_it_is_finished(frail: FrailCluster) -> None:
+    backup = back_up_one_row(frail)
+    for first_left_out in ("shards/000/", "shards/002/"):
+        half = {key: content for key, content in backup.items() if key < first_left_out}
+        put_back(frail, half)
+
+        refusal = frail.run("accept-loss", "--restored", "--yes", expect=1).stderr.decode()
+
+        assert "Shard 003 lacks positions" in refusal
+        assert copy(frail) == half
+    put_back(frail, backup)
+    frail.run("accept-loss", "--restored", "--yes")
+    assert frail.json("verify")["tables"] == 1
+
+
+def test_no_object_has_the_name_of_a_folder(frail: FrailCluster) -> None:
+    """Such a bucket cannot be copied to a disk, and MinIO leaves what is below the object out of listings."""
+    keys = {*back_up_one_row(frail), "probes/0"}
+
+    assert not [key for key in keys if any(other.startswith(f"{key}/") for other in keys)]
+
+
 def test_an_owner_acknowledges_nothing_into_a_log_that_was_put_back(frail: FrailCluster) -> None:
     frail.start_nodes(*NO_PACKS)
     log = f"^shards/{create(frail)[0]}/log/"
@@ -82,12 +110,13 @@ def test_trash_that_a_lost_part_filed_deletes_nothing(frail: FrailCluster) -> No
     writer = Writer(frail)
     writer.append("kept")
     frail.run("checkpoint", TABLE)
-    wait_until(lambda: frail.keys("^trash/"), "trash")
+    wait_until(lambda: frail.keys(TRASH_LISTS), "trash")
     kept, trash = set(frail.keys(log)), set(frail.keys("^trash/"))
     writer.append("lost")
     frail.run("checkpoint", TABLE)
-    wait_until(lambda: set(frail.keys("^trash/")) - trash, "more trash")
+    wait_until(lambda: set(frail.keys(TRASH_LISTS)) - trash, "more trash")
     frail.kill_nodes()
+    late = {key: content for key, content in copy(frail, TRASH_LISTS).items() if key not in trash}
     delete(frail, set(frail.keys(log)) - kept)
     # As if no heartbeat had been due since.
     delete(frail, frail.keys("nodes/"))
@@ -95,7 +124,12 @@ def test_trash_that_a_lost_part_filed_deletes_nothing(frail: FrailCluster) -> No
     assert frail.json("accept-loss", "--yes")["accepted"]
 
     assert frail.json("verify")["sound"]
+    # As if their owner had been paused while it sent them.
+    for key, content in late.items():
+        frail.on_object("PUT", key, content)
+    assert frail.json("verify")["sound"]
     frail.start_nodes(*settings)
+    wait_until(lambda: not late.keys() & frail.keys(TRASH_LISTS), "the lists to fall due")
     assert notes(frail) == ["kept"]
 
 
@@ -113,3 +147,103 @@ def test_a_writer_that_outlives_a_restore_is_fenced_by_the_next_open(frail: Frai
     successor.append("new")
     assert notes(frail) == ["kept", "new"]
     frail.run("stream", "delete", TABLE, "job", "--yes")
+
+
+def commit(writer: Writer, note: str) -> int:
+    """Gives the id of the snapshot that adds the row."""
+    writer.append(note)
+    return post(writer.cluster, f"{TABLE}/checkpoint")["snapshot_id"]
+
+
+def test_a_followers_position_names_no_other_rows_after_a_restore(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    commit(Writer(frail), "kept")
+    stop_nodes(frail)
+    backup = copy(frail)
+    frail.start_nodes()
+    position = commit(Writer(frail), "lost")
+    stop_nodes(frail)
+    put_back(frail, backup)
+    frail.start_nodes()
+
+    assert commit(Writer(frail), "new") != position
+
+
+def test_verify_names_a_missing_data_file_beside_a_missing_history_segment(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    create(frail)
+    writer = Writer(frail)
+    segments: list[str] = []
+    while not segments:
+        writer.append("row")
+        location = post(frail, f"{TABLE}/checkpoint")["metadata_location"]
+        metadata = frail.on_object("GET", location[location.index("objects/") :]).decode()
+        segments = re.findall(r"objects/[^\",]*\.history\.json", metadata)
+    stop_nodes(frail)
+    data = frail.keys("^objects/tables/.*-d0-")[-1]
+    delete(frail, [data, segments[-1]])
+
+    report = frail.run("verify", expect=1)
+
+    assert data.encode() in report.stdout + report.stderr
+
+
+def test_only_the_tickets_that_a_restore_undid_are_refused_with_no_step(frail: FrailCluster, tmp_path: Path) -> None:
+    kept, undone = tmp_path / "kept.json", tmp_path / "undone.json"
+
+    def seal(ticket: Path) -> bool:
+        """A node that has just started gives no origin until it knows its peers' release."""
+        ticket.write_bytes(frail.run("seal", TABLE).stdout)
+        return '"origin"' in ticket.read_text()
+
+    frail.start_nodes()
+    create(frail)
+    Writer(frail).append("kept")
+    wait_until(lambda: seal(kept), "a ticket")
+    stop_nodes(frail)
+    backup = copy(frail)
+    frail.start_nodes()
+    Writer(frail).append("lost")
+    wait_until(lambda: seal(undone), "a ticket")
+    stop_nodes(frail)
+    put_back(frail, backup)
+
+    frail.start_nodes()
+    Writer(frail).append("new")
+    frail.run("checkpoint", TABLE)
+
+    assert b"take a new checkpoint" in frail.run("checkpoint", "--resume", undone, expect=1).stderr
+    assert post(frail, f"{TABLE}/checkpoint", undone.read_bytes()).get("code") == "bad_ticket"
+    frail.run("checkpoint", "--resume", kept)
+
+
+def test_verify_names_the_lost_record_of_an_added_bucket(frail: FrailCluster):
+    fill(frail)
+    move_some_to_an_added_bucket(frail)
+    frail.kill_nodes()
+    frail.on_object("DELETE", "buckets/1")
+
+    verify = frail.spawn("verify", stdout=subprocess.PIPE, stderr=subprocess.STDOUT)
+
+    assert b"buckets/1" in verify.communicate(timeout=PATIENCE_S)[0]
+
+
+def test_the_status_of_a_damaged_table_names_its_own_file(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    by_shard: dict[str, list[str]] = {}
+    while all(len(tables) < 2 for tables in by_shard.values()):
+        table = f"kept.t{len(by_shard)}"
+        by_shard.setdefault(create(frail, table=table)[0], []).append(table)
+    files = {}
+    for table in max(by_shard.values(), key=len):
+        location = post(frail, f"{table}/checkpoint")["metadata_location"]
+        files[table] = location[location.index("objects/") :]
+    stop_nodes(frail)
+    delete(frail, list(files.values()))
+
+    frail.start_nodes()
+
+    for table, file in files.items():
+        frail.await_status(re.escape(file), table)
+        assert [each for each in files.values() if each in frail.status(table)] == [file]

@@ -1,9 +1,9 @@
 """Tidewater encodes Parquet and Iceberg itself. Here the examples' engines read every type and partition transform."""
 
+import contextlib
 import math
 import operator
 import os
-import re
 from collections.abc import Callable, Iterator
 from decimal import Decimal
 from typing import Any
@@ -96,6 +96,17 @@ def store(tw: Client, table: str, rows: list[Row], stream: str = "job") -> Recei
     return tw.checkpoint(table)
 
 
+def once_renewed(tw: Client, table: str) -> Receipt:
+    """A receipt from when every data file has the table's current schema, which its name gives."""
+
+    def is_renewed() -> bool:
+        stored = read_with_pyiceberg.pinned(tw.checkpoint(table))
+        return all(f"-s{stored.schema().schema_id}-" in task.file.file_path for task in stored.scan().plan_files())
+
+    wait_until(is_renewed, "maintenance to write the older files again")
+    return tw.checkpoint(table)
+
+
 def as_read_by(engine: str, rows: list[Row]) -> list[Row]:
     """PyIceberg reads a null list or map of structs as an empty one, whoever wrote the file."""
     if engine != "pyiceberg":
@@ -176,12 +187,10 @@ def test_old_files_and_old_writers_read_in_the_new_schema(tw: Client, engine: st
 
     receipt = store(tw, table, [new])
 
-    if engine == "polars":  # Its own Iceberg reader cannot widen a decimal, and says so.
-        with pytest.raises(pl.exceptions.SchemaError, match="cents"):
-            read(receipt)
-        assert comparable(receipt.to_polars().to_arrow()) == expected
-    else:
-        assert comparable(read(receipt)) == expected
+    assert comparable(receipt.to_polars().to_arrow()) == expected
+    if engine == "polars":  # Its own Iceberg reader cannot widen a decimal.
+        receipt = once_renewed(tw, table)
+    assert comparable(read(receipt)) == expected
 
 
 @pytest.fixture(scope="module", params=TRANSFORMS)
@@ -278,6 +287,16 @@ def test_a_required_field_of_a_null_struct_is_null(tw: Client, spark: SparkSessi
         assert read_with_spark.pinned(spark, receipt).where(test).count() == count
 
 
+@pytest.mark.parametrize("partition_by", [["region", "tier"], ["truncate(1, region)", "bucket(4, tier)"]])
+def test_a_null_partition_is_not_unequal(tw: Client, spark: SparkSession, partition_by: list[str]) -> None:
+    table = create(tw, pa.schema({"region": pa.string(), "tier": pa.int32()}), partition_by=partition_by)
+    receipt = store(tw, table, [{"region": "eu", "tier": 1}, {"region": "us", "tier": 2}, {}])
+
+    for test in ("not (region = 'eu' and tier = 1)", "region != 'eu' or tier = 7", "tier != 1"):
+        assert len(read_with_spark.pinned(spark, receipt).where(test).collect()) == 1, test
+        assert read_with_pyiceberg.pinned(receipt).scan(test).count() == 1, test
+
+
 def test_a_filter_on_a_partition_column_skips_other_files(tw: Client) -> None:
     """Every bucket's bounds span nearly all ids, so only the partition can rule a file out."""
     table = create(tw, pa.schema({"id": "int64"}), partition_by=["bucket(16, id)"])
@@ -296,26 +315,22 @@ def test_spark_sees_unmerged_rows_through_the_fresh_catalog(tw: Client, spark: S
             assert spark.sql(f"select * from fresh.{table}").count() == count
 
 
-def has_been_maintained(tw: Client, table: str) -> bool:
-    """A round can fall between two changes of schema, so this asks for the one that follows the last."""
-    stored = read_with_pyiceberg.pinned(tw.checkpoint(table))
-    manifests = stored.snapshots()[-1].manifests(stored.io)
-    return all(re.search(rf"m{stored.schema().schema_id}-\w+\.working\.avro$", m.manifest_path) for m in manifests)
-
-
-@pytest.fixture(scope="module", params=["as merged", "widened and compacted"])
+@pytest.fixture(scope="module", params=["as merged", "widened", "widened and compacted"])
 def modelled(request: pytest.FixtureRequest, tw: Client) -> tuple[Receipt, list[Row]]:
     table = create(tw, model.SCHEMA)
     rows = model.file_of(0, model.EARLY | model.LATE)
     store(tw, table, rows)
     tw.add_column(table, "added", model.ADDED["added"][0])
+    once_renewed(tw, table)  # Now, so that its round joins none of the later files.
     for number in range(1, 5):
         store(tw, table, file := model.file_of(number, model.COLUMNS))
         rows += file
     if request.param != "as merged":
         for column, wider in model.WIDENED.items():
             tw.widen_column(table, column, wider)
-        wait_until(lambda: has_been_maintained(tw, table), "a round of maintenance")
+    if request.param == "widened and compacted":
+        tw.add_column(table, "last", "int")
+        return once_renewed(tw, table), rows
     return tw.checkpoint(table), rows
 
 
@@ -380,18 +395,50 @@ def test_filters_on_columns_widened_after_a_merge(tw: Client) -> None:
     store(tw, table, [{"n": 5, "x": 0.5, "d": -1}])
     for column, wider in {"n": "long", "x": "double", "d": "decimal(38,2)"}.items():
         tw.widen_column(table, column, wider)
-
-    def is_listed_again() -> bool:
-        stored = read_with_pyiceberg.pinned(tw.checkpoint(table))
-        return all(len(task.file.lower_bounds) == 3 for task in stored.scan().plan_files())
-
-    wait_until(is_listed_again, "bounds for the widened decimal")
     receipt = tw.checkpoint(table)
 
     assert read_with_pyiceberg.pinned(receipt).scan("n = 5 and x > 0.25 and d < 0.00").to_arrow().num_rows == 1
     assert read_with_polars.pinned(receipt).filter(pl.col("n") == 5).select("n").collect().height == 1
-    with pytest.raises(pl.exceptions.SchemaError):  # It cannot widen a decimal, but must not skip the file in silence.
-        read_with_polars.pinned(receipt).filter(pl.col("d") < 0).collect()
+    # Until the file is written again it cannot widen the decimal, but it must not skip the file in silence.
+    with contextlib.suppress(pl.exceptions.SchemaError):
+        assert read_with_polars.pinned(receipt).filter(pl.col("d") < 0).collect().height == 1
+    assert read_with_polars.pinned(once_renewed(tw, table)).filter(pl.col("d") < 0).collect().height == 1
+
+
+def test_filters_on_fields_that_older_rows_lack(tw: Client) -> None:
+    table = create(tw, pa.schema({"s": pa.struct({"a": pa.int64()})}))
+    store(tw, table, [{"s": {"a": 1}}])
+    with tw.stream(table, "old") as old:
+        tw.add_column(table, "status", "string")
+        tw.add_column(table, "s.b", "long")
+        once_renewed(tw, table)
+        old.append([{"s": {"a": 2}}])
+    receipt = store(tw, table, [{"s": {"a": 3, "b": 4}, "status": "bad"}])
+
+    assert read_with_pyiceberg.pinned(receipt).scan("status != 'ok'").to_arrow().num_rows == 1
+    assert read_with_polars.pinned(receipt).filter(pl.col("s").struct.field("b") == 4).collect().height == 1
+
+
+def test_names_with_dots(tw: Client, spark: SparkSession, read: Reader) -> None:
+    inner = pa.struct({"c.d": pa.int64()})
+    schema = pa.schema({"id": pa.int64(), "a.b": pa.int64(), "a_x2Eb": pa.int64(), "s.t": inner})
+    rows = [{"id": n, "a.b": n, "a_x2Eb": -n, "s.t": {"c.d": n}} for n in (1, 2)]
+    receipt = store(tw, create(tw, schema), rows)
+
+    assert comparable(read(receipt)) == comparable(receipt.to_polars().to_arrow()) == rows
+    for test in (EqualTo("a.b", 1), EqualTo("a_x2Eb", -1), EqualTo("s.t.c.d", 1)):  # type: ignore
+        assert read_with_pyiceberg.pinned(receipt).scan(test).to_arrow().to_pylist() == rows[:1]
+    assert read_with_polars.pinned(receipt).filter(pl.col("a.b") == 1).collect().to_dicts() == rows[:1]
+    assert read_with_spark.pinned(spark, receipt).where("`a.b` = 1").toArrow().to_pylist() == rows[:1]
+
+
+def test_names_with_dots_inside_lists_and_maps(tw: Client) -> None:
+    item, value = pa.struct({"a.b": pa.int64()}), {"a.b": 7}
+    schema = pa.schema({"id": pa.int64(), "l": pa.list_(pa.list_(item)), "m": pa.map_(pa.string(), pa.list_(item))})
+    rows = [{"id": 1, "l": [[value]], "m": [("k", [value])]}]
+    receipt = store(tw, create(tw, schema), rows)
+
+    assert read_with_pyiceberg.pinned(receipt).scan("id = 1").to_arrow().to_pylist() == rows
 
 
 def test_two_partition_columns_of_one_decimal_type(tw: Client, read: Reader) -> None:

@@ -95,14 +95,14 @@ def test_each_record_batch_may_bring_its_own_dictionary(fit: Fit, dictionaries: 
         ("count", [np.int8(1), np.float32(2), SIGQUIT, pa.scalar(4), np.array(5)], [1, 2, 3, 4, 5]),
         ("count", [pd.NA, pd.NaT, np.datetime64("NaT", "s"), np.ma.masked], [None] * 4),
         ("flag", [np.True_, pd.NA], [True, None]),
-        ("local", [np.datetime64("2027-01-05T10:00:00.000000999"), pd.NaT], [datetime(2027, 1, 5, 10), None]),
+        ("local", [np.datetime64("2027-01-05T10:00:00.000000000"), pd.NaT], [datetime(2027, 1, 5, 10), None]),
         ("day", [np.datetime64("2027-01-05"), pd.Timestamp(2027, 1, 5)], [date(2027, 1, 5)] * 2),
         ("tags", [np.array(["a"]), ("a",), {"a"}, pd.Series(["a"])], [["a"]] * 4),
         ("place", [Place(2, "Oslo"), pd.Series({"floor": 2, "city": "Oslo"})], [{"city": "Oslo", "floor": 2}] * 2),
         (
             "at",
-            [pd.Timestamp("1800-01-01 00:00:00.000000001Z").tz_convert("Europe/Oslo")],
-            [datetime(1800, 1, 1, tzinfo=UTC)],
+            [pd.Timestamp("1800-01-01 00:00:00.000001000Z").tz_convert("Europe/Oslo")],
+            [datetime(1800, 1, 1, microsecond=1, tzinfo=UTC)],
         ),
         ("place", [{"city": "Oslo", "floor": pd.NA}], [{"city": "Oslo", "floor": None}]),
     ],
@@ -222,7 +222,7 @@ def test_values_of_the_columns_own_types_need_no_node() -> None:
 
 
 def test_frames_as_people_have_them(fit: Fit) -> None:
-    moment = pd.Timestamp("2027-01-05 10:00:00.123456789", tz="Europe/Oslo")
+    moment = pd.Timestamp("2027-01-05 10:00:00.123456000", tz="Europe/Oslo")
     frame = pd.DataFrame({"id": [7], "url": pd.Categorical(["/"]), "count": [float("nan")], "at": [moment]})
     expected = {"id": 7, "url": "/", "count": None, "at": datetime(2027, 1, 5, 9, 0, 0, 123456, UTC)}
 

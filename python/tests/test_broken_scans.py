@@ -1,7 +1,6 @@
 """A scan gives each row of the table that it began on once, or fails, however it is broken or read again."""
 
 from collections.abc import Callable
-from contextlib import suppress
 from typing import Any
 from uuid import uuid4
 
@@ -59,9 +58,27 @@ def test_a_scan_carries_on_in_its_own_columns_when_some_are_added(tw: Client, ta
     assert reader.read_all().sort_by("id") == before.sort_by("id")
 
 
-def test_a_scan_fails_if_it_breaks_after_a_column_was_widened(tw: Client, table: str, cut: Any) -> None:
-    reader = tw.scan(table).to_reader()
+def test_and_when_some_are_widened(tw: Client, table: str, cut: Any) -> None:
+    before, reader = tw.scan(table).to_arrow(), tw.scan(table).to_reader()
     tw.widen_column(table, "id", "long")
+    tw.widen_column(table, "point.element.x", "long")
+    cut()
+
+    assert reader.read_all().sort_by("id") == before.sort_by("id")
+
+
+@pytest.mark.parametrize(
+    ("narrow", "wide", "value"),
+    [(pa.int32(), "long", 2**40), (pa.float32(), "double", 0.1), (pa.decimal128(2, 0), "decimal(9,0)", 1000)],
+)
+def test_but_fails_if_a_new_value_needs_the_wider_type(
+    tw: Client, table: str, cut: Any, narrow: pa.DataType, wide: str, value: float
+) -> None:
+    tw.add_column(table, "more", pa.map_(pa.string(), pa.struct({"v": narrow})))
+    reader = tw.scan(table).to_reader()
+    tw.widen_column(table, "more.value.v", wide)
+    with tw.stream(table, "later") as stream:
+        stream.append([{"more": {"key": {"v": value}}}])
     cut()
 
     with pytest.raises(TidewaterError, match="unavailable"):
@@ -141,16 +158,10 @@ def test_duckdb_with_its_default_settings_finds_nan(tw: Client) -> None:
         assert len(db.from_arrow(tw.checkpoint(table)).filter("d > 1").fetchall()) == 1
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N55: these breaks still end a scan, with an error")
-@pytest.mark.parametrize(("breaks", "widened"), [(6, False), (1, True)])
-def test_a_scan_carries_on_after_any_break(tw: Client, table: str, cut: Any, breaks: int, widened: bool) -> None:
-    reader, rows = tw.scan(table).to_reader(), None
-    if widened:
-        tw.widen_column(table, "id", "long")
+@pytest.mark.parametrize("breaks", [6, 7])
+def test_a_scan_carries_on_after_any_number_of_breaks(tw: Client, table: str, cut: Any, breaks: int) -> None:
+    reader = tw.scan(table).to_reader()
     for _ in range(breaks):
         cut()
 
-    with suppress(TidewaterError):
-        rows = reader.read_all().num_rows
-
-    assert rows == ROWS
+    assert reader.read_all().num_rows == ROWS

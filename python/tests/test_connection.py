@@ -46,6 +46,9 @@ class Node:
     def changed(self, address: str, health: Health) -> None:
         self.health.append((address, health))
 
+    def met_stranger(self, address: str) -> None:
+        pass
+
     def learned(self, greeter: str | None, routes: Message) -> None:
         pass
 
@@ -153,6 +156,19 @@ async def test_a_connection_that_crawls_is_replaced_by_one_with_more_time(node: 
         began, reply = now(), node.append("job", 1)
         await node.keep_alive_until(reply, pings=False)
         assert isinstance(reply.exception(), TidewaterError)
+        lifetimes.append(round(now() - began))
+
+    assert lifetimes == [7, 12, 22]
+
+
+@on_a_fake_clock
+async def test_so_it_is_if_small_batches_got_through_ahead_of_the_large_one(node: Node) -> None:
+    lifetimes = []
+    for _ in range(3):
+        began, _small, large = now(), node.append("small", 1), node.append("large", 100)
+        asyncio.get_running_loop().call_later(3, node.say, Kind.APPENDED, 1, bytes(8))
+        await node.keep_alive_until(large, pings=False)
+        assert isinstance(large.exception(), TidewaterError)
         lifetimes.append(round(now() - began))
 
     assert lifetimes == [7, 12, 22]

@@ -108,9 +108,14 @@ def test_a_scan_that_is_cut_anywhere_carries_on(node: Node) -> None:
             assert node.scan_queries[-1] == (f"resume=T&skip={[0, 2, 3][done[-1]]}" if done else "resume=start")
 
 
-def test_a_scan_that_is_always_cut_raises(node: Node) -> None:
-    node.scans = [(200, arrow_stream([1], [], [2])[:-8])] + [(200, arrow_stream()[:-8])] * 5
-    with tidewater.connect(node.url) as tw, pytest.raises(TidewaterError, match="cut off"):
+@pytest.mark.parametrize(
+    ("kind", "payload", "said"),
+    [(b"X", b'{"result": "error", "code": "corrupt", "message": "damaged"}', "damaged"), (b"E", bytes(8), "cut off")],
+)
+def test_a_scan_that_is_always_cut_raises(node: Node, kind: bytes, payload: bytes, said: str) -> None:
+    cut, native = (200, arrow_stream()[:-8]), (200, kind + len(payload).to_bytes(4) + payload)
+    node.scans = [(200, arrow_stream([1], [], [2])[:-8]), *[cut] * 5, native, *[cut] * 6]
+    with tidewater.connect(node.url) as tw, pytest.raises(TidewaterError, match=said):
         tw.scan("web.clicks").to_arrow()
 
 

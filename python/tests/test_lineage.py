@@ -4,6 +4,7 @@ import asyncio
 import json
 from collections.abc import Callable, Coroutine
 from dataclasses import dataclass, field
+from random import Random
 from typing import Any
 
 import pytest
@@ -12,6 +13,7 @@ from fake_clock import FakeClockLoop
 from tidewater import ErrorCode, TidewaterError, _wire
 from tidewater._links import Links
 from tidewater._protocol import Health, Message
+from tidewater._router import Router
 from tidewater._wire import Kind
 
 DROP: Message = {"op": "drop_table"}
@@ -25,6 +27,7 @@ class Node:
     cluster: str
     runs: dict[str, str]
     store_reachable: bool = True
+    knows_token: bool = True
     calls: list[str] = field(default_factory=list)
     outgoing: asyncio.Queue[bytes] = field(default_factory=asyncio.Queue)
 
@@ -63,6 +66,8 @@ class Network:
         self.nodes = {address: Node(address, "ours", {"a": "a1", "b": "b1"}) for address in "ab"}
 
     async def dial(self, address: str) -> Node:
+        if not self.nodes[address].knows_token:
+            raise TidewaterError(ErrorCode.UNAUTHENTICATED, "this node does not know the token")
         self.nodes[address].greet()
         return self.nodes[address]
 
@@ -73,6 +78,9 @@ class Network:
         return node
 
     def changed(self, address: str, health: Health) -> None:
+        pass
+
+    def met_stranger(self, address: str) -> None:
         pass
 
     def learned(self, greeter: str | None, routes: Message) -> None:
@@ -131,3 +139,46 @@ async def test_a_client_follows_a_restart_of_every_node(network: Network) -> Non
     restarted = [await network.replace(Node(address, "ours", {"a": "a2", "b": "b2"})) for address in "ab"]
     await asyncio.wait_for(asyncio.gather(*(network.links.send(address, DROP) for address in "ab")), 1)
     assert all("drop_table" in node.calls for node in restarted)
+
+
+@after_meeting_a
+async def test_a_call_fails_once_only_another_cluster_has_answered_for_the_connect_timeout(network: Network) -> None:
+    router = Router(["a"], network.links, Random(1), 30)
+    await router.call({"op": "status"})
+    for address in "ab":
+        await network.replace(Node(address, "theirs", {address: "x1"}))
+
+    call = router.call({"op": "status"})
+
+    await asyncio.sleep(29)
+    assert not call.done()
+    with pytest.raises(TidewaterError, match="another cluster"):
+        await asyncio.wait_for(call, 2)
+
+
+async def code_of_a_call(network: Network, address: str) -> ErrorCode:
+    with pytest.raises(TidewaterError) as raised:
+        await network.links.send(address, DROP)
+    return raised.value.code
+
+
+@after_meeting_a
+async def test_a_token_that_one_address_refuses_is_in_doubt_only_after_half_a_minute(network: Network) -> None:
+    await network.replace(Node("a", "theirs", {}, knows_token=False))
+    for _ in range(15):
+        assert await code_of_a_call(network, "a") is ErrorCode.UNAVAILABLE
+        await asyncio.sleep(2.01)
+
+    assert await code_of_a_call(network, "a") is ErrorCode.UNAUTHENTICATED
+    await asyncio.sleep(60)
+    assert await code_of_a_call(network, "a") is ErrorCode.UNAVAILABLE
+
+
+@after_meeting_a
+async def test_one_that_every_node_refuses_is_wrong_at_once(network: Network) -> None:
+    for address in "ab":
+        await network.replace(Node(address, "ours", {}, knows_token=False))
+
+    await code_of_a_call(network, "a")
+
+    assert await code_of_a_call(network, "b") is ErrorCode.UNAUTHENTICATED

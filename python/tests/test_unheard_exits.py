@@ -44,6 +44,22 @@ def test_a_task_of_a_process_pool_executor_hears_of_its_lost_rows(table: str, tm
     assert done.returncode != 0 and "fenced" in done.stderr
 
 
+def test_so_does_a_task_of_spark(table: str, tmp_path: Path) -> None:
+    """Spark sets this context in a worker for each task, and kills the worker once the job has succeeded."""
+    script = """
+        import pyspark
+        pyspark.TaskContext._getOrCreate()
+        stream = tidewater.stream(TABLE, "job")
+        tidewater.stream(TABLE, "job")
+        stream.append([{"id": 9}])
+        print("the task has succeeded")
+        """
+
+    done = run(script, tmp_path, table)
+
+    assert "succeeded" not in done.stdout and "fenced" in done.stderr
+
+
 def test_a_job_that_catches_ctrl_c_and_reopens_its_stream_ends_well(table: str, tmp_path: Path) -> None:
     script = """
         try:
@@ -71,6 +87,27 @@ def test_a_failure_that_only_a_callback_saw_fails_the_process(table: str, tmp_pa
     done = run(script, tmp_path, table)
 
     assert done.returncode == 1 and "may not be stored" in done.stderr
+
+
+@pytest.mark.parametrize(
+    ("look", "status"),
+    [("pass", 1), ("wrapped.exception()", 0), ("await asyncio.gather(wrapped, return_exceptions=True)", 0)],
+)
+def test_asyncio_tells_only_a_job_that_looks(table: str, tmp_path: Path, look: str, status: int) -> None:
+    script = f"""
+        import asyncio
+        async def main():
+            stream = tidewater.stream(TABLE, "job")
+            tidewater.stream(TABLE, "job")
+            wrapped = asyncio.wrap_future(stream.append([dict(id=9)]))
+            await asyncio.wait([wrapped])
+            {look}
+        asyncio.run(main())
+        """
+
+    done = run(script, tmp_path, table)
+
+    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status))
 
 
 ENDS = {

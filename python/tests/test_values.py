@@ -62,10 +62,10 @@ def file_of(cases: list[Case], form: str) -> bytes:
     return bytes(sink.getvalue())
 
 
-def expressed(form: str, express: Callable[[Case], Any], *, client: bool) -> Iterator[tuple[Case, Any]]:
+def expressed(form: str, express: Callable[[Case], Any]) -> Iterator[tuple[Case, Any]]:
     for case in CASES:
         with suppress(InexpressibleError):
-            if case.is_for(form, client=client):
+            if case.is_for(form):
                 yield case, express(case)
 
 
@@ -114,7 +114,7 @@ FRAMES: dict[str, Callable[[Case], Any]] = {
 def test_python(tw: Client, table: str, form: str) -> None:
     played, refused = dict[int, Case](), set[int]()
     with tw.stream(table, "job") as stream:
-        for case, rows in expressed(form, FRAMES[form], client=True):
+        for case, rows in expressed(form, FRAMES[form]):
             played[case.number] = case
             try:
                 stream.append(rows)
@@ -135,7 +135,7 @@ def test_http(tw: Client, cluster: Cluster, table: str, form: str) -> None:
         assert reply["result"] == "appended" or reply["code"] == "bad_rows", reply
         return bool(reply["result"] == "error")
 
-    cases, bodies = zip(*expressed(form, lambda case: file_of([case], form), client=False), strict=True)
+    cases, bodies = zip(*expressed(form, lambda case: file_of([case], form)), strict=True)
     with ThreadPoolExecutor(32) as threads:
         refused = {case.number for case, bad in zip(cases, threads.map(is_refused, cases, bodies), strict=True) if bad}
     assert_outcomes(tw, table, list(cases), refused)
@@ -152,7 +152,7 @@ def test_command_line(tw: Client, table: str, form: str, tmp_path: Path) -> None
         assert done.returncode == 0 or cases[0].column in done.stderr, done.stderr
         return done.returncode != 0
 
-    cases = [case for case, _ in expressed(form, lambda case: file_of([case], form), client=False)]
+    cases = [case for case, _ in expressed(form, lambda case: file_of([case], form))]
     good = [case for case in cases if case.stored != REFUSED]
     bad = [case for case in cases if case.stored == REFUSED and case.number % 8 == FILE_FORMS.index(form)]
     assert not is_refused(good)

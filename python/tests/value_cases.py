@@ -68,15 +68,15 @@ class Case:
     def column(self) -> str:
         return f"c{self.number}"
 
-    def is_for(self, form: str, *, client: bool) -> bool:
+    def is_for(self, form: str) -> bool:
         return {
             "": True,
             "typed": form not in ("csv", "jsonl"),
             "not csv": form != "csv",
             "text": form in ("csv", "jsonl"),
             "objects": form in ("dicts", "pandas objects"),
-            "clients": client,
-            "files": not client,
+            "java": False,
+            "not java": True,
         }[self.only] and not (form.startswith("pandas") and isinstance(self.given, float) and math.isnan(self.given))
 
     def as_arrow(self) -> pa.Array:

@@ -41,7 +41,12 @@ def main() -> int:
     )
     parser.add_argument("--settle", type=float, default=120, help="seconds that work may take after the load (120)")
     parser.add_argument("--merges-soon", action="store_true", help="merge-age is well below --settle, so wait for it")
-    parser.add_argument("--clock-error", type=float, default=0.1, help="most seconds between any two clocks (0.1)")
+    parser.add_argument(
+        "--clock-error", type=float, default=0.1, help="most seconds between this clock and the store's (0.1)"
+    )
+    parser.add_argument(
+        "--snapshot-time-error", type=float, default=0.1, help="give 5 if nodes' clocks are wrong (0.1)"
+    )
     parser.add_argument("--history", type=float, default=7 * 3600, help="the nodes' setting, in seconds (7 hours)")
     parser.add_argument("--store", help="s3://BUCKET/PREFIX of a cluster with no other tables: it must end up empty")
     parser.add_argument("--retention", type=float, default=3600, help="with --store, the nodes' in seconds (3600)")
@@ -70,7 +75,7 @@ def _record(options: argparse.Namespace) -> None:
         if not any((reply := each)["result"] == "routes" for each in replies):
             raise ValueError(f"no node serves this client: {reply.get('message')}")
         signal.signal(signal.SIGTERM, lambda *_: client.stopping.set())
-        terms = Terms(options.clock_error, options.history, options.most_wait)
+        terms = Terms(options.clock_error, options.snapshot_time_error, options.history, options.most_wait)
         Workload(client, load_in(options, options.merges_soon), store).run(options.settle, terms)
         for line in options.faults.read_text().splitlines() if options.faults else []:
             began, ended, name = line.split(maxsplit=2)

@@ -1,18 +1,26 @@
-"""A cluster on this machine, started as docs/operations.md says. Whatever dies is started again."""
+"""A cluster on this machine, started as docs/operations.md says. Whatever dies is started again.
+
+Nodes reach each other and each bucket through relays. They advertise `localhost`, which leads a client straight to
+the node. In each node's own hosts file, that name leads to its relays.
+"""
 
 import os
 import secrets
 import signal
 import subprocess
+import sys
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
-from dataclasses import dataclass
+from dataclasses import dataclass, field
 from pathlib import Path
 
+from history_check.clocks import wrong_clock
 from history_check.ports import free_port
 
 HOST = "127.0.0.1"
+ADVERTISED = "localhost"
+RELAY = Path(__file__).with_name("relay.py")
 STORE = "blob"
 ADDED_BUCKET = "s3://lake-added/history"
 
@@ -27,6 +35,18 @@ class Shape:
     settings: list[str]
 
 
+@dataclass
+class Quirks:
+    """How one node differs from the others."""
+
+    settings: list[str] = field(default_factory=list)
+    clock_error_seconds: int = 0
+
+
+def link(caller: str, called: str) -> str:
+    return f"{caller}-to-{called}"
+
+
 class Cluster:
     def __init__(self, folder: Path, shape: Shape, build: Path, node_build: Path, rolls: bool) -> None:
         """A build is a checkout or an unpacked tarball. Nodes run `node_build` until they are upgraded."""
@@ -37,28 +57,35 @@ class Cluster:
         self.store = ",".join(f"s3://lake-{index}/history" for index in range(shape.buckets))
         self.token = secrets.token_hex(16) if shape.tls else None
         self.ca_file = str(folder / "ca.pem") if shape.tls else None
-        store_port, store_tls_port, *ports = (free_port() for _ in range(2 + shape.nodes))
-        self.urls = [f"{'https' if shape.tls else 'http'}://{HOST}:{port}" for port in ports]
+        self._ports = {name: free_port() for name in self.nodes}
+        self.urls = [f"{'https' if shape.tls else 'http'}://{ADVERTISED}:{port}" for port in self._ports.values()]
+        store_port, store_tls_port = free_port(), free_port()
         self.endpoint = f"http://{HOST}:{store_port}"
-        self._build, self._heap = build, shape.heap
+        self.buckets = [f"bucket-{index}" for index in range(shape.buckets)]
+        self.quirks = {name: Quirks() for name in self.nodes}
+        self._build, self._heap, self._settings = build, shape.heap, shape.settings
         self._processes: dict[str, subprocess.Popen[bytes]] = {}
         self._has_added = False
         self._restarting = threading.Lock()
         self._closed = threading.Event()
 
-        store = ["blob", f"--listen={HOST}:{store_port}", f"--profile={shape.blob_profile}"]
-        last_given = {each.partition("=")[0]: f"--{each}" for each in shape.settings}
-        node = ["node", f"--store={self.store}", *last_given.values()]
+        self._store_flags = [f"--listen={HOST}:{store_port}", f"--profile={shape.blob_profile}"]
+        self._security: list[str] = []
         if shape.tls:
             keys = self._write_credentials()
-            store += [f"--tls-listen={HOST}:{store_tls_port}", *keys]
-            node += [f"--tokens-file={folder / 'tokens'}", f"--tls-ca={self.ca_file}", *keys]
+            self._store_flags += [f"--tls-listen={HOST}:{store_tls_port}", *keys]
+            self._security = [f"--tokens-file={folder / 'tokens'}", f"--tls-ca={self.ca_file}", *keys]
         # Release 0.1 does not read AWS_CA_BUNDLE.
         secure_store = shape.tls and (rolls or node_build == build)
-        node.append(f"--endpoint={f'https://{HOST}:{store_tls_port}' if secure_store else self.endpoint}")
-        self._commands = {STORE: store} | {
-            name: [*node, f"--listen={HOST}:{port}"] for name, port in zip(self.nodes, ports, strict=True)
-        }
+        self._relays = {bucket: (HOST, free_port(), STORE) for bucket in self.buckets}
+        scheme = "https" if secure_store else "http"
+        self._endpoints = ",".join(f"{scheme}://{host}:{port}" for host, port, _ in self._relays.values())
+        self._lead_to(STORE, store_tls_port if secure_store else store_port)
+        for index, (name, port) in enumerate(self._ports.items()):
+            relays_host = f"127.0.1.{index + 1}"
+            (folder / f"{name}.hosts").write_text(f"{relays_host} {ADVERTISED}\n")
+            self._relays |= {link(name, peer): (relays_host, self._ports[peer], peer) for peer in self.nodes}
+            self._lead_to(name, port)
 
     def variables(self, key_id: str) -> dict[str, str]:
         keys = {"AWS_ACCESS_KEY_ID": key_id, "AWS_SECRET_ACCESS_KEY": "unused", "AWS_REGION": "us-east-1"}
@@ -68,7 +95,7 @@ class Cluster:
     def running(self) -> Iterator[None]:
         for build in set(self._builds.values()):  # a checkout builds itself when it is first run
             subprocess.run([build / "tidewater", "blob", "--help"], check=True, stdout=subprocess.DEVNULL)
-        self._processes = {name: self._start(name) for name in self._commands}
+        self._processes = {name: self._start(name) for name in (*self._relays, STORE, *self.nodes)}
         threading.Thread(target=self._supervise, daemon=True).start()
         try:
             yield
@@ -90,6 +117,30 @@ class Cluster:
                 self._processes[name].wait()
             yield
 
+    @contextmanager
+    def impostor(self, node: str, store: str, copy: Path | None) -> Iterator[str]:
+        """Kills `node`, and has its peers find another cluster's node at its address. Gives that one's own URL.
+
+        With `copy`, that cluster's store is a blob service on this folder.
+        """
+        port, store_port = free_port(), free_port()
+        endpoint = f"http://{HOST}:{store_port}" if copy else self.endpoint
+        place = [f"store={store}", f"endpoint={endpoint}", f"listen={HOST}:{port}"]
+        started = [self._launch_tidewater(f"impostor-{port}", self._build, self._node_arguments(node, place))]
+        try:
+            if copy:
+                started.append(
+                    self._launch_tidewater(copy.name, self._build, ["blob", f"--listen={HOST}:{store_port}"])
+                )
+            with self.down(signal.SIGKILL, [node]):
+                self._lead_to(node, port)
+                yield f"{'https' if self.ca_file else 'http'}://{HOST}:{port}"
+        finally:
+            self._lead_to(node, self._ports[node])
+            for process in started:
+                process.kill()
+                process.wait()
+
     def add_bucket(self) -> None:
         command = [str(self._build / "tidewater"), "bucket", "add", "--yes", ADDED_BUCKET, f"--store={self.store}"]
         if (self.rolls or not self.old_nodes()) and not self._has_added:
@@ -109,14 +160,41 @@ class Cluster:
                     if process.poll() is not None and not self._closed.is_set():
                         self._processes[name] = self._start(name)
 
+    def _lead_to(self, name: str, port: int) -> None:
+        draft = self.folder / "draft.port"
+        draft.write_text(str(port))
+        draft.replace(self.folder / f"{name}.port")
+
     def _start(self, name: str) -> "subprocess.Popen[bytes]":
-        launcher = self._builds[name] / "tidewater"
-        variables = self.variables(name) | {"TIDEWATER_JAVA_OPTS": f"-Xms256m -Xmx{self._heap}"}
+        if name in self._relays:
+            host, port, called = self._relays[name]
+            return self._launch(name, [sys.executable, "-I", RELAY, host, port, self.folder / f"{called}.port"], {})
+        if name == STORE:
+            return self._launch_tidewater(name, self._build, ["blob", *self._store_flags])
+        quirks = self.quirks[name]
+        place = [f"store={self.store}", f"endpoint={self._endpoints}", f"listen={HOST}:{self._ports[name]}"]
+        arguments = self._node_arguments(name, place + quirks.settings)
+        hosts = f"-Djdk.net.hosts.file={self.folder / f'{name}.hosts'}"
+        return self._launch_tidewater(name, self._builds[name], arguments, hosts, quirks.clock_error_seconds)
+
+    def _node_arguments(self, advertised: str, settings: list[str]) -> list[str]:
+        given = [*self._settings, f"advertise={ADVERTISED}:{self._ports[advertised]}", *settings]
+        last_given = {each.partition("=")[0]: f"--{each}" for each in given}
+        return ["node", *last_given.values(), *self._security]
+
+    def _launch_tidewater(
+        self, name: str, build: Path, arguments: list[str], java_options: str = "", clock_error_seconds: int = 0
+    ) -> "subprocess.Popen[bytes]":
+        variables = self.variables(name) | {"TIDEWATER_JAVA_OPTS": f"-Xms256m -Xmx{self._heap} {java_options}"}
         if self.ca_file:
             variables["AWS_CA_BUNDLE"] = self.ca_file
-        command = [str(launcher), *self._commands[name], f"--dir={self.folder / name}"]
+        if clock_error_seconds:
+            variables |= wrong_clock(clock_error_seconds)
+        return self._launch(name, [build / "tidewater", *arguments, f"--dir={self.folder / name}"], variables)
+
+    def _launch(self, name: str, command: list[object], variables: dict[str, str]) -> "subprocess.Popen[bytes]":
         with (self.folder / f"{name}.log").open("a") as log:
-            return subprocess.Popen(command, stdout=log, stderr=log, env=os.environ | variables)
+            return subprocess.Popen(list(map(str, command)), stdout=log, stderr=log, env=os.environ | variables)
 
     def _write_credentials(self) -> list[str]:
         import trustme
@@ -128,7 +206,7 @@ class Cluster:
         )
 
         authority = trustme.CA()
-        issued = authority.issue_cert(HOST)
+        issued = authority.issue_cert(HOST, ADVERTISED)
         authority.cert_pem.write_to_path(self.folder / "ca.pem")
         issued.cert_chain_pems[0].write_to_path(self.folder / "cert.pem")
         key = load_pem_private_key(issued.private_key_pem.bytes(), None)

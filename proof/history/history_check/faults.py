@@ -13,8 +13,9 @@ from itertools import cycle
 from math import inf
 from urllib.parse import urlsplit
 
-from history_check.cluster import STORE, Cluster
+from history_check.cluster import STORE, Cluster, Quirks, link
 from history_check.load.client import Client
+from history_check.load.wire import Wire
 
 QUICK = [
     "freeze",
@@ -28,17 +29,33 @@ QUICK = [
     "freeze",
     "kill all",
     "add a bucket",
+    "cut a link",
+    "stranger",
+    "lose a bucket and kill",
+    "clock ahead",
+    "isolate",
+    "copy",
+    "other settings",
+    "clock behind",
 ]
 # A shard's heir starts to follow it only once ownership has been still for some seconds.
 AFTER_A_CALM = ["stutter and kill", "outrun the heirs", "old disk", "stutter", "freeze", "torn disk", "cut", "stop"]
+NOT_FOR_OLD_BUILDS = {"stranger", "copy", "clock ahead", "clock behind", "other settings"}
 CALM_SECONDS = 10
 RECOVERY_SECONDS = 60
+# More than the quick `retention` and `history`, so that a node that trusted its clock would delete at once.
+CLOCK_ERROR_SECONDS = 30
+OTHER_SETTINGS = ["retention=1s", "merge-age=1s", "pack-interval=5s", "gather=20ms", "merges-per-version=1"]
 
 
 class Faults:
     """One fault at a time, every kind in turn. A fault ends when every process answers again."""
 
-    def __init__(self, client: Client, cluster: Cluster, longest_freeze: float, upgrade_after: float | None) -> None:
+    def __init__(
+        self, client: Client, cluster: Cluster, longest_freeze: float, upgrade_after: float | None, one_round: bool
+    ) -> None:
+        """With `one_round`, the load ends when it has met every kind."""
+        self._one_round = one_round
         self._longest_freeze = longest_freeze
         self._upgrade_after = upgrade_after
         self._client = client
@@ -62,9 +79,16 @@ class Faults:
         return time.monotonic() < deadline
 
     def _run(self) -> None:
+        try:
+            self._inflict_in_turn()
+        finally:
+            self._client.stopping.set()
+
+    def _inflict_in_turn(self) -> None:
         recorder = self._client.recorder
         upgrade_at = recorder.now() + (self._upgrade_after or inf)
-        for fault, calm in cycle([(each, 0) for each in QUICK] + [(each, CALM_SECONDS) for each in AFTER_A_CALM]):
+        kinds = [(each, 0) for each in QUICK] + [(each, CALM_SECONDS) for each in AFTER_A_CALM]
+        for fault, calm in kinds if self._one_round else cycle(kinds):
             # It waits until all serve, or a slow machine would see faults and no work.
             self.await_service(RECOVERY_SECONDS)
             if self._client.stopping.wait(1 + calm) or not self._client.pause(4):
@@ -73,6 +97,8 @@ class Faults:
             if recorder.now() > upgrade_at and (old := self._cluster.old_nodes()):
                 fault, node = "roll" if self._cluster.rolls else "upgrade", old[0]
                 upgrade_at += self._upgrade_after or inf
+            elif fault in NOT_FOR_OLD_BUILDS and self._cluster.old_nodes():
+                continue
             self._record(fault, node)
         # On a slow machine the time may be up first.
         for node in self._cluster.old_nodes() if self._cluster.rolls else []:
@@ -122,6 +148,24 @@ class Faults:
                     self._client.recorder.add("all_down", began, {}, {})
             case "add a bucket":
                 self._cluster.add_bucket()
+            case "cut a link" | "isolate":
+                peers = [each for each in self._nodes if each != node]
+                cut_off = peers if fault == "isolate" else peers[:1]
+                links = [each for peer in cut_off for each in (link(node, peer), link(peer, node))]
+                with self._frozen(*links):
+                    self._client.stopping.wait(random.choice([3, 6, 12]))
+            case "lose a bucket and kill":
+                with self._frozen(random.choice(self._cluster.buckets)):
+                    self._inflict("kill", node)
+                    self._client.stopping.wait(random.choice([3, 6, 12]))
+            case "stranger" | "copy":
+                self._impersonate(node, by_a_copy=fault == "copy")
+            case "clock ahead":
+                self._run_a_while_with(node, Quirks(clock_error_seconds=CLOCK_ERROR_SECONDS))
+            case "clock behind":
+                self._run_a_while_with(node, Quirks(clock_error_seconds=-CLOCK_ERROR_SECONDS))
+            case "other settings":
+                self._run_a_while_with(node, Quirks(OTHER_SETTINGS))
             case "upgrade":
                 with self._cluster.down(random.choice([signal.SIGTERM, signal.SIGKILL]), self._nodes):
                     self._cluster.upgrade(self._nodes)
@@ -141,6 +185,30 @@ class Faults:
                 with self._cluster.down(signal.SIGKILL, [node]):
                     for file in (each for each in (self._folder / node).rglob("*") if each.is_file()):
                         os.truncate(file, random.randint(0, file.stat().st_size))
+
+    def _impersonate(self, node: str, by_a_copy: bool) -> None:
+        store, copy = "s3://lake-0/stranger", None
+        if by_a_copy:
+            store, copy = self._cluster.store, self._folder / f"copy-{time.monotonic_ns()}"
+            with self._frozen(STORE):
+                shutil.copytree(self._folder / STORE, copy)
+        with self._cluster.impostor(node, store, copy) as url:
+            wire, deadline = (
+                Wire([url], self._cluster.token, self._cluster.ca_file),
+                time.monotonic() + RECOVERY_SECONDS,
+            )
+            while wire.send(url, "/healthz", None, lambda _: {}) and self._client.pause(0.4):
+                if time.monotonic() > deadline:
+                    raise RuntimeError(f"the impostor at {url} did not start")
+            self._client.stopping.wait(6)
+
+    def _run_a_while_with(self, node: str, quirks: Quirks) -> None:
+        with self._cluster.down(signal.SIGKILL, [node]):
+            self._cluster.quirks[node] = quirks
+        self.await_service(RECOVERY_SECONDS)
+        self._client.stopping.wait(12)
+        with self._cluster.down(signal.SIGKILL, [node]):
+            self._cluster.quirks[node] = Quirks()
 
     def _stutter(self, node: str) -> None:
         """Pauses that make the node late with its pings, and mostly end before it counts as dead."""
@@ -169,9 +237,11 @@ class Faults:
             copy.rename(disk)
 
     @contextmanager
-    def _frozen(self, node: str) -> Iterator[None]:
-        self._cluster.send(node, signal.SIGSTOP)
+    def _frozen(self, *names: str) -> Iterator[None]:
         try:
+            for name in names:
+                self._cluster.send(name, signal.SIGSTOP)
             yield
         finally:
-            self._cluster.send(node, signal.SIGCONT)
+            for name in names:
+                self._cluster.send(name, signal.SIGCONT)

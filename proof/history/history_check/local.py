@@ -8,6 +8,7 @@ import signal
 import sys
 import tempfile
 from contextlib import closing
+from dataclasses import replace
 from pathlib import Path
 
 from history_check.cli import add_load_options, load_in
@@ -23,6 +24,8 @@ CHECKOUT = Path(__file__).resolve().parents[3]
 SETTLE_SECONDS = 120
 QUICK_CLEAN_UP = ["pack-interval=1s", "pack-retention=2s", "merge-age=4s", "sweep-interval=1s"]
 QUICK_HISTORY_SECONDS = 20
+# A node with a wrong clock knows the time to within a second and the delay of one listing.
+SNAPSHOT_TIME_ERROR_SECONDS = 5
 
 
 def main() -> int:
@@ -51,15 +54,19 @@ def main() -> int:
     with cluster.running(), closing(Recorder(record)) as recorder:
         client = Client(Wire(cluster.urls, cluster.token, cluster.ca_file), recorder)
         stages = options.nodes + 2 if options.roll_from else 2
-        faults = Faults(client, cluster, options.longest_freeze, options.seconds / stages if old_build else None)
+        upgrade_after = options.seconds / stages if old_build else None
+        faults = Faults(client, cluster, options.longest_freeze, upgrade_after, options.every_fault)
         if not faults.await_service(SETTLE_SECONDS):
             raise SystemExit(f"error: the cluster did not start: see its logs in {folder}")
         print(f"The cluster is at {','.join(cluster.urls)}, its store at {cluster.endpoint}.", file=sys.stderr)
         can_empty = quick and not options.skip_deletion and importlib.util.find_spec("pyiceberg")
         store = OwnStore(f"{cluster.store},{ADDED_BUCKET}", options.retention) if can_empty else None
-        terms = Terms(0.1, history_seconds, options.most_wait, upgraded=bool(options.upgrade_from))
+        terms = Terms(
+            0.1, SNAPSHOT_TIME_ERROR_SECONDS, history_seconds, options.most_wait, upgraded=bool(options.upgrade_from)
+        )
+        load = replace(load_in(options, merges_soon=quick), until_stopped=options.every_fault)
         try:
-            Workload(client, load_in(options, merges_soon=quick), store).run(SETTLE_SECONDS, terms, faults.start)
+            Workload(client, load, store).run(SETTLE_SECONDS, terms, faults.start)
         finally:
             faults.stop()
     passed = report(read_record(record))
@@ -73,6 +80,7 @@ def main() -> int:
 def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="proof/history/check-local", description=__doc__)
     add_load_options(parser)
+    parser.add_argument("--every-fault", action="store_true", help="the load lasts until it has met each kind of fault")
     parser.add_argument("--nodes", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--heap", default="2g", help="each process's largest (2g)")
     parser.add_argument(

@@ -5,7 +5,13 @@ from typing import Any
 from history_check.record import Event, Json
 
 TABLE = {"table": "web.clicks", "table_id": "clicks-id"}
-TERMS = {"clock_error_seconds": 0, "history_seconds": 3600, "most_wait_seconds": 10, "upgraded": False}
+TERMS = {
+    "clock_error_seconds": 0,
+    "snapshot_time_error_seconds": 0,
+    "history_seconds": 3600,
+    "most_wait_seconds": 10,
+    "upgraded": False,
+}
 DROPPED = {"table": "web.gone", "table_id": "gone-id"}
 FIRST, SECOND, UNKNOWN, FENCED, REFUSED = [1, 2, 2, 11], [2, 3, 3, 22], [3, 1, 1, 33], [4, 1, 1, 44], [5, 1, 1, 55]
 

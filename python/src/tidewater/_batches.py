@@ -56,7 +56,8 @@ def _with_parts(array: pa.Array) -> Iterator[pa.Array]:
     elif isinstance(array, pa.MapArray) and len(array):
         start, end = array.offsets[0].as_py(), array.offsets[-1].as_py()
         parts = [array.keys[start:end], array.items[start:end]]
-    elif isinstance(array, pa.ListArray | pa.LargeListArray | pa.FixedSizeListArray) and len(array):
+    elif isinstance(array, pa.ListArray | pa.LargeListArray | pa.FixedSizeListArray) and array.null_count < len(array):
+        # Arrow cannot flatten only nulls if the elements hold a uuid.
         parts = [array.flatten()]
     else:
         parts = []

@@ -22,6 +22,7 @@ class Ticket:
     table_id: str
     generations: list[int]
     sealed_at_millis: int
+    origin: str | None = None
 
     def is_covered_by(self, receipt: Message | None) -> bool:
         """The positive proof that a checkpoint needs: the same table, and every tablet published far enough."""
@@ -93,11 +94,14 @@ class Checkpoints:
             named = seal["receipt"]["table"] if "receipt" in seal else table
             if (named, seal["table_id"], seal["tablets"]) != (table, home["table_id"], len(seals)):
                 raise TidewaterError(ErrorCode.INTERNAL, f"a seal of {table} was answered with {seal}")
-        return Ticket(table, home["table_id"], [seal["generation"] for seal in seals], time.time_ns() // 10**6), home
+        generations = [seal["generation"] for seal in seals]
+        return Ticket(table, home["table_id"], generations, time.time_ns() // 10**6, home.get("origin")), home
 
     async def _watch(self, ticket: Ticket, tablet: int) -> Message:
         wait_millis = _NEWSY_POLL_MILLIS if self.on_progress else _QUIET_POLL_MILLIS
         call = {"op": "watch", "table": ticket.table, "table_id": ticket.table_id, "tablet": tablet}
+        if ticket.origin is not None:
+            call["origin"] = ticket.origin
         early_replies = 0
         while True:
             began = now()

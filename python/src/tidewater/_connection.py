@@ -38,6 +38,10 @@ class Listener(Protocol):
         """Raises if the node that has said hello is not to be used. Nothing is sent to it meanwhile."""
         ...
 
+    def judge(self, connection: "Connection", cause: TidewaterError) -> TidewaterError:
+        """What the calls of a connection that was never admitted are told."""
+        ...
+
     def answered(self, reply: Message) -> None: ...
 
     def greeted(self, connection: "Connection", node: str, routes: Message) -> None: ...
@@ -56,6 +60,10 @@ class _Call:
     known_to_node: bool = False
     granted: bool = False
     unasked_bytes: int = 0
+
+    @property
+    def row_bytes(self) -> int:
+        return len(self.fields["rows"]) if self.fields["op"] == "append" else 0
 
     @property
     def stream(self) -> tuple[Any, ...]:
@@ -81,7 +89,7 @@ class Connection:
         self._has_unwritten = asyncio.Event()
         self._ticks = self._heard_at = self._ping_answered_at = 0
         self._pinged_at: int | None = 0
-        self._stored_since_ping = False
+        self._stored_since_ping = 0
         self._silent = False
         self._timer: asyncio.TimerHandle | None = None
         self._task = asyncio.create_task(self._serve(open_socket))
@@ -131,7 +139,8 @@ class Connection:
         except Exception as failure:
             cause = failure.exceptions[0] if isinstance(failure, ExceptionGroup) else failure
             garbled = TidewaterError(ErrorCode.UNAVAILABLE, f"{self.address} sent what is not Tidewater's: {cause!r}")
-            self.close(cause if isinstance(cause, TidewaterError) else garbled)
+            fault = cause if isinstance(cause, TidewaterError) else garbled
+            self.close(self._listener.judge(self, fault) if self._allowance is None else fault)
 
     async def _write(self, socket: Socket) -> None:
         while await self._has_unwritten.wait():
@@ -182,7 +191,7 @@ class Connection:
             self._send_granted(call.stream)
         elif kind in (Kind.REPLY, Kind.APPENDED, Kind.REPLY_WITH_ROWS):
             reply = _wire.reply_in(kind, body)
-            self._stored_since_ping |= kind == Kind.APPENDED
+            self._stored_since_ping += max(1, call.row_bytes) if kind == Kind.APPENDED else 0
             self._forget(call)
             self._listener.answered(reply)
             if not call.reply.done():
@@ -196,7 +205,7 @@ class Connection:
             self._queue(_wire.call(call.number, call.fields))
             return
         assert self._allowance is not None
-        size = len(call.fields["rows"])
+        size = call.row_bytes
         if size <= self._allowance and call.stream not in self._asking:
             call.unasked_bytes = size
             self._allowance -= size
@@ -246,7 +255,7 @@ class Connection:
     def _ping(self) -> None:
         """It waits behind all that the socket holds, so a late one shows a crawling connection or a dead one."""
         if self._pinged_at is None:
-            self._pinged_at, self._stored_since_ping = self._ticks, False
+            self._pinged_at, self._stored_since_ping = self._ticks, 0
             self._unwritten.appendleft(_wire.frame(Kind.PING, _PING_ID))
             self._has_unwritten.set()
             self._keep_watch()
@@ -268,7 +277,8 @@ class Connection:
             if oldest is not None and self._ticks - max(oldest.began, self._ping_answered_at) >= _PING_AFTER:
                 self._ping()
         elif self._ticks - self._pinged_at >= self.ping_limit:
-            if self.greeted and not self._silent and not self._stored_since_ping:
+            largest = max((call.row_bytes for call in self._calls.values()), default=0)
+            if self.greeted and not self._silent and self._stored_since_ping < max(1, largest):
                 # One large batch may be all that holds the ping up, and it must get through in the end.
                 self.ping_limit *= 2
             self.close(TidewaterError(ErrorCode.UNAVAILABLE, f"{self.address} did not answer"))

@@ -19,6 +19,8 @@ _ending = False
 
 def in_pool_worker() -> bool:
     """A pool kills its workers when it is done, or ignores their exit status, so a failure at exit would go unheard."""
+    if (spark := if_imported("pyspark")) and spark.TaskContext.get() is not None:
+        return True
     multiprocessing = if_imported("multiprocessing")
     if multiprocessing is None:
         return False

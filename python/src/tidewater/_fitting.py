@@ -10,6 +10,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
 from decimal import Decimal
+from math import isnan
 from typing import Any, Protocol, TypeAlias
 
 import pyarrow as pa
@@ -70,7 +71,7 @@ class Fitter:
         if _frames.is_frame_of("polars", rows) and any(map(_frames.is_beyond_arrow, rows.dtypes)):
             if len(rows):
                 self._check_columns(rows.columns, [_sample_of_polars(series) for series in rows])
-            rows = rows.to_dicts()
+            rows = _frames.dicts_of_polars(rows)
         elif _frames.is_series_of_objects(rows):
             # Arrow would guess one type for each key, and force every value into it.
             rows = _frames.objects_of(rows)
@@ -84,9 +85,14 @@ class Fitter:
             raise TypeError("append takes rows, not a query: collect() it first")
         elif isinstance(rows, Mapping | str | bytes):
             raise TypeError("append takes a table, a frame or a list of dicts: write [row], or pyarrow.table(columns)")
-        else:
+        elif isinstance(rows, list | tuple):
+            # A handler may change the job's list.
             listed = list(rows)
             parts, row_at = self._from_dicts(listed, rejected), listed.__getitem__
+        else:
+            taken = [(row, _objects.as_it_is_now(row)) for row in rows]
+            copies = [copy for _, copy in taken]
+            parts, row_at = self._from_dicts(copies, rejected), lambda at: _objects.own_unless_changed(*taken[at])
         if self._on_rejected is not None:
             for number in sorted(rejected):
                 self._on_rejected(row_at(number), _refusal(number, rejected[number]))
@@ -130,7 +136,10 @@ class Fitter:
             for part in divide(table):
                 parts.append(_frames.as_table(part, self.schema))
                 if parts[-1] is None:
-                    yield part, range(start, start + part.num_rows)
+                    exact = _frames.with_nanoseconds_as_text(part)
+                    if exact is not part:
+                        self._check_columns(part.column_names, [_first_value(column) for column in part.columns])
+                    yield exact, range(start, start + part.num_rows)
                 start += part.num_rows
 
         converted = iter(self._converted(inexact(), rejected))
@@ -166,6 +175,12 @@ class Fitter:
 
     def _check_columns(self, names: list[str], samples: list[pa.Array | pa.ChunkedArray]) -> None:
         """What is wrong with a whole column must refuse a frame, even one that then travels row by row."""
+        with_maps = {field.name.lower() for field in self.schema if _holds(field.type, pa.types.is_map)}
+        # In a row a struct is a dict, which a map takes.
+        samples = [
+            pa.nulls(1) if name.strip().lower() in with_maps and _holds(sample.type, pa.types.is_struct) else sample
+            for name, sample in zip(names, samples, strict=True)
+        ]
         self._convert({"rows": stream_of(pa.Table.from_arrays(samples, names)), "set_aside": True})()
 
     def _converted(self, pieces: Iterator[_Piece], rejected: dict[int, str]) -> list[pa.Table]:
@@ -228,6 +243,10 @@ def _refusal(number: int, message: str) -> TidewaterError:
     return TidewaterError(ErrorCode.BAD_ROWS, f"row {number + 1}, {message}")
 
 
+def _holds(arrow: pa.DataType, is_kind: Callable[[pa.DataType], bool]) -> bool:
+    return is_kind(arrow) or any(_holds(arrow.field(at).type, is_kind) for at in range(arrow.num_fields))
+
+
 def _first_value(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:
     return column.slice(max(0, pc.index(column.is_valid(), True).as_py()), 1)
 
@@ -246,7 +265,7 @@ def _sample_of_polars(series: Any) -> pa.Array | pa.ChunkedArray:
 
 def _sample_of(values: list[Any]) -> pa.Array:
     """Objects are of one kind only if they are all of one plain class. Any others are judged row by row."""
-    classes = set(map(type, values)) - {type(None)}
+    classes = {type(value) for value in values if not (isinstance(value, float) and isnan(value))} - {type(None)}
     return pa.array([_OF_EACH_KIND.get(classes.pop()) if len(classes) == 1 else None])
 
 

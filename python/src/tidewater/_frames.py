@@ -1,5 +1,6 @@
 """Lays Arrow columns out anew, and tells which already hold a table's values. It changes no value and refuses none."""
 
+from collections.abc import Callable
 from datetime import date
 from math import isnan
 from typing import Any
@@ -37,7 +38,7 @@ def objects_of(series: Any) -> list[Any]:
     pandas = if_imported("pandas")
     if pandas is not None and isinstance(series, pandas.Series):
         return [_without_nan(row, 0) for row in series]
-    return list(series)
+    return [row["value"] for row in dicts_of_polars(series.to_frame("value"))]
 
 
 def _without_nan(value: Any, depth: int) -> Any:
@@ -55,6 +56,26 @@ def is_beyond_arrow(polars_type: Any) -> bool:
     parts = [part.dtype for part in getattr(polars_type, "fields", [])]
     parts += [polars_type.inner] if hasattr(polars_type, "inner") else []
     return str(polars_type) in {"Object", "Int128", "UInt128"} or any(map(is_beyond_arrow, parts))
+
+
+def dicts_of_polars(frame: Any) -> list[dict[str, Any]]:
+    """Polars drops nanoseconds from the objects that it makes, so a column that has any gives its times as text."""
+    columns = []
+    for series in frame:
+        coarse = _with_times_as(series.dtype, lambda time: type(time)("us", time.time_zone))
+        loses_digits = coarse != series.dtype and not series.cast(coarse).cast(series.dtype).equals(series)
+        columns.append(series.cast(_with_times_as(series.dtype, lambda _: str)) if loses_digits else series)
+    return list(type(frame)(columns).to_dicts())
+
+
+def _with_times_as(polars_type: Any, replace: Callable[[Any], Any]) -> Any:
+    kind = type(polars_type)
+    if hasattr(polars_type, "fields"):
+        return kind({part.name: _with_times_as(part.dtype, replace) for part in polars_type.fields})
+    if hasattr(polars_type, "inner"):
+        size = [polars_type.size] if hasattr(polars_type, "size") else []
+        return kind(_with_times_as(polars_type.inner, replace), *size)
+    return replace(polars_type) if kind.__name__ == "Datetime" and polars_type.time_unit == "ns" else polars_type
 
 
 def with_named_index(frame: Any) -> Any:
@@ -102,19 +123,42 @@ def _relaid(array: pa.Array, arrow: pa.DataType) -> pa.Array:
     return array if array.type == arrow else array.cast(arrow)
 
 
-def _sliceable_type(arrow: pa.DataType) -> pa.DataType:
+def with_nanoseconds_as_text(table: pa.Table) -> pa.Table:
+    """A node would drop them from Arrow, and refuses the row that has them in text. The table must be sliceable."""
+    for at, column in enumerate(table.columns):
+        coarse = _with_nanosecond_times_as(column.type, lambda time: pa.timestamp("us", time.tz))
+        try:
+            column.cast(coarse, safe=True)
+        except pa.ArrowInvalid:
+            in_utc = _with_nanosecond_times_as(column.type, lambda time: pa.timestamp("ns", time.tz and "UTC"))
+            text = column.cast(in_utc).cast(_with_nanosecond_times_as(column.type, lambda _: pa.string()))
+            table = table.set_column(at, table.column_names[at], text)
+    return table
+
+
+def _with_nanosecond_times_as(arrow: pa.DataType, replace: Callable[[pa.DataType], pa.DataType]) -> pa.DataType:
+    return _sliceable_type(
+        arrow, lambda leaf: replace(leaf) if pa.types.is_timestamp(leaf) and leaf.unit == "ns" else leaf
+    )
+
+
+def _without_view(arrow: pa.DataType) -> pa.DataType:
+    return _WITHOUT_VIEWS.get(arrow, arrow)
+
+
+def _sliceable_type(arrow: pa.DataType, of_leaf: Callable[[pa.DataType], pa.DataType] = _without_view) -> pa.DataType:
     if isinstance(arrow, pa.BaseExtensionType):
         return arrow
     if pa.types.is_dictionary(arrow):
-        return _sliceable_type(arrow.value_type)
+        return _sliceable_type(arrow.value_type, of_leaf)
     if isinstance(arrow, pa.ListViewType | pa.LargeListViewType) or (
         pa.types.is_decimal(arrow) and not 0 <= arrow.scale <= arrow.precision <= 38
     ):
         raise NotImplementedError
     if not arrow.num_fields:
-        return _WITHOUT_VIEWS.get(arrow, arrow)
+        return of_leaf(arrow)
     given = [arrow.field(at) for at in range(arrow.num_fields)]
-    fields = [field.with_type(_sliceable_type(field.type)) for field in given]
+    fields = [field.with_type(_sliceable_type(field.type, of_leaf)) for field in given]
     if fields == given:
         return arrow
     if pa.types.is_map(arrow):

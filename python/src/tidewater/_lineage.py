@@ -25,7 +25,7 @@ class Lineage:
         self._send = send
         self._is_admitted = is_admitted
         self._cluster: str | None = None
-        self._members: list[str] = []
+        self.members: list[str] = []
         self._doubted: list[str] = []
         self._questions: dict[asyncio.Future[Message], str] = {}
 
@@ -33,12 +33,15 @@ class Lineage:
         """A node that was admitted has told its routes. One of an earlier release names no cluster and no runs."""
         self._cluster = self._cluster or routes.get("cluster")
         if "runs" in routes:
-            self._members = routes["nodes"]
+            self.members = routes["nodes"]
             self.runs.update(_runs_in(routes))
+
+    def is_foreign(self, routes: Message) -> bool:
+        return bool(self._cluster) and routes.get("cluster", self._cluster) != self._cluster
 
     async def admit(self, address: str, node: str, routes: Message) -> None:
         """Raises unless what has said hello is of this cluster. Calls then wait, as if the node were down."""
-        if self._cluster and routes.get("cluster", self._cluster) != self._cluster:
+        if self.is_foreign(routes):
             why = f"{address} belongs to another cluster than the one that this client has been using"
             raise TidewaterError(ErrorCode.UNAVAILABLE, why)
         while self.runs and "runs" in routes and set(routes["runs"]).isdisjoint(self.runs.values()):
@@ -61,7 +64,7 @@ class Lineage:
             if referee == address:
                 question.cancel()
         self._doubted.append(address)
-        others = [member for member in self._members if member != node and member not in self._doubted]
+        others = [member for member in self.members if member != node and member not in self._doubted]
         referees = sorted(others, key=lambda member: not self._is_admitted(member))[:_REFEREES]
         asked = {self._send(referee, {"op": "status"}): referee for referee in referees}
         self._questions |= asked

@@ -8,6 +8,7 @@ from ._connection import PING_LIMIT, Connection, Socket
 from ._errors import TidewaterError
 from ._lineage import Lineage
 from ._protocol import Health, Message, Watcher
+from ._rebuffs import Rebuffs
 
 
 class Links:
@@ -19,6 +20,7 @@ class Links:
         self._dial = dial
         self._closed = False
         self._by_address: dict[str, Connection] = {}
+        self._rebuffs = Rebuffs()
         self.lineage = Lineage(self.send, self._is_admitted)
 
     def send(self, address: str, call: Message) -> asyncio.Future[Message]:
@@ -40,7 +42,13 @@ class Links:
         return address in self._by_address and self._by_address[address].greeted
 
     async def admit(self, connection: Connection, node: str, routes: Message) -> None:
+        if self.lineage.is_foreign(routes):
+            self.watcher.met_stranger(connection.address)
         await self.lineage.admit(connection.address, node, routes)
+
+    def judge(self, connection: Connection, cause: TidewaterError) -> TidewaterError:
+        now = asyncio.get_running_loop().time()
+        return self._rebuffs.judge(connection.address, cause, self.lineage.members, now)
 
     def greeted(self, connection: Connection, node: str, routes: Message) -> None:
         """A seed is often another name for a node, which should not get a second connection under its own."""

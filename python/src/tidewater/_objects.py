@@ -1,10 +1,10 @@
 """Packs the dicts whose values are already exactly their columns' types. It converts nothing and refuses nothing."""
 
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, MappingView, MutableSequence, Sequence
 from contextlib import suppress
 from datetime import date, datetime, timezone
 from decimal import Decimal
-from typing import Any
+from typing import Any, cast
 from uuid import UUID
 from zoneinfo import ZoneInfo
 
@@ -22,6 +22,10 @@ _CLASSES = {
     pa.binary(): bytes,
     pa.date32(): date,
 }
+_UNCHANGING = frozenset({*_CLASSES.values(), datetime, Decimal, UUID, type(None)})
+
+# A value may hold itself, which is refused later.
+_DEEPEST = 100
 
 
 class Packer:
@@ -109,6 +113,31 @@ def pack(rows: Sequence[Any], packers: list[Packer], schema: pa.Schema) -> tuple
     if [column.type for column in columns] == schema.types:
         return pa.Table.from_arrays(columns, schema=schema), sorted(others)
     return pa.Table.from_arrays(columns, schema.names), list(range(len(rows))) if others else []
+
+
+def as_it_is_now(value: Any, depth: int = 0) -> Any:
+    """A copy for a row from a generator, which may go on to refill its containers or advance its iterators."""
+    if type(value) in _UNCHANGING or depth > _DEEPEST or isinstance(value, pa.Scalar):
+        return value
+    if isinstance(value, Mapping):
+        return {key: as_it_is_now(item, depth + 1) for key, item in value.items()}
+    if isinstance(value, bytearray | memoryview):
+        return bytes(value)
+    if isinstance(value, MutableSequence | MappingView | Iterator):
+        return [as_it_is_now(item, depth + 1) for item in cast(Iterable[Any], value)]
+    if isinstance(value, tuple) and (make := tuple if type(value) is tuple else getattr(value, "_make", None)):
+        return make(as_it_is_now(item, depth + 1) for item in value)
+    # Such as a set or an array of NumPy's.
+    return value.copy() if isinstance(value, Iterable) and hasattr(value, "copy") else value
+
+
+def own_unless_changed(own: Any, copy: Any) -> Any:
+    """The job's own object may carry more than its values, such as the line that it came from."""
+    # Arrays and pandas' NA raise where others would be true or false.
+    with suppress(TypeError, ValueError):
+        if own == copy:
+            return own
+    return copy
 
 
 def _places_of(wanted: type, classes: list[type]) -> Iterator[int]:

@@ -1,5 +1,7 @@
 """The batches that a stream has taken from a job and not yet answered for."""
 
+import asyncio
+import sys
 from collections import deque
 from collections.abc import Callable
 from concurrent.futures import Future
@@ -8,7 +10,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from queue import Empty, SimpleQueue
 from threading import get_ident
-from typing import ClassVar, Protocol
+from typing import Any, ClassVar, Protocol
 
 from ._errors import ErrorCode, TidewaterError
 from ._pipeline import Pipeline
@@ -69,6 +71,7 @@ class Outbox:
         self._waiters: deque[SimpleQueue[None]] = deque()
         self._failure: TidewaterError | None = None
         self._told = self._interrupted = False
+        self._copies: list[asyncio.Future[Any]] = []
         for earlier in Outbox.unsettled():
             if earlier._interrupted and earlier.name == self.name:
                 earlier.told()
@@ -76,7 +79,7 @@ class Outbox:
     @classmethod
     def unsettled(cls) -> list["Outbox"]:
         """Those that may have a batch under way, or a failure that the job has not been told of."""
-        return [outbox for outbox in dict.fromkeys(cls._owed.copy().values()) if not outbox._told]
+        return [outbox for outbox in dict.fromkeys(cls._owed.copy().values()) if not outbox._is_known()]
 
     @classmethod
     def disown_all(cls) -> None:
@@ -179,6 +182,16 @@ class Outbox:
         self._told = True
         Outbox._owed.pop(self, None)
 
+    def copied_to(self, copy: asyncio.Future[Any]) -> None:
+        """The failure has been passed to a future of asyncio's, at which the job may never look."""
+        self._copies.append(copy)
+
+    def _is_known(self) -> bool:
+        # This is the mark by which asyncio itself reports an exception that was never retrieved.
+        if any(copy.done() and not copy.cancelled() and not copy._log_traceback for copy in self._copies):
+            self.told()
+        return self._told
+
     def _stop(self, why: str) -> None:
         self.closed = True
         if self._settled is not self._last():
@@ -233,7 +246,15 @@ class _Acknowledgement(Future[int]):
         if not self.done() and timeout is None:
             self._outbox.loop.check_may_wait()
         failure = super().exception(timeout)
-        if failure is not None and get_ident() not in self._threads_in_callbacks:
+        if failure is None:
+            return None
+        # `asyncio.wrap_future` looks as soon as there is an outcome, and only its frame says on whose behalf.
+        caller = sys._getframe(1)
+        if caller.f_globals is vars(asyncio.futures) and isinstance(
+            copy := caller.f_locals.get("dest"), asyncio.Future
+        ):
+            self._outbox.copied_to(copy)
+        elif get_ident() not in self._threads_in_callbacks:
             self._outbox.told()
         return failure
 

@@ -18,6 +18,10 @@ from ._tables import Table, Tables
 # A node bounds its unanswered calls, of which one stream should not have all. Credits bound their bytes.
 _MOST_UNDER_WAY = 5000
 
+# The first learns the writer, and the second may lose to a dead client's late open. Whoever beats the third named a
+# token that is newer than this open, so it is a living rival, and might as well have come just after it.
+_OPEN_ATTEMPTS = 3
+
 
 @dataclass(eq=False)
 class _Slot:
@@ -60,8 +64,12 @@ class Pipeline:
         tablet = tablet_of(stream, table.tablets)
         call = table.call("open_stream", tablet) | {"stream": stream, "writer": str(uuid.uuid4()), "epoch": epoch}
         # Each attempt names the writer that it fences, so one that arrives late cannot fence a newer writer.
-        reply = await router.call(call | {"replaces": 0})
+        reply, attempts = await router.call(call | {"replaces": 0}), 1
         while reply.get("held"):
+            if attempts >= _OPEN_ATTEMPTS and reply["stream"]["epoch"] >= epoch:
+                why = f'other writers are opening stream "{stream}" at the same time'
+                raise TidewaterError(ErrorCode.STREAM_FENCED, why)
+            attempts += 1
             reply = await router.call(call | {"replaces": reply["stream"]["token"]})
         return cls(router, table, tablet, reply["stream"])
 

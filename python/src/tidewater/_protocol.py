@@ -46,6 +46,10 @@ class Watcher(Protocol):
         """Some or all of the routes. `greeter` is the address dialled, if they are its first words."""
         ...
 
+    def met_stranger(self, address: str) -> None:
+        """A node of another cluster has answered at the address, and is not used."""
+        ...
+
 
 class Transport(Protocol):
     watcher: Watcher

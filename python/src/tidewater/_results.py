@@ -17,6 +17,13 @@ if TYPE_CHECKING:
     import polars
 
 
+def _has_uuids_in_a_list(arrow: pa.DataType, in_list: bool = False) -> bool:
+    """Arrow cannot give these to pandas."""
+    in_list |= pa.types.is_list(arrow) or pa.types.is_map(arrow)
+    parts = (arrow.field(at).type for at in range(arrow.num_fields))
+    return (in_list and arrow == pa.uuid()) or any(_has_uuids_in_a_list(part, in_list) for part in parts)
+
+
 @dataclass(frozen=True)
 class Scan:
     """A query of one table. Each read runs it afresh, and gives every row or raises."""
@@ -59,10 +66,15 @@ class Scan:
             if pa.types.is_integer(column.type) and column.null_count and mapper(column.type) is None
             if "integer_object_nulls" not in options
         }
+        masked |= {
+            name: pandas.Series(column.to_pylist(), dtype=object)
+            for name, column in zip(table.column_names, table.columns, strict=True)
+            if _has_uuids_in_a_list(column.type) and mapper(column.type) is None
+        }
         places = {name: table.column_names.index(name) for name in masked}
         frame = table.drop_columns(list(masked)).to_pandas(**{"integer_object_nulls": True} | options)
-        for name, series in masked.items():
-            frame.insert(places[name], name, series)
+        for name in sorted(masked, key=places.__getitem__):
+            frame.insert(places[name], name, masked[name])
         return frame
 
     def to_polars(self) -> "polars.DataFrame":

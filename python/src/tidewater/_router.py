@@ -14,6 +14,8 @@ from ._timing import RETRY
 
 # A hand-over takes one hint, or two if this client is far behind. More suggest nodes that disagree.
 _HINTS_FOLLOWED_AT_ONCE = 2
+# Nothing is known of the first node that a client tries, so it gets less patience than any other, and only once.
+_FIRST_CONTACT_S = 0.7
 
 
 @dataclass(eq=False)
@@ -65,6 +67,8 @@ class Router:
         self._transport = transport
         self._connect_timeout = connect_timeout
         self._connect_timer: asyncio.TimerHandle | None = None
+        # Runs from when another cluster's node answers, until one of this client's own does.
+        self._stranger_timer: asyncio.TimerHandle | None = None
         self._nodes = Nodes(seeds, random)
         self._table = RouteTable()
         self._search = RouteSearch(self, transport, self._nodes, random)
@@ -72,6 +76,7 @@ class Router:
         self._calls: dict[_Pending, None] = {}
         # Calls wait out the pause of a node that failed, so that it gets one new connection and not one for each call.
         self._resting: set[str] = set()
+        self._contact_begun = False
         transport.watcher = self
 
     def call(self, call: Message, on_retry: Callable[[TidewaterError], None] | None = None) -> asyncio.Future[Message]:
@@ -85,6 +90,9 @@ class Router:
 
     def changed(self, address: str, health: Health) -> None:
         self._nodes.changed(address, health)
+        if health is Health.UP and self._stranger_timer is not None:
+            self._stranger_timer.cancel()
+            self._stranger_timer = None
         if health is not Health.CLOSED:
             self._loop.call_soon(self._reconsider)
 
@@ -97,6 +105,20 @@ class Router:
                 if greeter is not None and pending.target == greeter and pending.may_be_relayed:
                     pending.owner = self._owner_of(pending)
             self._loop.call_soon(self._reconsider)
+
+    def contacting(self, address: str) -> None:
+        if not self._contact_begun and len(self._nodes.seeds) > 1:
+            self._loop.call_later(_FIRST_CONTACT_S, self._leave_first_contact, address)
+        self._contact_begun = True
+
+    def _leave_first_contact(self, address: str) -> None:
+        if not self._nodes.ever_answered and not self._nodes.is_troubled(address):
+            self.changed(address, Health.SILENT)
+
+    def met_stranger(self, address: str) -> None:
+        """A cluster that is down is waited for, but one whose address has passed to another is unlikely to return."""
+        if self._connect_timeout is not None and self._stranger_timer is None and not self._nodes.connected:
+            self._stranger_timer = self._loop.call_later(self._connect_timeout, self._replaced, address)
 
     def stuck_at(self) -> set[str | None]:
         return {pending.target for pending in self._calls if self._is_stuck(pending)}
@@ -111,9 +133,19 @@ class Router:
         if not self._nodes.ever_answered:
             message = f"no node answered in {self._connect_timeout:g} s at {', '.join(self._nodes.seeds)}"
             message += self._nodes.last_fault and f": {self._nodes.last_fault}"
-            self._search.stop()
-            for pending in self._calls:
-                pending.fail(TidewaterError(ErrorCode.UNAVAILABLE, message))
+            self._fail_all(message)
+
+    def _replaced(self, address: str) -> None:
+        self._stranger_timer = None
+        self._fail_all(
+            f"{address} belongs to another cluster than the one that this client has been using, and no node of that"
+            " one answers: connect again, or restart the process, to use the new cluster"
+        )
+
+    def _fail_all(self, message: str) -> None:
+        self._search.stop()
+        for pending in self._calls:
+            pending.fail(TidewaterError(ErrorCode.UNAVAILABLE, message))
 
     def _withdraw(self, pending: _Pending) -> None:
         del self._calls[pending]
@@ -149,6 +181,7 @@ class Router:
         self._note_owner(pending)
         target = pending.target = self._target_for(pending)
         if target is not None and target not in self._resting:
+            self.contacting(target)
             pending.attempt = self._transport.send(target, pending.call)
             pending.attempt.add_done_callback(partial(self._ended, pending, target))
         if self._is_stuck(pending):

@@ -4,7 +4,6 @@ import asyncio
 import io
 import json
 import time
-from collections import deque
 from collections.abc import Coroutine, Iterator
 from contextlib import suppress
 from functools import partial
@@ -14,10 +13,13 @@ from urllib.parse import quote
 
 import aiohttp
 import pyarrow as pa
+import pyarrow.compute as pc
 
 from ._cluster import RouteTable
 from ._errors import ErrorCode, TidewaterError
+from ._held import HeldRows
 from ._http import READ_BYTES, connection_faults
+from ._probe import raise_failure_in
 from ._protocol import ROUTES, Message, position_of
 from ._readers import AllOrFailure
 from ._session import Session
@@ -27,10 +29,10 @@ from ._timing import RETRY
 T = TypeVar("T")
 
 _LIFE_CHECK = 2.0
-_MOST_HELD_BYTES = 64 << 20
 
 # A file that cannot be read breaks every response at the same place.
 _MOST_FRUITLESS_BREAKS = 5
+_FIRST_PROBE_BYTES = 16 << 20
 
 
 class _Download(io.RawIOBase):
@@ -122,13 +124,14 @@ class _Reading:
         self._breaks = self._fruitless_breaks = self._base_rows = 0
         self._token: str | None = None
         self._may_start_afresh = True
+        self._probe_bytes = _FIRST_PROBE_BYTES
+        self._read_whole_natively = False
         self._open()
         self.schema = self._reader.schema
         self._table_id = self._download.table_id
 
     def __iter__(self) -> Iterator[pa.RecordBatch]:
-        held: deque[pa.RecordBatch] = deque()
-        held_bytes = 0
+        held = HeldRows(self.schema)
         try:
             while True:
                 try:
@@ -138,43 +141,66 @@ class _Reading:
                 except TidewaterError as fault:
                     self._reopen(fault)
                     if self._token is None:
-                        held, held_bytes = deque(), 0
+                        held.clear()
                     continue
                 if batch.schema != self.schema:
-                    batch = batch.select(range(len(self.schema))).cast(self.schema)
+                    batch = self._in_first_schema(batch)
                 if self._token is not None:
                     self._base_rows += batch.num_rows
-                    self._fruitless_breaks = 0
+                    self._fruitless_breaks, self._read_whole_natively = 0, False
                     yield batch
                 elif not batch.num_rows:
                     self._token = self._download.token
                 else:
-                    held.append(batch)
-                    held_bytes += batch.get_total_buffer_size()
-                    while held_bytes > _MOST_HELD_BYTES:
+                    held.add(batch)
+                    while held.overflows:
                         self._may_start_afresh = False
-                        held_bytes -= held[0].get_total_buffer_size()
-                        yield held.popleft()
+                        yield held.take()
+            self._download.close()
+            while held:
+                yield held.take()
         finally:
             self._download.close()
-        yield from held
+            held.clear()
 
-    def _open(self) -> None:
+    def _in_first_schema(self, batch: pa.RecordBatch) -> pa.RecordBatch:
+        """A response that began afresh has the columns that were added or widened meanwhile."""
+        later = batch.select(range(min(len(self.schema), batch.num_columns)))
+        with suppress(pa.ArrowException, ValueError):
+            first = later.cast(self.schema)
+            if not any(map(_was_rounded, later.columns, first.columns)):
+                return first
+        message = f"the scan broke, and a column of {self._table} has changed: run it again"
+        raise TidewaterError(ErrorCode.UNAVAILABLE, message)
+
+    def _begin(self, request: Message) -> _Download:
         query = "?resume=start" if self._token is None else f"?resume={self._token}&skip={self._base_rows}"
-        begin = partial(_Download.begin, self._session, self._table, self._request, query, self._breaks)
+        begin = partial(_Download.begin, self._session, self._table, request, query, self._breaks)
         try:
-            self._download = self._session.run(begin)
+            return self._session.run(begin)
         except TidewaterError as refusal:
             if refusal.code is ErrorCode.NO_SUCH_TABLE and self._token is not None and "@" not in self._table:
                 raise self._why_the_version_is_gone() from None
             raise
-        try:
-            # Kept, because a reader that is dropped closes its download.
-            self._source = _UntilEndMarker(self._download, READ_BYTES)
-            self._reader = pa.ipc.open_stream(self._source)
-        except TidewaterError as fault:
-            self._note_break(fault)
-            self._open()
+
+    def _open(self) -> None:
+        while True:
+            self._download = self._begin(self._request)
+            try:
+                # Kept, because a reader that is dropped closes its download.
+                self._source = _UntilEndMarker(self._download, READ_BYTES)
+                self._reader = pa.ipc.open_stream(self._source)
+                return
+            except TidewaterError as fault:
+                self._note_break(fault)
+
+    def _probe(self, fault: TidewaterError) -> None:
+        """Raises if it is the node that ends the responses. Each probe reads further, so one reaches the cause."""
+        if self._read_whole_natively:
+            raise fault
+        with _UntilEndMarker(self._begin(self._request | {"format": "native"}), READ_BYTES) as response:
+            self._read_whole_natively = raise_failure_in(response, self._probe_bytes)
+        self._probe_bytes *= 2
 
     def _why_the_version_is_gone(self) -> TidewaterError:
         """A node cannot tell a version that has expired from one of a dropped table, but the table's id can."""
@@ -191,32 +217,29 @@ class _Reading:
         self._open()
         if self._table_id is not None and self._download.table_id not in (None, self._table_id):
             raise self._dropped()
-        if not _are_among(list(self.schema), list(self._reader.schema)):
-            message = f"the scan broke, and a column of {self._table} has changed: run it again"
-            raise TidewaterError(ErrorCode.UNAVAILABLE, message) from fault
 
     def _note_break(self, fault: TidewaterError) -> None:
         self._download.close()
         self._breaks += 1
         self._fruitless_breaks += 1
         can_carry_on = self._token is not None or self._may_start_afresh
-        if not (fault.code.retryable and can_carry_on) or self._fruitless_breaks > _MOST_FRUITLESS_BREAKS:
+        if not (fault.code.retryable and can_carry_on):
             raise fault
+        if self._fruitless_breaks % (_MOST_FRUITLESS_BREAKS + 1) == 0:
+            self._probe(fault)
         if self._fruitless_breaks > 1:
             time.sleep(RETRY.after(self._fruitless_breaks - 1, Random()))
 
 
-def _are_among(first: list[pa.Field], now: list[pa.Field]) -> bool:
-    """Whether columns and fields have at most been added."""
-
-    def parts(field: pa.Field) -> list[pa.Field]:
-        return [field.type.field(at) for at in range(field.type.num_fields)]
-
-    def has_only_grown(was: pa.Field, new: pa.Field) -> bool:
-        alike = was.name == new.name and was.type.id == new.type.id
-        return bool(was == new or (alike and was.type.num_fields and _are_among(parts(was), parts(new))))
-
-    return len(first) <= len(now) and all(map(has_only_grown, first, now))
+def _was_rounded(wide: pa.Array, narrow: pa.Array) -> bool:
+    """Arrow's safe cast keeps every value or raises, except from a double to a float."""
+    if wide.type == narrow.type:
+        return False
+    if pa.types.is_floating(wide.type):
+        return bool(pc.any(pc.and_not(pc.not_equal(wide, narrow), pc.is_nan(wide))).as_py())
+    if pa.types.is_struct(wide.type):
+        return any(map(_was_rounded, wide.flatten(), narrow.flatten()))
+    return bool(wide.type.num_fields) and _was_rounded(wide.values, narrow.values)
 
 
 def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchReader:

@@ -20,6 +20,10 @@ class Stuck(Protocol):
 
     def learned(self, greeter: str | None, routes: Message) -> None: ...
 
+    def contacting(self, address: str) -> None:
+        """Told of each node that something is sent to."""
+        ...
+
     def fail_unrouted(self, cause: TidewaterError) -> None: ...
 
 
@@ -66,6 +70,7 @@ class RouteSearch:
         # Thousands of jobs lose a node in one instant, and those that will be told of its heir need not ask.
         if self._rounds or address not in self._nodes.connected:
             self._asked.add(address)
+            self._calls.contacting(address)
             self._question = self._transport.send(address, ROUTES)
             self._question.add_done_callback(partial(self._answered, address))
         # A node that is slow to answer is not given up, but the next is asked beside it.

@@ -19,6 +19,9 @@ _LONG = range(-(2**63), 2**63)
 _DEEPEST = 100
 _LONGEST_NAME = 10_000
 
+# A node would cut a timestamp to microseconds, and refuses a tag that it does not know.
+_TOO_FINE = "timestamp with nanoseconds"
+
 
 def tag(row: Any) -> Any:
     """It uses up any iterator among the row's values, so it must be done only once."""
@@ -57,6 +60,8 @@ def _other(value: Any, depth: int) -> Any:
     if pandas and isinstance(value, pandas.Timestamp) and value.tzinfo is not None:
         # pandas garbles the text of a time that has nanoseconds and an offset with seconds.
         value = value.tz_convert("UTC")
+    if isinstance(value, datetime) and getattr(value, "nanosecond", 0) > 0:
+        return [_TOO_FINE, value.isoformat()]
     if isinstance(value, datetime):
         return ["timestamp" if value.utcoffset() is None else "timestamptz", value.isoformat()]
     if isinstance(value, date):
@@ -87,11 +92,10 @@ def _from_numpy(numpy: Any, value: Any, depth: int) -> Any:
     if isinstance(value, numpy.datetime64 | numpy.timedelta64) and numpy.isnat(value):
         return None
     if isinstance(value, numpy.datetime64):
-        whole_days = numpy.datetime_data(value.dtype)[0] in ("Y", "M", "W", "D")
-        return [
-            "date" if whole_days else "timestamp",
-            str(numpy.datetime_as_string(value, "D" if whole_days else "us")),
-        ]
+        if numpy.datetime_data(value.dtype)[0] in ("Y", "M", "W", "D"):
+            return ["date", str(numpy.datetime_as_string(value, "D"))]
+        micros = value.astype("datetime64[us]")
+        return ["timestamp", str(micros)] if micros == value else [_TOO_FINE, str(value)]
     if isinstance(value, numpy.timedelta64 | numpy.void | numpy.complexfloating):
         return [f"NumPy {type(value).__name__}", str(value)[:100]]
     if isinstance(value, numpy.float16 | numpy.float32):

@@ -43,7 +43,9 @@ def history_is_kept_by_time(facts: Facts) -> Cases:
     for event in facts.of("lookup", "version"):
         if event.request["whole"] and event.reply["snapshots"] and start["history_seconds"]:
             oldest = event.reply["snapshots"][0]
-            age = event.done + start["clock_error_seconds"] - (oldest["made_millis"] - start["at_millis"]) / 1000
+            age = (
+                event.done + start["snapshot_time_error_seconds"] - (oldest["made_millis"] - start["at_millis"]) / 1000
+            )
             if oldest["sequence"] > 1 and age < start["history_seconds"]:
                 yield f"{event} lacks a snapshot that was replaced {age:.1f} s before"
             else:

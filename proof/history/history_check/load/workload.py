@@ -38,7 +38,8 @@ class OwnStore:
 class Terms:
     """What the judge must be told about the cluster."""
 
-    clock_error_seconds: float
+    clock_error_seconds: float  # between the check's clock and the store's
+    snapshot_time_error_seconds: float
     history_seconds: float
     most_wait_seconds: float | None
     upgraded: bool = False
@@ -52,6 +53,7 @@ class Load:
     floods: int
     breaks_tables: bool
     merges_soon: bool  # the nodes' `merge-age` is short enough to wait for
+    until_stopped: bool = False  # `seconds` then only paces the splits
 
 
 class Workload:
@@ -108,7 +110,7 @@ class Workload:
         floods = self._start_floods(settle_seconds)
         print("The load has begun.", file=sys.stderr)
         loaded()
-        client.stopping.wait(self._load.seconds)
+        client.stopping.wait(None if self._load.until_stopped else self._load.seconds)
         client.stopping.set()
         print("The load has ended. Waiting for its work to finish.", file=sys.stderr)
         self._actors.settle(settle_seconds)
@@ -118,7 +120,7 @@ class Workload:
         if self._actors.settle(settle_seconds) & floods.settle(3 * settle_seconds):
             self._actors.start("dropping the tables", self._drop_all)
             if self._actors.settle(settle_seconds) and self._store:
-                self._await_empty(self._store, settle_seconds + terms.clock_error_seconds)
+                self._await_empty(self._store, settle_seconds)
         client.recorder.note("end")
 
     def _table(self, name: str, tablets: int, partition_by: list[str] | None = None) -> Table:

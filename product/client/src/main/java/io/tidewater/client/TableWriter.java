@@ -2,7 +2,6 @@ package io.tidewater.client;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.client.stream.OpenWriters;
 import io.tidewater.client.stream.StreamWriter;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -15,12 +14,10 @@ import org.jspecify.annotations.Nullable;
 public final class TableWriter implements AutoCloseable {
     private final StreamWriter writer;
     private final Waiter waiter;
-    private final @Nullable OpenWriters writers;
 
-    TableWriter(StreamWriter writer, Waiter waiter, @Nullable OpenWriters writers) {
+    TableWriter(StreamWriter writer, Waiter waiter) {
         this.writer = writer;
         this.waiter = waiter;
-        this.writers = writers;
     }
 
     public Schema schema() {
@@ -56,20 +53,14 @@ public final class TableWriter implements AutoCloseable {
         return whenReady().saveCursor(cursor);
     }
 
-    private <T> T await(CompletableFuture<T> future) {
-        return writers == null || future.isDone()
-                ? waiter.await(future)
-                : writers.whileApplicationWaits(() -> waiter.await(future));
-    }
-
     private StreamWriter whenReady() {
-        await(writer.whenReady());
+        waiter.await(writer.whenReady());
         return writer;
     }
 
     /** Waits until every batch so far is durable, and returns the next offset. */
     public long flush() {
-        return await(writer.flush());
+        return waiter.await(writer.flush());
     }
 
     public StreamWriter async() {
@@ -79,6 +70,6 @@ public final class TableWriter implements AutoCloseable {
     /** Waits for every acknowledgement, or throws. */
     @Override
     public void close() {
-        await(writer.close());
+        waiter.await(writer.close());
     }
 }

@@ -72,7 +72,7 @@ public final class Tidewater implements AutoCloseable {
         };
         var router = new Router(settings.seeds, watched, scheduler, settings.routing);
         Duration patience = Objects.requireNonNullElse(settings.routing.connectTimeout(), Builder.CONNECT_TIMEOUT);
-        writers = settings.abandonWriters ? null : new OpenWriters(patience);
+        writers = settings.abandonWriters ? null : new OpenWriters(patience, transport::onOwnThread);
         async = new AsyncTidewater(
                 new Tables(router, scheduler),
                 new Streams(router, scheduler, writers),
@@ -137,7 +137,7 @@ public final class Tidewater implements AutoCloseable {
     }
 
     public TableWriter stream(String table, String name, StreamOptions options) {
-        return new TableWriter(await(async.streams().open(TableName.parse(table), name, options)), waiter, writers);
+        return new TableWriter(await(async.streams().open(TableName.parse(table), name, options)), waiter);
     }
 
     public List<StreamState> listStreams(String table) {

@@ -34,10 +34,13 @@ import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.Semaphore;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 /** A scan gives each row of the table that it began on once, or fails. */
 @Timeout(60)
@@ -174,10 +177,54 @@ class BrokenScansTest {
     }
 
     @Test
-    void butFailsWhenOneIsWidened() throws IOException {
+    void andWhenOneIsWidened() throws IOException {
         responses.addAll(List.of(rows("t1", row(IDS, 1)).cut(), rows("t1", row(Schema.parse("id long"), 1))));
 
+        assertThat(client.scan(TABLE).readAll()).isEqualTo(row(IDS, 1));
+    }
+
+    @Test
+    void andWhenAStructHasGainedAFieldAsWell() throws IOException {
+        Map<String, ?> values = Map.of("id", 1, "box", Map.of("a", 2));
+        RowBatch first = RowBatch.builder(Schema.parse("id int, box struct<a int>"))
+                .addRow(values)
+                .build();
+        RowBatch later = RowBatch.builder(Schema.parse("id long, box struct<a long, b string>"))
+                .addRow(values)
+                .build();
+        responses.addAll(List.of(rows("t1", first).cut(), rows("t1", later)));
+
+        assertThat(client.scan(TABLE).readAll()).isEqualTo(first);
+    }
+
+    @ParameterizedTest
+    @CsvSource({"int, long, 5000000000", "float, double, 0.1"})
+    void butFailsIfANewValueNeedsTheWiderType(String narrow, String wide, String value) throws IOException {
+        RowBatch later = RowBatch.builder(Schema.parse("id " + wide))
+                .addRow(Map.of("id", value))
+                .build();
+        responses.addAll(List.of(
+                rows("t1", row(Schema.parse("id " + narrow), 1)).cut(), rows("t1", later)));
+
         assertThatThrownBy(client.scan(TABLE)::readAll).hasFieldOrPropertyWithValue("code", ErrorCode.UNAVAILABLE);
+    }
+
+    @Test
+    void aScanCarriesOnAmongMoreUnmergedRowsThanItKeepsInMemory() throws IOException {
+        Schema padded = Schema.parse("id int, padding binary");
+        RowBatch[] batches = IntStream.range(0, 70)
+                .mapToObj(id -> RowBatch.builder(padded)
+                        .addRow(Map.of("id", id, "padding", new byte[1 << 20]))
+                        .build())
+                .toArray(RowBatch[]::new);
+        Response whole = rows("t1", batches);
+        responses.addAll(List.of(whole.cut(), whole));
+
+        int id = 0;
+        for (RowBatch batch : client.scan(TABLE)) {
+            assertThat(batch.get(0, "id")).isEqualTo(id++);
+        }
+        assertThat(id).isEqualTo(batches.length);
     }
 
     @Test

@@ -17,16 +17,19 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Programs that see to their writers themselves, in hooks or handlers of their own. */
 @Timeout(120)
@@ -42,6 +45,8 @@ class ShutdownHooksTest {
         APPENDS_AND_CLOSES,
         APPENDS_AND_ENDS,
         APPENDS_ASYNCHRONOUSLY_AND_ENDS,
+        HAS_ANOTHER_THREAD_APPEND,
+        APPENDS_AND_MAKES_A_TEMPORARY_FILE,
         OUTWAITS_AN_OUTAGE
     }
 
@@ -53,9 +58,10 @@ class ShutdownHooksTest {
                 .endsWith("exit 0");
     }
 
-    @Test
-    void aHookCanJoinAWorkerThatGoesOnAppending() throws Exception {
-        assertThat(run(JoiningJob.class, "")).contains("joined").endsWith("exit 0");
+    @ParameterizedTest
+    @ValueSource(strings = {"before", "during"})
+    void aHookCanJoinAWorkerThatGoesOnAppending(String firstAppend) throws Exception {
+        assertThat(run(JoiningJob.class, firstAppend)).contains("joined").endsWith("exit 0");
     }
 
     @Test
@@ -63,6 +69,34 @@ class ShutdownHooksTest {
         assertThat(run(CatchingJob.class, ""))
                 .contains("handled " + CatchingJob.WRITERS)
                 .endsWith("exit 0");
+    }
+
+    @ParameterizedTest
+    @CsvSource({"closes, 0", "ignores, 1"})
+    void aFailureIsJudgedOnlyOnceEveryHookHasEnded(String hook, int status) throws Exception {
+        assertThat(run(LateJob.class, hook)).contains("the hook has ended").endsWith("exit " + status);
+    }
+
+    @Test
+    void whatAHookAppendsAfterMakingATemporaryFileIsCheckedToo() throws Exception {
+        assertThat(run(TemporaryFileJob.class, ""))
+                .contains("may not be stored")
+                .endsWith("exit 1");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"whenComplete", "handle", "exceptionally"})
+    void aHandlerThatExitsHasSeenItsFailure(String handler) throws Exception {
+        assertThat(run(ExitingJob.class, handler))
+                .doesNotContain("may not be stored")
+                .endsWith("exit 3");
+    }
+
+    @Test
+    void anExitOnTheClientsThreadDoesNotWaitForThatThread() throws Exception {
+        assertThat(run(ExitingJob.class, "anotherWriter"))
+                .contains("may not be stored: System.exit was called in a callback")
+                .endsWith("exit 1");
     }
 
     private static String run(Class<?> main, String argument) throws Exception {
@@ -82,18 +116,61 @@ class ShutdownHooksTest {
     }
 
     @Test
-    @ExpectedToFail(value = "allOf reads a future without calling it", withExceptions = AssertionError.class)
-    void norIsOneThatCameThroughAllOf() {
-        checkSeenBy(failed -> {
-            assertThatThrownBy(CompletableFuture.allOf(failed)::join).hasMessageContaining("fenced");
-            return CompletableFuture.completedFuture(0L);
-        });
+    void norIsOneThatCameThroughAllOfOnceTheJobHasAskedWhereToResume() {
+        Tidewater client = afterAFailureSeenThroughAllOf();
+
+        assertThat(client.stream("web.clicks", "job").cursor()).isNull();
+
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @Test
+    void butOpeningAStreamTellsAJobNothing() {
+        Tidewater client = afterAFailureSeenThroughAllOf();
+
+        client.stream("web.clicks", "job").close();
+
+        assertThatThrownBy(client::close).hasMessageContaining("may not be stored");
+    }
+
+    @Test
+    void aJobThatGaveUpWaitingAndAskedWhereToResumeIsNotToldAgain() {
+        var answer = new CompletableFuture<Reply>();
+        Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
+        CompletableFuture<Long> slow = client.stream("web.clicks", "job").append(ROW);
+        assertThatThrownBy(() -> slow.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+
+        assertThat(client.stream("web.clicks", "job").cursor()).isNull();
+        answer.complete(fenced().join());
+
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @Test
+    void butOneThatNeverLookedAtItsBatchesIs() {
+        var answer = new CompletableFuture<Reply>();
+        Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
+        client.stream("web.clicks", "job").append(ROW);
+
+        assertThat(client.stream("web.clicks", "job").cursor()).isNull();
+        answer.complete(fenced().join());
+
+        assertThatThrownBy(client::close).hasMessageContaining("may not be stored");
+    }
+
+    private static Tidewater afterAFailureSeenThroughAllOf() {
+        Tidewater client = connect(Duration.ofSeconds(100), append -> fenced());
+        var all = CompletableFuture.allOf(client.stream("web.clicks", "job").append(ROW));
+        assertThatThrownBy(all::join).hasMessageContaining("fenced");
+        return client;
+    }
+
+    private static CompletableFuture<Reply> fenced() {
+        return CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
     }
 
     private static void checkSeenBy(Function<CompletableFuture<Long>, CompletableFuture<Long>> handler) {
-        Tidewater client = connect(
-                Duration.ofSeconds(100),
-                append -> CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced")));
+        Tidewater client = connect(Duration.ofSeconds(100), append -> fenced());
         CompletableFuture<Long> handled =
                 handler.apply(client.stream("web.clicks", "job").append(ROW));
         // This wait does not itself count as a look at the failure.
@@ -144,9 +221,12 @@ class ShutdownHooksTest {
                             .thenApply(now -> new Reply.Appended(append.offset() + 1)))
                     .stream("web.clicks", "job");
             var worker = new Thread(() -> {
-                writer.append(ROW);
+                if (arguments[0].equals("before")) {
+                    writer.append(ROW);
+                }
                 begun.complete(true);
                 ending.join();
+                writer.append(ROW);
                 writer.append(ROW);
                 appended.complete(true);
                 joined.join();
@@ -199,6 +279,81 @@ class ShutdownHooksTest {
         }
     }
 
+    /** Its writer has failed before the JVM begins to end, and its hook has other things to do first. */
+    static final class LateJob {
+        private LateJob() {}
+
+        public static void main(String[] arguments) {
+            TableWriter writer = connect(PATIENCE.multipliedBy(10), append -> fenced()).stream("web.clicks", "job");
+            CompletableFuture.allOf(writer.append(ROW))
+                    .exceptionally(thrown -> null)
+                    .join();
+            Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                Job.after(Duration.ofSeconds(1), new CompletableFuture<>()).join();
+                if (arguments[0].equals("closes")) {
+                    assertThatThrownBy(writer::close).hasMessageContaining("fenced");
+                }
+                System.out.println("the hook has ended");
+            }));
+        }
+    }
+
+    /** Its hook's first batch is stored once the hook is waiting to add a file, and its last is refused. */
+    static final class TemporaryFileJob {
+        private TemporaryFileJob() {}
+
+        public static void main(String[] arguments) {
+            var first = new CompletableFuture<Reply>();
+            TableWriter writer =
+                    connect(PATIENCE.multipliedBy(10), append -> append.offset() == 0 ? first : fenced()).stream(
+                            "web.clicks", "job");
+            var hook = new Thread(() -> {
+                Job.after(Duration.ofMillis(300), new CompletableFuture<>()).join();
+                writer.append(ROW);
+                first.completeOnTimeout(new Reply.Appended(1), 300, TimeUnit.MILLISECONDS);
+                Path.of(UUID.randomUUID().toString()).toFile().deleteOnExit();
+                writer.append(ROW);
+            });
+            // The hook's last steps are then quick enough to fit in any gap.
+            connect(PATIENCE.multipliedBy(10), append -> fenced()).stream("web.clicks", "warm")
+                    .append(ROW)
+                    .exceptionally(thrown -> 0L)
+                    .join();
+            Runtime.getRuntime().addShutdownHook(hook);
+        }
+    }
+
+    /** It exits on the client's thread at its first failure, with more batches under way. */
+    static final class ExitingJob {
+        private ExitingJob() {}
+
+        public static void main(String[] arguments) {
+            var refusal = new CompletableFuture<Reply>();
+            Tidewater client = connect(
+                    PATIENCE.multipliedBy(10),
+                    append -> append.stream().equals("job") ? refusal : new CompletableFuture<>());
+            TableWriter writer = client.stream("web.clicks", "job");
+            CompletableFuture<Long> first = writer.append(ROW);
+            writer.append(ROW);
+            switch (arguments[0]) {
+                case "whenComplete" -> first.whenComplete((offset, thrown) -> exit());
+                case "handle" -> first.handle((offset, thrown) -> exit());
+                default -> first.exceptionally(thrown -> exit());
+            }
+            if (arguments[0].equals("anotherWriter")) {
+                client.stream("web.clicks", "other").append(ROW);
+            }
+            refusal.complete(fenced().join());
+            new CompletableFuture<>().join();
+        }
+
+        @SuppressWarnings("SystemExitOutsideMain")
+        private static long exit() {
+            System.exit(3);
+            return 0;
+        }
+    }
+
     /** Its node answers only after the last append, so none may wait for its acknowledgement. */
     static final class Job {
         private Job() {}
@@ -230,9 +385,17 @@ class ShutdownHooksTest {
                 if (!outage) {
                     // The client's own hook goes first.
                     after(Duration.ofMillis(500), new CompletableFuture<>()).join();
-                    appendAll.run();
+                    CompletableFuture.runAsync(
+                                    appendAll,
+                                    hook == Hook.HAS_ANOTHER_THREAD_APPEND
+                                            ? task -> new Thread(task).start()
+                                            : Runnable::run)
+                            .join();
                 }
                 after(outage ? PATIENCE.plusSeconds(2) : Duration.ofMillis(300), answering);
+                if (hook == Hook.APPENDS_AND_MAKES_A_TEMPORARY_FILE) {
+                    Path.of(UUID.randomUUID().toString()).toFile().deleteOnExit();
+                }
                 if (outage || hook == Hook.APPENDS_AND_CLOSES) {
                     writer.close();
                 }

@@ -11,6 +11,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.ToLongFunction;
+import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /** Lazy pipelines. A stream will not do: its iterator buffers the whole of each inner stream of a flat map. */
@@ -22,6 +23,14 @@ public final class Iterators {
 
     public static <A, B> Iterator<B> map(Iterator<A> source, Function<A, B> convert) {
         return flatMap(source, item -> List.of(convert.apply(item)).iterator());
+    }
+
+    /** The next items, of which it takes no more than that from the source. */
+    public static <A> Iterator<A> limit(Iterator<A> source, int most) {
+        return map(
+                IntStream.iterate(0, taken -> taken < most && source.hasNext(), taken -> taken + 1)
+                        .iterator(),
+                _ -> source.next());
     }
 
     public static <A, B> Iterator<B> flatMap(Iterator<A> source, Function<A, Iterator<B>> expand) {

@@ -19,7 +19,7 @@ import java.util.stream.Stream;
  * @param overlapCommits whether a worker starts its next pass while the last one uploads and commits
  * @param memoryBytes rows held in memory before they are packed; passes and the standby may each hold half as much again
  * @param tabletBacklogBytes a tablet's unmerged rows, past which its appends are told to wait
- * @param backlogBytes a node's unmerged rows, past which all its appends are told to wait
+ * @param backlogBytes a node's unmerged rows, past which only tablets that have none take more
  * @param retention how long a receipt stays readable
  * @param packRetention how long a spent pack stays, for scans that planned to read it
  * @param sweepInterval how often each shard deletes what has outlived its waiting period

@@ -27,6 +27,19 @@ class GzipMembersTest {
     }
 
     @Test
+    void soAreThoseAfterAnyNumberOfEmptyOnes() throws IOException {
+        var empty = new ByteArrayOutputStream();
+        new GZIPOutputStream(empty).close();
+        var file = new ByteArrayOutputStream();
+        for (int i = 0; i < 100_000; i++) {
+            empty.writeTo(file);
+        }
+        file.write(whole);
+
+        assertThat(Inputs.read(JSONL, file.toByteArray(), SCHEMA).rows()).hasToString("[{id=0}, {id=1}]");
+    }
+
+    @Test
     void aCutAnywhereInAMemberIsRefused() {
         for (int length = 2; length < whole.length; length++) {
             if (length != firstLength) {

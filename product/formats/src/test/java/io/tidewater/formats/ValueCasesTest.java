@@ -70,7 +70,7 @@ class ValueCasesTest {
     }
 
     static Stream<Case> javaCases() throws IOException {
-        return cases().filter(each -> !each.isOnly("text", "files"));
+        return cases().filter(each -> !each.isOnly("text", "not java"));
     }
 
     static Stream<Case> jsonCases() throws IOException {

@@ -26,6 +26,7 @@ import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.maintenance.Policy;
 import io.tidewater.lake.maintenance.Rewriter;
+import io.tidewater.lake.maintenance.StaleManifests;
 import io.tidewater.lake.merge.BlockJoiner;
 import io.tidewater.lake.merge.PartitionedBlocks;
 import io.tidewater.lake.object.LakeStore;
@@ -38,6 +39,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
@@ -61,6 +63,7 @@ public final class IcebergLake implements Lake {
     private final History history;
     private final WholeHistory wholeHistory;
     private final Rewriter rewriter;
+    private final Rewriter forAlters;
     private volatile RecentFiles recent = new RecentFiles(0);
 
     /**
@@ -68,7 +71,7 @@ public final class IcebergLake implements Lake {
      *
      * @param executor runs commits, which take under a millisecond and which checkpoints wait for
      * @param maintenance runs rewrites, which can take seconds
-     * @param decoding decodes columns for scans, a millisecond or two at a time
+     * @param decoding decodes columns for scans, a millisecond or two at a time, and writes a widening's manifests
      */
     public IcebergLake(
             ObjectStore objects,
@@ -87,6 +90,8 @@ public final class IcebergLake implements Lake {
         this.history = new History(store, keepHistory, maintenance);
         this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
         this.rewriter = new Rewriter(store, manifests, commits, history, maintenance);
+        // The table's checkpoints wait for an alter, so it must not queue behind other tables' compactions.
+        this.forAlters = new Rewriter(store, manifests, commits, history, decoding);
     }
 
     /** Has scans read files from memory for a moment after they are made. */
@@ -135,13 +140,14 @@ public final class IcebergLake implements Lake {
             PartitionSpec spec = specs.of(table);
             var files = merges.stream().flatMap(merge -> merge.files().stream()).toList();
             Summary summary = commit.parentSummary().afterAppend(merges, Summary.Amount.ofEncoded(files));
+            long snapshotId = SnapshotIds.ofAppendTo(commit.parent(), nowMillis);
             var added = new ArrayList<Manifest>();
-            for (var written : manifests.writeFresh(spec, files, commit.parent(), keyPrefix)) {
+            for (var written : manifests.writeFresh(spec, files, snapshotId, keyPrefix)) {
                 commit.include(written.upload());
                 recent.add(written.upload());
                 added.add(written.manifest());
             }
-            commit.addSnapshot(SnapshotIds.ofAppendTo(commit.parent()), commit.manifests(), added, summary);
+            commit.addSnapshot(snapshotId, commit.manifests(), added, summary);
             return commit.finish(parent.wantsMaintenance()
                     || Policy.isDue(table, commit.manifests(), commit.mergesSinceRewrite())
                     || history.isOverdue(commit.parent(), nowMillis));
@@ -149,18 +155,52 @@ public final class IcebergLake implements Lake {
     }
 
     @Override
-    public CompletableFuture<Version> alter(TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis) {
-        return commits.after(parent, table, keyPrefix, nowMillis, commit -> {
-            // A new column may have taken the name of a partition field, which is better refused now than at a merge.
-            specs.of(table);
-            return commit.finish(parent.wantsMaintenance() || Policy.hasStale(table, commit.manifests()));
-        });
+    public CompletableFuture<Version> alter(
+            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis, Sink sink) {
+        Supplier<CompletableFuture<Version>> onlySchema =
+                () -> commits.after(parent, table, keyPrefix, nowMillis, commit -> {
+                    // A new column may have taken the name of a partition field, which is better refused now than at a
+                    // merge.
+                    specs.of(table);
+                    return commit.finish(parent.wantsMaintenance() || Policy.hasStale(table, commit.manifests()));
+                });
+        if (parent.manifestListKey() == null) {
+            return onlySchema.get();
+        }
+        return versions.fetch(parent)
+                .thenComposeAsync(
+                        contents -> {
+                            List<Manifest> stale = StaleManifests.among(contents.manifests(), table);
+                            return stale.isEmpty()
+                                    ? onlySchema.get()
+                                    : forAlters
+                                            .relist(
+                                                    table,
+                                                    specs.of(table),
+                                                    contents.parseMetadata(),
+                                                    stale,
+                                                    keyPrefix,
+                                                    nowMillis,
+                                                    sink)
+                                            .thenCompose(
+                                                    relisted -> relisted.commit(table, parent, keyPrefix, nowMillis));
+                        },
+                        executor);
     }
 
     @Override
-    public CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix) {
+    public boolean wantsMaintenance(TableDefinition table, BaseTable base) {
+        return base.wantsMaintenance()
+                || (base.manifestListKey() != null && Commit.isInherited(base) && StaleManifests.mayBeInherited(table));
+    }
+
+    @Override
+    public CompletableFuture<Rewrite> rewrite(
+            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink) {
         return versions.fetch(base)
-                .thenComposeAsync(contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix), executor);
+                .thenComposeAsync(
+                        contents -> rewriter.rewrite(table, specs.of(table), contents, keyPrefix, nowMillis, sink),
+                        executor);
     }
 
     @Override
@@ -234,6 +274,6 @@ public final class IcebergLake implements Lake {
 
     /** Checks every object that this version reaches, and its record of generations. It blocks. */
     public Audit audit(String metadataKey) {
-        return Auditor.audit(store, history, metadataKey);
+        return Auditor.audit(store, metadataKey);
     }
 }

@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Supplier;
+import org.apache.iceberg.ChangelogScanTask;
 import org.apache.iceberg.IncrementalAppendScan;
 import org.apache.iceberg.Snapshot;
 import org.junit.jupiter.api.Test;
@@ -70,6 +71,27 @@ class HistoryTest {
     }
 
     @Test
+    void theRoundsOfAQuietTableLeaveItsMetadataFileAndExpireOnlyAfterTheNextAppend() {
+        commitOne();
+        long stoppedAt = table.base.snapshotId();
+        for (int round = 0; round < 60; round++) {
+            table.advance(Duration.ofHours(1));
+            table.finish(table.startRewrite());
+        }
+        var stored = Metadata.parse(table.base.metadataKey(), table.store.objects.get(table.base.metadataKey()));
+        assertThat(stored.snapshots()).hasSizeLessThan(12);
+        assertThat(snapshots()).hasSize(61);
+
+        commitFor(Duration.ofHours(6), Duration.ofMinutes(10));
+        assertThat(table.stock().appendedAfter(stoppedAt)).hasSize(commits - 1);
+
+        commitFor(Duration.ofHours(4), Duration.ofMinutes(10));
+        assertThat(table.stock().table.snapshot(stoppedAt)).isNull();
+        assertThat(table.lake.keysOf(table.base).join())
+                .containsExactlyInAnyOrderElementsOf(table.store.objects.keySet());
+    }
+
+    @Test
     void aLostSegmentShortensTheHistoryAndIsNamedByTheAudit() {
         commitFor(Duration.ofMinutes(1), Duration.ofSeconds(1));
         String lost = table.store.objects.keySet().stream()
@@ -100,6 +122,19 @@ class HistoryTest {
             }
         }
         assertThat(table.stock().table.snapshot(ids.getFirst())).isNull();
+    }
+
+    @Test
+    void aChangelogGivesEveryCommitThatIsServed() {
+        commitFor(Duration.ofDays(8), Duration.ofDays(1));
+
+        assertThat(table.stock().table.newIncrementalChangelogScan().planFiles())
+                .map(ChangelogScanTask::commitSnapshotId)
+                .isNotEmpty()
+                .containsExactlyInAnyOrderElementsOf(snapshots().stream()
+                        .filter(each -> each.operation().equals("append"))
+                        .map(Snapshot::snapshotId)
+                        .toList());
     }
 
     private static void assertGivesOrFails(Supplier<IncrementalAppendScan> scan, int files) {

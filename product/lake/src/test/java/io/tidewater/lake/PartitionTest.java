@@ -54,10 +54,13 @@ class PartitionTest {
         RowBatch batch = Rows.edges(table.schema(), 60, new Random(3));
         RowBatch both = RowBatch.concat(List.of(batch, batch));
         table.append(batch);
-        int partitions = table.stock().files().size();
+        int partitions = (int) table.stock().files().stream()
+                .map(file -> file.partition().toString())
+                .distinct()
+                .count();
         table.append(batch);
 
-        // The lowest integers lie in a spec of their own, and a round takes one spec.
+        // Nulls and the lowest integers lie in a spec of their own, and a round takes one spec.
         table.finish(table.startRewrite());
         table.finish(table.startRewrite());
 

@@ -30,6 +30,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
 
@@ -140,12 +141,12 @@ final class TestTable {
 
     void alter(Schema schema) {
         var altered = definition.withSchema(schema);
-        publish(Futures.await(lake.alter(altered, base, nextPrefix(), nowMillis)));
+        publish(Futures.await(lake.alter(altered, base, nextPrefix(), nowMillis, this::upload)));
         definition = altered;
     }
 
     Rewrite startRewrite() {
-        return Futures.await(lake.rewrite(definition, base, nextPrefix()));
+        return Futures.await(lake.rewrite(definition, base, nextPrefix(), nowMillis, this::upload));
     }
 
     void finish(Rewrite rewrite) {
@@ -173,9 +174,10 @@ final class TestTable {
                 .forEach(key -> assertThat(store.objects.remove(key)).as(key).isNotNull());
     }
 
-    private void upload(List<Upload> uploads) {
+    private CompletableFuture<Void> upload(List<Upload> uploads) {
         uploads.forEach(upload ->
                 assertThat(store.objects.put(upload.key(), upload.bytes())).isNull());
+        return Futures.done();
     }
 
     List<RowBatch> scan(Schema projection, String where) {

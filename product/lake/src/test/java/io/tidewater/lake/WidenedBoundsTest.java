@@ -1,47 +1,81 @@
 package io.tidewater.lake;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.core.port.Lake.Rewrite;
 import java.math.BigDecimal;
 import java.util.List;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** PyIceberg and Polars read every bound as the column's present type. */
 class WidenedBoundsTest {
     private final TestTable table = new TestTable("n int, d decimal(9,2)", "truncate(10, n)");
 
     @Test
-    void maintenanceListsEveryFileAgainAndThenRests() {
-        // The lowest integer goes under a second spec, which takes a round of its own.
+    void theVersionThatWidensAColumnHasItsBounds() {
+        // The lowest integer goes under a second spec.
         for (int n : List.of(5, 25, Integer.MIN_VALUE)) {
             append(n);
         }
         List<String> rows = table.rows();
+        List<StockReader.Entry> entries = table.stock().entries();
 
         widen();
-        table.maintain();
 
-        assertThat(table.stock().files()).hasSize(3).allSatisfy(file -> {
-            assertThat(file.lowerBounds().get(1).remaining()).isEqualTo(Long.BYTES);
-            assertThat(file.lowerBounds()).containsKey(2);
-        });
+        assertWide(3);
         assertThat(table.rows()).containsExactlyInAnyOrderElementsOf(rows);
-        assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
-        assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
+        assertThat(table.stock().entries())
+                .extracting(StockReader.Entry::snapshotId)
+                .containsExactlyInAnyOrderElementsOf(
+                        entries.stream().map(StockReader.Entry::snapshotId).toList());
+        table.maintain();
+        assertWide(3);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "N31: the versions between a widening and its round keep the old bounds",
-            withExceptions = AssertionError.class)
-    void theVersionThatWidensADecimalHasItsBounds() {
+    void aRoundThatAWideningOvertakesLeavesNothingBehind() {
         append(5);
-
+        append(6);
+        Rewrite round = table.startRewrite();
         widen();
 
-        assertThat(table.stock().files().getFirst().lowerBounds()).containsKey(2);
+        table.finish(round);
+
+        assertWide(2);
+        table.maintain();
+        assertWide(1);
+        assertThat(table.rows()).hasSize(2);
+    }
+
+    @Test
+    void boundsForManyDecimalsGoIntoManifestsOfOrdinarySize() {
+        var wide = new TestTable("n int", "n");
+        wide.append(Rows.of(wide.schema(), 400, List::of));
+        wide.alter(Schema.parse("n int"
+                + IntStream.range(0, 2500)
+                        .mapToObj(i -> ", d" + i + " decimal(38,2)")
+                        .collect(joining())));
+
+        wide.finish(wide.startRewrite());
+
+        assertThat(wide.store.objects.values()).map(bytes -> bytes.length).allMatch(length -> length < 5 << 20);
+        wide.maintain();
+        assertThat(wide.store.objects.values()).map(bytes -> bytes.length).allMatch(length -> length < 5 << 20);
+        assertThat(wide.count(List.of(), null)).isEqualTo(400);
+        assertThat(wide.lake.audit(wide.base.metadataKey()).problems()).isEmpty();
+    }
+
+    private void assertWide(int files) {
+        assertThat(table.stock().files()).hasSize(files).allSatisfy(file -> {
+            assertThat(file.lowerBounds().get(1).remaining()).isEqualTo(Long.BYTES);
+            assertThat(file.lowerBounds()).containsKey(2);
+        });
+        assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
+        assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
     }
 
     private void append(int n) {

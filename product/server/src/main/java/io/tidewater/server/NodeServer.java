@@ -47,10 +47,11 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -78,7 +79,7 @@ public final class NodeServer implements AutoCloseable {
             Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
                     .openOrCreate(settings.protocol().shards());
             s3.keepWarm();
-            return new Storage(buckets, s3.endpoint().orElse(null), s3.region());
+            return new Storage(buckets, s3::endpoint, s3.region());
         });
         LOG.info("Listening at {}, on the store {}", server.address, settings.get(Options.STORE));
         server.own(new WarmUp(settings, server.directory, server.node));
@@ -87,18 +88,19 @@ public final class NodeServer implements AutoCloseable {
 
     /** A node of a cluster of its own, which ends with it. */
     static NodeServer startInMemory(ServerSettings settings) {
-        return start(settings, _ -> new Storage(new MemoryBucket(), null, "none"));
+        return start(settings, _ -> new Storage(new MemoryBucket(), _ -> Optional.empty(), "none"));
     }
 
     /** The buckets, and how outside readers reach them. */
-    private record Storage(Bucket bucket, @Nullable URI endpoint, String region) {}
+    private record Storage(Bucket bucket, IntFunction<Optional<URI>> endpoints, String region) {}
 
     private static NodeServer start(ServerSettings settings, Function<Deque<AutoCloseable>, Storage> openStorage) {
         var opened = new ArrayDeque<AutoCloseable>();
         try {
             var exposure = new Exposure(settings);
             return new NodeServer(settings, settings.protocol(), exposure, openStorage.apply(opened), opened);
-        } catch (RuntimeException e) {
+        } catch (RuntimeException | Error e) {
+            // Such as a native library that cannot be unpacked. The port's threads would keep the process alive.
             closeAll(opened);
             throw TidewaterException.from(e);
         }
@@ -113,8 +115,10 @@ public final class NodeServer implements AutoCloseable {
         this.opened = opened;
         var threads = own(new NodeThreads(settings.get(Options.SCANS)));
         var connections = new Connections(settings.find(Options.CONNECTIONS).orElseGet(Connections::affordable));
-        var listener = own(new HttpListener(exposure.socket(), exposure.tls(), threads.eventLoops(), connections));
+        var listener = own(new HttpListener(
+                exposure.socket(), exposure.tls(), threads.eventLoops(), connections, CatalogApi.DIALECT));
         address = exposure.address(listener.port());
+        listener.requireCertifiedFor(address);
         directory = directoryOf(settings, address);
         var cache = own(openCache(settings, directory));
         var peers = new PeerLinks(
@@ -164,8 +168,9 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
-        endpoints.addAll(new CatalogApi(client, lake, store, storage.endpoint(), storage.region()).endpoints());
-        endpoints.addAll(new MonitoringApi(address, gateway::status, metrics, threads.store()).endpoints());
+        endpoints.addAll(new CatalogApi(client, lake, store, storage.endpoints(), storage.region()).endpoints());
+        endpoints.addAll(
+                new MonitoringApi(address, node::hasMetPeers, gateway::status, metrics, threads.store()).endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.

@@ -448,6 +448,7 @@ components:
         tablet: {type: integer, format: int32}
         generations: {type: array, items: {type: integer, format: int64}}
         wait_millis: {type: integer, format: int64}
+        origin: {type: string}
     ReadTabletCall:
       type: object
       required: [op, table, tablet]
@@ -561,6 +562,7 @@ components:
         tablets: {type: integer, format: int32}
         generation: {type: integer, format: int64}
         receipt: {$ref: '#/components/schemas/Receipt'}
+        origin: {type: string}
     ProgressReply:
       type: object
       required: [result, state, place]
@@ -649,6 +651,7 @@ components:
         table_id: {type: string}
         generations: {type: array, items: {type: integer, format: int64}}
         sealed_at_millis: {type: integer, format: int64}
+        origin: {type: string}
     Receipt:
       type: object
       description: Covers a ticket of its table_id when each of published is at least the matching generation.

@@ -205,12 +205,13 @@ class TokensAndTlsTest {
     }
 
     @Test
-    void aSessionOfOneNodeIsResumedAtAnother() throws Exception {
+    void aSessionIsResumedOnlyAtTheNodeThatBeganIt() throws Exception {
         SSLContext tls = trusting(keys).sslContext();
         long first = askOver(tls, "TLSv1.3", admin.address()).getCreationTime();
         TestCluster.eventually("the clock has moved", () -> System.currentTimeMillis() > first);
 
-        assertThat(askOver(tls, "TLSv1.3", peer).getCreationTime()).isEqualTo(first);
+        assertThat(askOver(tls, "TLSv1.3", admin.address()).getCreationTime()).isEqualTo(first);
+        assertThat(askOver(tls, "TLSv1.3", peer).getCreationTime()).isGreaterThan(first);
     }
 
     @Test

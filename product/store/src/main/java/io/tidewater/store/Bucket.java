@@ -2,7 +2,6 @@ package io.tidewater.store;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -10,7 +9,8 @@ import org.jspecify.annotations.Nullable;
 /**
  * Single requests to an S3-like store, without retries. Keys are relative to the store's prefix. A failed write may
  * have been stored, or may be stored later. Thread-safe; futures complete on any thread, or never. Cancelling
- * one abandons its request. A request that the store throttles fails with {@link ThrottledException}.
+ * one abandons its request. A request that the store throttles fails with {@link ThrottledException}. A future
+ * that is a {@link Transfer} is waited for as long as its bytes move.
  */
 public interface Bucket {
     CompletableFuture<Void> put(String key, byte[] bytes);
@@ -34,9 +34,9 @@ public interface Bucket {
     /** Deletes up to 1,000 keys. Missing keys are no error. */
     CompletableFuture<Void> delete(List<String> keys);
 
-    /** The time on the store's own clock when the bucket with this prefix last answered a listing, if it said. */
-    default OptionalLong listedAtMillis(String prefix) {
-        return OptionalLong.empty();
+    /** The time now by the clock of the bucket with this prefix, if its last answer to a listing had a date. */
+    default Optional<StoreTime> storeTime(String prefix) {
+        return Optional.empty();
     }
 
     /** The URL under which outside readers find the key. */

@@ -2,7 +2,6 @@ package io.tidewater.store;
 
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -72,8 +71,8 @@ public final class GuardedBucket implements Bucket {
     }
 
     @Override
-    public OptionalLong listedAtMillis(String prefix) {
-        return bucket.listedAtMillis(prefix);
+    public Optional<StoreTime> storeTime(String prefix) {
+        return bucket.storeTime(prefix);
     }
 
     @Override

@@ -30,6 +30,9 @@ final class Lane {
     /** A refusal keeps its place in the window this long at least, or a store that refuses at once would be spun on. */
     private static final long REFUSAL_NANOS = Duration.ofMillis(20).toNanos();
 
+    /** An attempt that takes this long met a slow store or link, which more connections would only slow further. */
+    private static final long SLOW_NANOS = Duration.ofSeconds(2).toNanos();
+
     private final Scheduler scheduler;
     private final IntSupplier inFlightToAll;
     private final DueQueue<Request<?>> waiting = new DueQueue<>();
@@ -57,11 +60,23 @@ final class Lane {
         return !waiting.isEmpty();
     }
 
-    void releaseAnswered() {
+    void releaseAnswered(long elapsedNanos) {
+        if (elapsedNanos > SLOW_NANOS && window >= FIRST) {
+            releaseUnhelpful(elapsedNanos);
+            return;
+        }
         double growth = ++successesInARow > CLEAR_RUN ? 1 : GROWTH_AT_LIMIT + GROWTH_PER_ROUND / window;
         // A window that holds nothing back has learnt nothing about the limit.
         if (hasQueue() && (window < FIRST || inFlightToAll.getAsInt() < ENOUGH_FOR_A_NODE)) {
             window = Math.min(WIDEST, window + growth);
+        }
+        release();
+    }
+
+    /** For an attempt that says nothing of the rate limit. A slow one takes back some of what the window has grown. */
+    void releaseUnhelpful(long elapsedNanos) {
+        if (elapsedNanos > SLOW_NANOS && window > FIRST) {
+            window = Math.max(FIRST, window - 1);
         }
         release();
     }

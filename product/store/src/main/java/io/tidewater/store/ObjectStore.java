@@ -4,7 +4,6 @@ import io.tidewater.api.error.TidewaterException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -53,9 +52,9 @@ public interface ObjectStore {
     /** Deletes any number of keys. Missing keys are no error. */
     CompletableFuture<Void> delete(List<String> keys);
 
-    /** The time on the store's own clock when the bucket with this prefix last answered a listing, if it said. */
-    default OptionalLong listedAtMillis(String prefix) {
-        return OptionalLong.empty();
+    /** The time now by the clock of the bucket with this prefix, if its last answer to a listing had a date. */
+    default Optional<StoreTime> storeTime(String prefix) {
+        return Optional.empty();
     }
 
     /** The URL under which outside readers find the key. */
@@ -71,6 +70,11 @@ public interface ObjectStore {
 
     /** Succeeds if that bucket takes one write and answers one read. */
     CompletableFuture<Void> probe(int stripe);
+
+    /** The request that has failed for longest, of those that were repeated since the last call. */
+    default Optional<Refusal> takeRefusal() {
+        return Optional.empty();
+    }
 
     /** Whether the store has told a request to slow down in the last few seconds. */
     boolean isThrottling();

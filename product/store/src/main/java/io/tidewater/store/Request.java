@@ -24,6 +24,9 @@ final class Request<T> {
     /** A few refusals are the ordinary price of working at the limit. More mean that the store is in trouble. */
     private static final int THROTTLES_WITHOUT_BACKOFF = 5;
 
+    /** A transfer that breaks after a long run is worth this many new starts, however long it had taken. */
+    private static final int FRESH_STARTS = 3;
+
     /** Enough for a job of several tables. */
     private static final int REQUESTS_A_TURN = 64;
 
@@ -37,17 +40,18 @@ final class Request<T> {
     private final Supplier<CompletableFuture<T>> call;
     private final Predicate<T> conclusive;
     private final Lane lane;
-    private final Hedging hedging;
     private final FairShare link;
     private final Responsiveness responsiveness;
     private final Due due;
 
     private final CompletableFuture<T> result;
     private final List<Attempt> racing = new ArrayList<>(2);
+    private Hedging hedging;
     private boolean finished;
     private boolean awaitingTurn;
     private boolean everSent;
-    private long firstSentNanos;
+    private boolean slowButSound;
+    private long patientSinceNanos;
     private long raceStartNanos;
     private int failures;
     private int throttles;
@@ -107,7 +111,7 @@ final class Request<T> {
         long now = scheduler.nanoTime();
         if (!everSent) {
             everSent = true;
-            firstSentNanos = now;
+            patientSinceNanos = now;
         }
         if (racing.isEmpty()) {
             raceStartNanos = now;
@@ -140,13 +144,14 @@ final class Request<T> {
         if (!retire(attempt)) {
             return;
         }
-        link.carried(attempt.through);
+        link.carried(attempt.through, sizeBytes);
+        attempt.learnSize();
         if (racing.isEmpty() || conclusive.test(value)) {
             succeed(value);
         } else {
             scheduler.schedule(hedging.delay().dividedBy(4), () -> succeed(value));
         }
-        lane.releaseAnswered();
+        lane.releaseAnswered(scheduler.nanoTime() - attempt.sentNanos);
     }
 
     private void failed(Attempt attempt, Throwable thrown) {
@@ -163,7 +168,7 @@ final class Request<T> {
             lane.releaseThrottled(scheduler.nanoTime() - attempt.sentNanos);
         } else {
             traffic.failures.incrementAndGet();
-            lane.release();
+            lane.releaseUnhelpful(scheduler.nanoTime() - attempt.sentNanos);
         }
     }
 
@@ -179,9 +184,18 @@ final class Request<T> {
         }
     }
 
+    private void renewPatience() {
+        if (failures < FRESH_STARTS) {
+            patientSinceNanos = scheduler.nanoTime();
+            slowButSound = true;
+        }
+    }
+
     private boolean outOfPatience() {
-        return scheduler.nanoTime() - firstSentNanos > PATIENCE.toNanos()
-                || (purpose.queues() && responsiveness.totalSilence().compareTo(PATIENCE.multipliedBy(2)) > 0);
+        return scheduler.nanoTime() - patientSinceNanos > PATIENCE.toNanos()
+                || (purpose.queues()
+                        && !slowButSound
+                        && responsiveness.totalSilence().compareTo(PATIENCE.multipliedBy(2)) > 0);
     }
 
     private void succeed(T value) {
@@ -225,7 +239,7 @@ final class Request<T> {
     private final class Attempt {
         final long sentNanos;
         final CompletableFuture<T> reply = call.get();
-        /** For a whole object it doubles after each timeout, since the size is unknown until the object arrives. */
+        /** How long it may stand still. For a whole object it doubles after each timeout, since the size is unknown until the object arrives. */
         final Duration timeout =
                 TIMEOUT.plusMillis(sizeBytes / SLOWEST_BYTES_PER_MILLI).multipliedBy(1L << Math.min(timeouts, 3));
 
@@ -240,7 +254,15 @@ final class Request<T> {
                     : scheduler.schedule(timeout, this::timeOut);
         }
 
+        /** A whole object turns out to be large, and must not be hedged as readily as a small one. */
+        void learnSize() {
+            if (reply instanceof Transfer<T> transfer && transfer.progress().announcedBytes() > sizeBytes) {
+                hedging = traffic.hedging(purpose, transfer.progress().announcedBytes());
+            }
+        }
+
         private void hedge() {
+            learnSize();
             // After a pause of this process, the timer can run ahead of an answer that has already come.
             boolean wanted = !reply.isDone() && racing.size() < MOST_RACING;
             Duration waited = Duration.ofNanos(scheduler.nanoTime() - sentNanos);
@@ -263,15 +285,39 @@ final class Request<T> {
             if (reply.isDone()) {
                 return;
             }
-            if (sentToALiveStore && storeAnswers() && !link.hasReached(through)) {
-                timer = scheduler.schedule(LOOK_AGAIN, this::timeOut);
-                return;
+            if (reply instanceof Transfer<T> transfer) {
+                Duration quiet = transfer.progress().quietFor();
+                if (quiet.compareTo(timeout) < 0) {
+                    timer = scheduler.schedule(timeout.minus(quiet), this::timeOut);
+                    if (quiet.compareTo(timeout.dividedBy(2)) < 0) {
+                        goOnSlowly();
+                    }
+                    return;
+                }
+            }
+            if (sentToALiveStore && storeAnswers()) {
+                if (!link.hasReached(through)) {
+                    timer = scheduler.schedule(LOOK_AGAIN, this::timeOut);
+                    return;
+                }
+                if (link.fellShort(sentNanos, sizeBytes)) {
+                    renewPatience();
+                }
             }
             if (purpose == Purpose.GET) {
                 timeouts++;
             }
             long millis = (scheduler.nanoTime() - sentNanos) / 1_000_000;
             failed(this, new TimeoutException("no answer in " + millis + " ms"));
+        }
+
+        /** The fault may be this connection's alone, so a second copy may still race it. */
+        private void goOnSlowly() {
+            renewPatience();
+            learnSize();
+            if (purpose.hedges() && racing.size() == 1 && hedging.trySpend()) {
+                awaitTurn();
+            }
         }
 
         /** Small requests get through a slow link, but not a broken one. */

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -28,11 +27,13 @@ public final class RetryingStore implements ObjectStore {
     private final Bucket bucket;
     private final Scheduler scheduler;
     private final Traffic traffic;
+    private final Refusals refusals;
 
     public RetryingStore(Bucket bucket, Scheduler scheduler) {
         this.bucket = bucket;
         this.scheduler = scheduler;
         this.traffic = new Traffic(bucket, scheduler);
+        this.refusals = new Refusals(scheduler);
     }
 
     public StoreCounts counts() {
@@ -41,13 +42,14 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Optional<byte[]>> create(String key, byte[] bytes) {
-        return create(key, bytes, 1, scheduler.nanoTime());
+        // A 412 is not conclusive: our own hedge may have caused it, and then that attempt's 200 saves the read.
+        var put = new Plan<>(Purpose.CREATE, key, bytes.length, () -> bucket.putIfAbsent(key, bytes), stored -> stored);
+        return create(watched(put), bytes, 1, scheduler.nanoTime());
     }
 
     /** Rule R1: anything but a plain success is settled by reading the object. */
-    private CompletableFuture<Optional<byte[]>> create(String key, byte[] bytes, int round, long startNanos) {
-        // A 412 is not conclusive: our own hedge may have caused it, and then that attempt's 200 saves the read.
-        var put = new Plan<>(Purpose.CREATE, key, bytes.length, () -> bucket.putIfAbsent(key, bytes), stored -> stored);
+    private CompletableFuture<Optional<byte[]>> create(Plan<Boolean> put, byte[] bytes, int round, long startNanos) {
+        String key = put.key();
         return run(put).handle((stored, failure) -> {
                     if (failure == null && stored) {
                         return completedFuture(Optional.<byte[]>empty());
@@ -62,7 +64,7 @@ public final class RetryingStore implements ObjectStore {
                                 }
                                 return scheduler
                                         .sleep(traffic.backoff(round))
-                                        .thenCompose(_ -> create(key, bytes, round + 1, startNanos));
+                                        .thenCompose(_ -> create(put, bytes, round + 1, startNanos));
                             });
                 })
                 .thenCompose(outcome -> outcome);
@@ -70,7 +72,8 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Void> upload(String key, byte[] bytes, Due due) {
-        return Request.run(traffic, new Plan<>(Purpose.UPLOAD, key, bytes.length, () -> bucket.put(key, bytes)), due);
+        return Request.run(
+                traffic, watched(new Plan<>(Purpose.UPLOAD, key, bytes.length, () -> bucket.put(key, bytes))), due);
     }
 
     @Override
@@ -85,7 +88,7 @@ public final class RetryingStore implements ObjectStore {
 
     @Override
     public CompletableFuture<Optional<byte[]>> find(String key) {
-        return run(new Plan<>(Purpose.GET, key, 0, () -> bucket.get(key)));
+        return run(watched(new Plan<>(Purpose.GET, key, 0, () -> bucket.get(key))));
     }
 
     @Override
@@ -98,7 +101,7 @@ public final class RetryingStore implements ObjectStore {
         if (length == 0) {
             return completedFuture(new byte[0]); // HTTP has no way to ask for an empty range.
         }
-        return run(new Plan<>(Purpose.GET_RANGE, key, length, () -> bucket.getRange(key, offset, length)))
+        return run(watched(new Plan<>(Purpose.GET_RANGE, key, length, () -> bucket.getRange(key, offset, length))))
                 .thenApply(found -> {
                     byte[] bytes = found.orElseThrow(() -> missing(key));
                     if (bytes.length != length) {
@@ -163,8 +166,8 @@ public final class RetryingStore implements ObjectStore {
     }
 
     @Override
-    public OptionalLong listedAtMillis(String prefix) {
-        return bucket.listedAtMillis(prefix);
+    public Optional<StoreTime> storeTime(String prefix) {
+        return bucket.storeTime(prefix);
     }
 
     @Override
@@ -197,6 +200,20 @@ public final class RetryingStore implements ObjectStore {
     @Override
     public boolean isThrottling() {
         return traffic.isThrottled();
+    }
+
+    @Override
+    public Optional<Refusal> takeRefusal() {
+        return refusals.take();
+    }
+
+    private <T> Plan<T> watched(Plan<T> plan) {
+        return new Plan<>(
+                plan.purpose(),
+                plan.key(),
+                plan.sizeBytes(),
+                refusals.counting(plan.key(), plan.sizeBytes(), plan.purpose().writes(), plan.call()),
+                plan.conclusive());
     }
 
     private <T> CompletableFuture<T> run(Plan<T> plan) {

@@ -5,7 +5,6 @@ import io.tidewater.api.error.TidewaterException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Function;
@@ -104,9 +103,9 @@ public final class StripedBucket implements Bucket {
     }
 
     @Override
-    public OptionalLong listedAtMillis(String prefix) {
+    public Optional<StoreTime> storeTime(String prefix) {
         return numbered(buckets.numberOf(prefix).orElseThrow(() -> unheardOf(prefix)))
-                .listedAtMillis(prefix);
+                .storeTime(prefix);
     }
 
     @Override
@@ -133,9 +132,11 @@ public final class StripedBucket implements Bucket {
         return stripes.computeIfAbsent(number, _ -> opener.apply(buckets.added().get(number - buckets.first())));
     }
 
-    private static TidewaterException unheardOf(String key) {
+    private TidewaterException unheardOf(String key) {
         return new TidewaterException(
-                ErrorCode.UNAVAILABLE, key + " is in a bucket that this node has not heard of yet");
+                ErrorCode.UNAVAILABLE,
+                key + " is in a bucket that this node has not heard of yet. If that lasts, the record buckets/"
+                        + buckets.known() + " is lost: put it back, or add the same bucket again before any other");
     }
 
     private static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> requests) {

@@ -13,7 +13,16 @@ import java.util.function.Supplier;
 /** A bucket on the far side of a network that deals each request a fate. */
 final class FakeNetwork implements Bucket {
     /** A request takes effect at once or never, and its answer, or the failure in its place, comes after the delay. */
-    record Fate(boolean lands, Duration delay, Optional<Exception> failure) {
+    record Fate(boolean lands, Duration delay, Optional<Exception> failure, Duration moves) {
+        Fate(boolean lands, Duration delay, Optional<Exception> failure) {
+            this(lands, delay, failure, Duration.ZERO);
+        }
+
+        /** Its bytes are seen to move for the first so many seconds. */
+        Fate movingFor(long seconds) {
+            return new Fate(lands, delay, failure, Duration.ofSeconds(seconds));
+        }
+
         static final Duration NEVER = Duration.ofDays(1);
         static final Fate LOST = new Fate(false, NEVER, Optional.empty());
         static final Fate ANSWER_LOST = new Fate(true, NEVER, Optional.empty());
@@ -26,6 +35,13 @@ final class FakeNetwork implements Bucket {
 
         static Fate throttled(double millis) {
             return new Fate(false, answered(millis).delay(), Optional.of(new ThrottledException()));
+        }
+    }
+
+    private record Moving(VirtualScheduler clock, long untilNanos, long announcedBytes) implements Transfer.Progress {
+        @Override
+        public Duration quietFor() {
+            return Duration.ofNanos(Math.max(0, clock.nanoTime() - untilNanos));
         }
     }
 
@@ -52,7 +68,10 @@ final class FakeNetwork implements Bucket {
     private <T> CompletableFuture<T> send(boolean writes, Supplier<CompletableFuture<T>> request) {
         Fate fate = scripted.isEmpty() ? usual.apply(writes) : scripted.remove();
         T answer = fate.lands() ? request.get().join() : null;
-        var reply = new CompletableFuture<T>();
+        long size =
+                answer instanceof Optional<?> found && found.orElse(null) instanceof byte[] bytes ? bytes.length : 0;
+        var reply = new Transfer<T>(
+                new Moving(scheduler, scheduler.nanoTime() + fate.moves().toNanos(), size));
         scheduler.schedule(
                 fate.delay(),
                 () -> fate.failure().ifPresentOrElse(reply::completeExceptionally, () -> reply.complete(answer)));

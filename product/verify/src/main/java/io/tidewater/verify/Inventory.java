@@ -23,6 +23,7 @@ import java.util.stream.Stream;
 /** The cluster's keys, and what the checks have found each upload to be. Thread-safe. */
 final class Inventory {
     private final NavigableSet<String> keys = new TreeSet<>();
+    private final List<String> heartbeatFolders;
     private final Map<String, List<String>> byEpoch = new HashMap<>();
     private final Map<String, Long> lastEpochs = new HashMap<>();
     private final Set<String> used = ConcurrentHashMap.newKeySet();
@@ -34,8 +35,12 @@ final class Inventory {
     Inventory(ObjectStore store, List<ShardId> roots) {
         // First, so that whatever a running node commits while the rest is listed shows as a change to these.
         keys.addAll(await(store.list(Keys.SHARDS)));
+        heartbeatFolders = IntStream.range(0, store.buckets().first())
+                .mapToObj(Keys::heartbeatsIn)
+                .toList();
         var prefixes = Stream.of(
-                        Stream.of(Keys.CLUSTER, Keys.NODES, Keys.TRASH),
+                        Stream.of(Keys.CLUSTER, Keys.TRASH),
+                        heartbeatFolders.stream(),
                         roots.stream().map(root -> Keys.UPLOADS + root),
                         IntStream.range(0, 16).mapToObj(digit -> TableFolders.ALL + Integer.toHexString(digit)))
                 .flatMap(some -> some);
@@ -60,6 +65,13 @@ final class Inventory {
 
     NavigableSet<String> under(String prefix) {
         return keys.subSet(prefix, true, prefix + Character.MAX_VALUE, false);
+    }
+
+    /** Every bucket's copies. */
+    List<String> heartbeats() {
+        return heartbeatFolders.stream()
+                .flatMap(folder -> under(folder).stream())
+                .toList();
     }
 
     /** Something current refers to this key. */

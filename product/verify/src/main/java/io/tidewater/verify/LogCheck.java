@@ -51,7 +51,7 @@ final class LogCheck {
 
     /** The manifests of the unsplit shards, but for those that do not replay. */
     List<Manifest> run(List<ShardId> firstShards) {
-        faults.checkEach(inventory.under(Keys.NODES), OBJECTS_AT_ONCE, this::readHeartbeat);
+        faults.checkEach(inventory.heartbeats(), OBJECTS_AT_ONCE, this::readHeartbeat);
         faults.checkEach(inventory.under(Keys.TRASH), OBJECTS_AT_ONCE, this::readTrash);
         faults.checkEach(inventory.under(Keys.SHARDS), OBJECTS_AT_ONCE, this::readShardObject);
         faults.checkEach(firstShards, SHARDS_AT_ONCE, root -> await(witness.readMarks(root)));
@@ -71,7 +71,10 @@ final class LogCheck {
     private void readTrash(String key) {
         Keys.numberIn(key);
         Filing.of(key).ifPresent(filing -> reportedPositions.merge(filing.shard(), filing.position(), Math::max));
-        Envelope.TRASH.read(key, fetch(key), Trash.class).keys().forEach(inventory::doom);
+        Trash list = Envelope.TRASH.read(key, fetch(key), Trash.class);
+        if (Filing.permitFor(key).map(inventory.under(Keys.TRASH)::contains).orElse(true)) {
+            list.keys().forEach(inventory::doom);
+        }
     }
 
     private void readShardObject(String key) {

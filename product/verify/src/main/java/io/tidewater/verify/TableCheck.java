@@ -6,7 +6,6 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
-import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.manifest.Generations;
@@ -88,9 +87,7 @@ final class TableCheck {
         long acknowledged = 0;
         for (Tablet tablet : tabletsOf(first)) {
             unpublished += checkTablet(tablet, home.published().get(tablet.index()));
-            acknowledged += tablet.streams().states().stream()
-                    .mapToLong(StreamState::nextOffset)
-                    .sum();
+            acknowledged += tablet.streams().acknowledgedRows();
         }
         // A deleted stream's rows stay, so a table may hold more.
         if (base.problems().isEmpty() && base.rows() + unpublished < acknowledged) {

@@ -12,6 +12,7 @@ import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Set;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** Audits a cluster's bucket while no node runs. It only reads. */
 public final class Verifier {
@@ -45,7 +46,9 @@ public final class Verifier {
 
         inventory.endangered().forEach(key -> faults.add("object %s is in use, but is due to be deleted", key));
         List<String> found = faults.list();
-        boolean changed = !Set.copyOf(await(store.list(Keys.SHARDS))).equals(inventory.under(Keys.SHARDS));
+        // An idle node empties trash without writing to a log.
+        boolean changed = Stream.of(Keys.SHARDS, Keys.TRASH)
+                .anyMatch(folder -> !Set.copyOf(await(store.list(folder))).equals(inventory.under(folder)));
         boolean certain = found.isEmpty() && !changed;
         List<String> unknown = certain ? inventory.strays() : List.of();
         boolean mended = manifests.stream().anyMatch(Mending::wasMended);

@@ -196,6 +196,20 @@ class DamageTest {
         assertFault(key, "due to be deleted");
     }
 
+    @Test
+    void trashThatIsEmptiedMeanwhileShowsThatANodeIsRunning() {
+        String list = Keys.trash(shardOf(TYPES, 0).shard(), 1, 1, 0);
+        bucket.put(list, Envelope.TRASH.write(new Trash(List.of("spent"))));
+
+        Findings findings = Verifier.verify(store, stage -> {
+            if (stage.equals("replaying logs")) {
+                bucket.delete(List.of(list));
+            }
+        });
+
+        assertThat(findings.changed()).isTrue();
+    }
+
     // What follows has good checksums, as the work of a faulty node would.
 
     @Test

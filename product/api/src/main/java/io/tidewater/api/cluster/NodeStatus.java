@@ -2,6 +2,8 @@ package io.tidewater.api.cluster;
 
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -60,6 +62,14 @@ public record NodeStatus(
     /** How many pieces of work have made no progress for long, and the few that have waited longest. */
     public record Stalled(int count, List<Stall> oldest) {
         public static final Stalled NOTHING = new Stalled(0, List.of());
+
+        public Stalled after(Optional<Stall> first) {
+            return first.isEmpty()
+                    ? this
+                    : new Stalled(
+                            count + 1,
+                            Stream.concat(first.stream(), oldest.stream()).toList());
+        }
     }
 
     /** One piece of work that has made no progress since a wall time. */

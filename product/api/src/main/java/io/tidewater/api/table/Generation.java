@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.tidewater.api.rows.Varint;
 import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
@@ -14,17 +15,20 @@ import java.util.List;
  */
 public record Generation(
         long number, long rows, long bytes, long openedAtMillis, List<PackRange> packed, List<LoggedRows> logged) {
-    /** With one entry in place of the batches that are only in the log: their count of rows, at the last one's position. */
+    /**
+     * With one entry in place of the batches that are only in the log: their count of rows, at the last one's position.
+     * A count that no batch could have takes several.
+     */
     public Generation withoutRows() {
-        if (logged.isEmpty()) {
-            return this;
+        var leftOut = new ArrayList<LoggedRows>();
+        for (long left = logged.stream().mapToLong(LoggedRows::rowCount).sum(); left > 0; left -= Integer.MAX_VALUE) {
+            int count = (int) Math.min(left, Integer.MAX_VALUE);
+            var bare = new byte[Varint.sizeOf(count)];
+            Varint.write(count, bare, 0);
+            leftOut.add(new LoggedRows(
+                    logged.get(logged.size() - 1).position(), LoggedRows.LEFT_OUT, ByteBuffer.wrap(bare)));
         }
-        int count = logged.stream().mapToInt(LoggedRows::rowCount).sum();
-        var bare = new byte[Varint.sizeOf(count)];
-        Varint.write(count, bare, 0);
-        var leftOut =
-                new LoggedRows(logged.get(logged.size() - 1).position(), LoggedRows.LEFT_OUT, ByteBuffer.wrap(bare));
-        return new Generation(number, rows, bytes, openedAtMillis, packed, List.of(leftOut));
+        return new Generation(number, rows, bytes, openedAtMillis, packed, List.copyOf(leftOut));
     }
 
     /** A byte range of a pack that holds rows of this generation only. */

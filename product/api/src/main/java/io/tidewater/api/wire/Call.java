@@ -156,9 +156,17 @@ public sealed interface Call<R extends Reply> {
     /**
      * Triggers a pass, then waits up to {@code waitMillis} for a ticket's {@code generations} to be published. The home
      * waits for every tablet's and gives the receipt; any other tablet waits only for its own.
+     *
+     * @param origin the ticket's, which the home checks
      */
     @JsonTypeName("watch")
-    record Watch(TableName table, String tableId, int tablet, List<Long> generations, long waitMillis)
+    record Watch(
+            TableName table,
+            String tableId,
+            int tablet,
+            List<Long> generations,
+            long waitMillis,
+            @Nullable String origin)
             implements ToTablet<Reply.Progress> {}
 
     /**
@@ -230,6 +238,10 @@ public sealed interface Call<R extends Reply> {
     /** Asks whether a node can write to and read the bucket with this number. */
     @JsonTypeName("probe_bucket")
     record ProbeBucket(int bucket) implements Call<Reply.Done>, BetweenNodes {}
+
+    /** Asks whether the store takes a request like this one from a node. The object with that key is never changed. */
+    @JsonTypeName("try_request")
+    record TryRequest(String key, long sizeBytes, boolean writes) implements Call<Reply.Done>, BetweenNodes {}
 
     /** Carries a call between two nodes that cannot reach each other. */
     @JsonTypeName("relay")

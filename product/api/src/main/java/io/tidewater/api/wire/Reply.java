@@ -88,13 +88,19 @@ public sealed interface Reply {
      * One tablet's part of a ticket.
      *
      * @param receipt from the home, the current base table, which may cover the ticket already
+     * @param origin from the home, for the ticket
      */
     @JsonTypeName("sealed")
     record Sealed(
             String tableId,
             int tablets,
             long generation,
-            @Nullable Receipt receipt) implements Reply {}
+            @Nullable Receipt receipt,
+            @Nullable String origin) implements Reply {
+        public Sealed(String tableId, int tablets, long generation, @Nullable Receipt receipt) {
+            this(tableId, tablets, generation, receipt, null);
+        }
+    }
 
     /**
      * How far a tablet's sealed generations have come.

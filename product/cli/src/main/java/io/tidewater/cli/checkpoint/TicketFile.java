@@ -22,20 +22,28 @@ final class TicketFile {
         try (InputStream in = file.equals("-") ? terminal.in() : Files.newInputStream(Path.of(file))) {
             tickets = Wire.JSON
                     .readerFor(Ticket.class)
-                    .with(DeserializationFeature.FAIL_ON_MISSING_CREATOR_PROPERTIES)
-                    .with(DeserializationFeature.FAIL_ON_NULL_CREATOR_PROPERTIES)
+                    .with(DeserializationFeature.FAIL_ON_NULL_FOR_PRIMITIVES)
                     .<Ticket>readValues(in)
                     .readAll();
         } catch (JsonProcessingException _) {
-            throw refusal(file + " is not what `tidewater seal` prints");
+            throw notTickets(file);
         }
         if (tickets.isEmpty() || tickets.contains(null)) {
             throw refusal(file + " holds no ticket");
+        }
+        if (tickets.stream()
+                .anyMatch(
+                        ticket -> ticket.table() == null || ticket.tableId() == null || ticket.generations() == null)) {
+            throw notTickets(file);
         }
         if (tickets.stream().map(Ticket::table).distinct().count() < tickets.size()) {
             throw refusal(file + " holds two tickets for one table: keep the later, which covers both");
         }
         return tickets;
+    }
+
+    private static TidewaterException notTickets(String file) {
+        return refusal(file + " is not what `tidewater seal` prints");
     }
 
     private static TidewaterException refusal(String message) {

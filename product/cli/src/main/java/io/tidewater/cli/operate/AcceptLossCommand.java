@@ -19,6 +19,7 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -66,6 +67,14 @@ public final class AcceptLossCommand extends Action {
                     "the bucket lacks objects that its logs name, as a copy does that was taken while nodes ran. Nothing"
                             + " was changed. Put them back, restore another backup, or drop these tables."
                             + unreadable(plan));
+        }
+        if (restored && plan.barred().isEmpty() && !plan.isWhole()) {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    "the bucket is not a whole backup: it was copied while nodes ran, or has not all been put back. Nothing"
+                            + " was changed. Finish the copy, or restore another backup. If there is none, run `accept-loss`"
+                            + " without --restored first."
+                            + gapsIn(plan));
         }
         if (deeds.isEmpty()) {
             return report(terminal, Map.of("accepted", plan.losses()), "No shard's log has lost anything.");
@@ -115,6 +124,18 @@ public final class AcceptLossCommand extends Action {
         return deeds;
     }
 
+    private static String gapsIn(Salvage.Plan plan) {
+        return Stream.of(
+                        plan.losses().stream()
+                                .map(loss -> "Shard " + loss.shard() + " lacks positions " + (loss.kept() + 1) + " to "
+                                        + loss.reached() + "."),
+                        plan.closed().stream().map(shard -> "Shard " + shard + " lacks its split."),
+                        plan.tables().stream().map(table -> table + " is not whole."))
+                .flatMap(lines -> lines)
+                .map(line -> "\n  " + line)
+                .collect(Collectors.joining());
+    }
+
     private static String effectsOf(Salvage.Plan plan) {
         var text = new StringBuilder();
         for (TableName table : plan.tables()) {
@@ -133,8 +154,11 @@ public final class AcceptLossCommand extends Action {
         if (plan.holed().contains(table)) {
             return "has lost rows that its streams' offsets count, so those streams are stopped.";
         }
-        return plan.ahead().contains(table)
-                ? "keeps rows that its streams' offsets no longer count, so those streams are stopped."
+        if (plan.ahead().contains(table)) {
+            return "keeps rows that its streams' offsets no longer count, so those streams are stopped.";
+        }
+        return plan.stopped().contains(table)
+                ? "has streams that an earlier run stopped, since their offsets may not match its rows."
                 : "loses any rows that were written in those positions.";
     }
 
@@ -156,6 +180,8 @@ public final class AcceptLossCommand extends Action {
                 plan.holed(),
                 "tables_ahead_of_offsets",
                 plan.ahead(),
+                "tables_stopped_earlier",
+                plan.stopped(),
                 "tables_unreadable",
                 plan.unreadable().keySet()));
     }

@@ -34,7 +34,8 @@ record Diagnosis(Reply.Status status) {
                 reasons.add(new Reason(
                         UNHEALTHY, failing + " on " + node.address() + " cannot be merged", readLog(node.address())));
             }
-            if (node.draining()) {
+            // A node that is cut off gives its shards up too, and tells of that as a stall.
+            if (node.draining() && node.stalled().count() == 0) {
                 reasons.add(new Reason(HEALTHY, node.address() + " is handing its shards over", WATCH));
             }
         }
@@ -57,6 +58,20 @@ record Diagnosis(Reply.Status status) {
                 .flatMap(route ->
                         Stream.concat(owner(route).flatMap(Diagnosis::cutFromStore).stream(), trouble(route).stream()))
                 .map(reason -> new Reason(reason.health(), "tablet " + tablet + ": " + reason.text(), reason.next()));
+    }
+
+    /** A shard that serves tells of one failure, which may be another table's, so a tablet's own takes its place. */
+    Stream<Reason> ofShardAndTablet(Reply.TabletView view) {
+        Optional<Reason> own = ofTablet(view);
+        String cause = own.filter(reason -> reason.health() == UNHEALTHY)
+                .map(_ -> view.progress())
+                .map(Reply.Progress::cause)
+                .orElse("");
+        return Stream.concat(
+                ofShardHolding(view.definition().name(), view.tablet())
+                        .filter(reason ->
+                                reason.health() != DEGRADED || reason.text().contains(cause)),
+                own.stream());
     }
 
     static Optional<Reason> ofTablet(Reply.TabletView view) {

@@ -91,13 +91,13 @@ public final class StatusCommand extends ClientAction {
             Session.endsWithin(CompletableFuture.allOf(reads.toArray(CompletableFuture<?>[]::new)), PATIENCE);
         }
         for (int tablet = 0; tablet < reads.size(); tablet++) {
-            diagnosis.ofShardHolding(table, tablet).forEach(reasons::add);
             if (reads.get(tablet).cancel(false)) {
+                diagnosis.ofShardHolding(table, tablet).forEach(reasons::add);
                 String silence = "tablet " + tablet + " did not answer within " + Units.duration(PATIENCE);
                 reasons.add(new Reason(Health.UNHEALTHY, silence, Diagnosis.WATCH));
             } else {
                 Reply.TabletView view = session.await(table, reads.get(tablet));
-                Diagnosis.ofTablet(view).ifPresent(reasons::add);
+                diagnosis.ofShardAndTablet(view).forEach(reasons::add);
                 tablets.add(Manifest.Tablet.of(view));
             }
         }

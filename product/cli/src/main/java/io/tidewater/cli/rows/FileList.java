@@ -20,6 +20,7 @@ import java.util.TreeSet;
 import java.util.function.Consumer;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /** Turns the files, folders and globs of a command line into files, in an order that is the same on every run. */
 final class FileList {
@@ -52,6 +53,9 @@ final class FileList {
 
     /** A file that is named twice is listed once. {@code notes} hears what was left out for its name. */
     static List<Path> expand(List<Path> arguments, Consumer<String> notes) throws IOException {
+        if (arguments.size() == 1) {
+            refuseIfAllThatAWildcardFound(arguments.getFirst());
+        }
         var list = new FileList(arguments);
         var files = new ArrayList<Path>();
         for (Path argument : arguments) {
@@ -70,9 +74,27 @@ final class FileList {
         return Links.withoutAliases(files);
     }
 
+    /** The folder of a job that has committed nothing yet gives only this to a shell's {@code folder/*}. */
+    private static void refuseIfAllThatAWildcardFound(Path argument) throws IOException {
+        if (!argument.endsWith(UNFINISHED) || !Files.isDirectory(argument)) {
+            return;
+        }
+        try (Stream<Path> beside = Files.list(argument.toAbsolutePath().getParent())) {
+            if (beside.filter(path -> !path.getFileName().toString().startsWith("."))
+                            .count()
+                    == 1) {
+                throw refusal(argument + " is unfinished output, and all that its folder holds. To load it even so,"
+                        + " name it as " + argument.resolve("."));
+            }
+        }
+    }
+
     /** A shell's {@code folder/*} names these too. */
     private boolean isByProduct(Path argument) {
-        if (arguments.size() > 1 && isMarker(argument)) {
+        if (arguments.size() == 1) {
+            return false;
+        }
+        if (isMarker(argument)) {
             return true;
         }
         for (int i = 0; i < argument.getNameCount(); i++) {

@@ -8,6 +8,7 @@ import io.tidewater.bench.report.Words;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.Gunzip;
+import io.tidewater.formats.JoinedFiles;
 import io.tidewater.formats.Spool;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.context.FolderValues;
@@ -16,6 +17,7 @@ import io.tidewater.formats.context.PandasIndex;
 import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.lake.parquet.LocalParquetFile;
+import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -102,6 +104,9 @@ public final class Input {
             }
         } else {
             try (LocalParquetFile parquet = openParquet()) {
+                try (InputStream bytes = new BufferedInputStream(Gunzip.ifGzipped(open()))) {
+                    JoinedFiles.refuse(bytes::read, "PAR1", parquet.unlistedBytes());
+                }
                 drain(BatchReader.converting(rowsOf(parquet), own), table, skip, sink);
             }
         }

@@ -9,10 +9,15 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
+import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Keeps out files that lie in a table's folder, where only the table's log says which of them count. */
 final class LakeTables {
+    /** What Iceberg calls a table's metadata: a version, with a UUID unless the table is a Hadoop one. */
+    private static final Pattern VERSION = Pattern.compile(
+            "(v\\d+|\\d{5,}-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12})(\\.gz)?\\.metadata\\.json(\\.gz)?");
+
     private LakeTables() {}
 
     static void refuseFilesOf(List<Path> files) throws IOException {
@@ -63,7 +68,7 @@ final class LakeTables {
             boolean hasManifests = names.stream().anyMatch(name -> name.endsWith(".avro"));
             return names.stream()
                     .filter(name -> name.matches("(?s).*\\.metadata\\.json(\\.gz)?"))
-                    .anyMatch(name -> hasManifests || name.matches("(?s)(v\\d+\\.|\\d{5,}-).*"));
+                    .anyMatch(name -> hasManifests || VERSION.matcher(name).matches());
         }
     }
 

@@ -121,6 +121,6 @@ public final class Checkpoints {
             }
         }
         List<Long> generations = seals.stream().map(Reply.Sealed::generation).toList();
-        return new Ticket(table, home.tableId(), generations, scheduler.wallMillis());
+        return new Ticket(table, home.tableId(), generations, scheduler.wallMillis(), home.origin());
     }
 }

@@ -49,7 +49,8 @@ final class TicketWatch {
 
     private void watch(int tablet, int earlyReplies) {
         long began = scheduler.nanoTime();
-        var call = new Call.Watch(ticket.table(), ticket.tableId(), tablet, ticket.generations(), poll.toMillis());
+        var call = new Call.Watch(
+                ticket.table(), ticket.tableId(), tablet, ticket.generations(), poll.toMillis(), ticket.origin());
         operation.require(operation
                 .call(call, cause -> listener.retrying(ticket.table(), tablet, cause))
                 .thenAccept(progress -> {

@@ -58,6 +58,10 @@ final class Lineage implements Admission {
         return runs.get(address);
     }
 
+    List<String> members() {
+        return members;
+    }
+
     @Override
     public void learned(Reply.Routes routes) {
         cluster = cluster == null ? routes.cluster() : cluster;
@@ -72,6 +76,7 @@ final class Lineage implements Admission {
             String address, Frame.Hello hello, Function<Call<?>, CompletableFuture<Reply>> ask) {
         Reply.Routes routes = hello.routes();
         if (cluster != null && routes.cluster() != null && !cluster.equals(routes.cluster())) {
+            links.tell(watcher -> watcher.metStranger(address));
             return refuse(address + " belongs to another cluster than the one that this client has been using");
         }
         if (runs.isEmpty() || routes.runs() == null || !Collections.disjoint(routes.runs(), runs.values())) {

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** The client's end of one connection. Calls have no timeout here: it is the connection that is watched. On the loop. */
@@ -45,7 +46,8 @@ final class Link implements Dialer.Receiver {
 
     private boolean pinging = true;
     private boolean accepted;
-    private boolean carriedSincePing;
+    private long storedSincePing;
+    private int largestAheadOfPing;
     private boolean silent;
     private boolean flushDue;
     private boolean closed;
@@ -113,7 +115,7 @@ final class Link implements Dialer.Receiver {
                 if (answer.reply() instanceof Reply.Routes routes) {
                     links.admission().learned(routes);
                 }
-                carriedSincePing |= answer.reply() instanceof Reply.Appended;
+                storedSincePing += answer.reply() instanceof Reply.Appended ? Math.max(1, outgoing.rowBytes()) : 0;
                 credits.ended(outgoing);
                 outgoing.reply.complete(answer.reply());
             }
@@ -124,7 +126,7 @@ final class Link implements Dialer.Receiver {
             }
         } else if (frame instanceof Frame.Alive alive && alive.id() != 0) {
             if (heardNanos - pingNanos < REPLACE_NANOS) {
-                links.patienceNanos.remove(address);
+                endPatience();
             }
             pinging = false;
             pingNanos = heardNanos;
@@ -166,8 +168,9 @@ final class Link implements Dialer.Receiver {
     }
 
     @Override
-    public void closed(TidewaterException why) {
+    public void closed(TidewaterException cause) {
         if (!closed) {
+            TidewaterException why = credits == null ? links.judge(address, cause) : cause;
             closed = true;
             pipe.close();
             names.forEach(links::forget);
@@ -204,15 +207,36 @@ final class Link implements Dialer.Receiver {
      * Replacing it loses the batch that is on its way, so one batch gets ever longer to arrive on a link that is slow.
      */
     private void replaceIfLate(long now) {
-        boolean midBatch = credits != null && !carriedSincePing && now - heardNanos < REPLACE_NANOS;
-        long patience = midBatch ? links.patienceNanos.getOrDefault(address, REPLACE_NANOS) : REPLACE_NANOS;
+        int largest = largestBatch(outgoing -> true);
+        boolean midBatch =
+                credits != null && storedSincePing < Math.max(1, largest) && now - heardNanos < REPLACE_NANOS;
+        Links.Patience earned = links.patience.get(address);
+        long patience = midBatch && earned != null ? earned.nanos() : REPLACE_NANOS;
         boolean queued = accepted && credits == null;
         if (now - pingNanos >= (queued ? Dialer.LONGEST_QUEUE.toNanos() : patience)) {
             if (midBatch) {
-                links.patienceNanos.put(address, 2 * patience);
+                links.patience.put(address, new Links.Patience(2 * patience, largest));
             }
             closed(new TidewaterException(ErrorCode.UNAVAILABLE, address + " did not answer"));
         }
+    }
+
+    /** A quick ping that left ahead of the slow batch says nothing about the time that it needs. */
+    private void endPatience() {
+        Links.Patience earned = links.patience.get(address);
+        if (earned != null
+                && (largestAheadOfPing >= earned.batchBytes()
+                        || largestBatch(outgoing -> true) < earned.batchBytes())) {
+            links.patience.remove(address);
+        }
+    }
+
+    private int largestBatch(Predicate<Outgoing> among) {
+        return unanswered.values().stream()
+                .filter(among)
+                .mapToInt(Outgoing::rowBytes)
+                .max()
+                .orElse(0);
     }
 
     private boolean isOwed() {
@@ -259,7 +283,8 @@ final class Link implements Dialer.Receiver {
 
     private void ping() {
         pinging = true;
-        carriedSincePing = false;
+        storedSincePing = 0;
+        largestAheadOfPing = largestBatch(outgoing -> outgoing.queue == null);
         pingNanos = links.loop.nanoTime();
         write(new Frame.Ping(1));
         links.tickSoon();

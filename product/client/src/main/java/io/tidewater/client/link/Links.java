@@ -27,16 +27,20 @@ public final class Links implements Transport, AutoCloseable {
     final Scheduler loop;
 
     /** For each address whose last connection was replaced too soon to carry anything, how long the next may take. */
-    final Map<String, Long> patienceNanos = new HashMap<>();
+    final Map<String, Patience> patience = new HashMap<>();
 
     private final Dialer dialer;
     private final Map<String, Link> byAddress = new LinkedHashMap<>();
     private final List<Watcher> watchers = new CopyOnWriteArrayList<>();
     private final Lineage lineage = new Lineage(this);
+    private final Rebuffs rebuffs = new Rebuffs();
     private volatile Admission admission = lineage;
     private long tickDueNanos;
     private boolean ticking;
     private boolean closed;
+
+    /** The time allowed, and the size of the batch that did not get through in less. */
+    record Patience(long nanos, int batchBytes) {}
 
     public Links(Dialer dialer, Scheduler loop) {
         this.dialer = dialer;
@@ -103,6 +107,11 @@ public final class Links implements Transport, AutoCloseable {
     /** A seed is often another name for a node, which should not get a second connection under its own. */
     boolean alias(String address, Link link) {
         return byAddress.putIfAbsent(address, link) == null;
+    }
+
+    /** What the calls of a connection that was never admitted are told. */
+    TidewaterException judge(String address, TidewaterException cause) {
+        return rebuffs.judge(address, cause, lineage.members(), loop.nanoTime());
     }
 
     Admission admission() {

@@ -26,4 +26,8 @@ final class Outgoing {
         this.reply = reply;
         this.madeNanos = madeNanos;
     }
+
+    int rowBytes() {
+        return call instanceof Call.Append append ? append.rows().length : 0;
+    }
 }

@@ -21,6 +21,9 @@ final class Dispatcher implements Transport.Watcher {
     /** A hand-over takes one hint, or two if this router is far behind. More suggest nodes that disagree. */
     private static final int HINTS_FOLLOWED_AT_ONCE = 2;
 
+    /** Nothing is known of the first node that a client tries, so it gets less patience than any other, and only once. */
+    private static final Duration FIRST_CONTACT = Duration.ofMillis(700);
+
     private final Transport transport;
     private final Scheduler scheduler;
     private final Nodes nodes;
@@ -33,6 +36,8 @@ final class Dispatcher implements Transport.Watcher {
 
     /** Calls wait out the pause of a node that failed, so that it gets one new connection and not one for each call. */
     private final Map<String, Scheduler.Timer> resting = new HashMap<>();
+
+    private boolean contactBegun;
 
     Dispatcher(Transport transport, Scheduler scheduler, Nodes nodes, boolean relayed) {
         this.transport = transport;
@@ -47,6 +52,18 @@ final class Dispatcher implements Transport.Watcher {
             calls.add(pending);
             place(pending);
         }
+    }
+
+    /** Told of each node that something is sent to. */
+    void contacting(String address) {
+        if (!contactBegun && nodes.seeds().size() > 1) {
+            scheduler.schedule(FIRST_CONTACT, () -> {
+                if (!nodes.everAnswered() && !nodes.isTroubled(address)) {
+                    changed(address, Transport.Health.SILENT);
+                }
+            });
+        }
+        contactBegun = true;
     }
 
     void withdraw(Pending pending) {
@@ -129,6 +146,7 @@ final class Dispatcher implements Transport.Watcher {
         String target = targetFor(pending);
         pending.target = target;
         if (target != null && !resting.containsKey(target)) {
+            contacting(target);
             var attempt = Replies.ask(transport, target, pending.call);
             pending.attempt = attempt;
             attempt.whenCompleteAsync(

@@ -88,6 +88,7 @@ final class RouteSearch {
 
     private void ask(String address) {
         asked.add(address);
+        dispatcher.contacting(address);
         var sent = Replies.ask(transport, address, ROUTES);
         question = sent;
         sent.whenCompleteAsync(

@@ -35,6 +35,9 @@ public final class Router implements Caller, AutoCloseable {
     private boolean closed;
     private Scheduler.@Nullable Timer connectTimer;
 
+    /** Runs from when another cluster's node answers, until one of this client's own does. */
+    private Scheduler.@Nullable Timer strangerTimer;
+
     /** {@code seeds} are the base URLs of any of the cluster's nodes. Nothing is sent until the first call. */
     public Router(List<String> seeds, Transport transport, Scheduler scheduler) {
         this(seeds, transport, scheduler, RouterOptions.defaults());
@@ -48,7 +51,18 @@ public final class Router implements Caller, AutoCloseable {
         transport.watch(new Transport.Watcher() {
             @Override
             public void changed(String address, Transport.Health health) {
-                scheduler.execute(() -> dispatcher.changed(address, health));
+                scheduler.execute(() -> {
+                    if (health == Transport.Health.UP && strangerTimer != null) {
+                        strangerTimer.cancel();
+                        strangerTimer = null;
+                    }
+                    dispatcher.changed(address, health);
+                });
+            }
+
+            @Override
+            public void metStranger(String address) {
+                scheduler.execute(() -> doubt(address));
             }
 
             @Override
@@ -149,6 +163,20 @@ public final class Router implements Caller, AutoCloseable {
             failAll(new TidewaterException(
                     ErrorCode.UNAVAILABLE,
                     "no node answered in " + seconds + " s at " + String.join(", ", nodes.seeds()) + cause));
+        }
+    }
+
+    /** A cluster that is down is waited for, but one whose address has passed to another is unlikely to return. */
+    private void doubt(String address) {
+        Duration timeout = options.connectTimeout();
+        if (timeout != null && strangerTimer == null && !nodes.hasConnection()) {
+            strangerTimer = scheduler.schedule(timeout, () -> {
+                strangerTimer = null;
+                failAll(new TidewaterException(
+                        ErrorCode.UNAVAILABLE,
+                        address + " belongs to another cluster than the one that this client has been using, and no"
+                                + " node of that one answers: make a new client to use the new cluster"));
+            });
         }
     }
 

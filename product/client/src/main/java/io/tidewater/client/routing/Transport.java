@@ -38,6 +38,9 @@ public interface Transport {
 
         /** Some or all of the routes. {@code greeter} is the address dialled, if they are its first words. */
         default void learned(@Nullable String greeter, Reply.Routes routes) {}
+
+        /** A node of another cluster has answered at the address, and is not used. */
+        default void metStranger(String address) {}
     }
 
     /** Nothing listens at the address, which tells a dead process from a slow one. */

@@ -5,19 +5,15 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.scan.ScanStream;
-import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableName;
 import io.tidewater.client.http.Download;
-import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.NoSuchElementException;
 import java.util.Objects;
-import java.util.Queue;
 import java.util.function.Supplier;
-import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,9 +25,6 @@ import org.jspecify.annotations.Nullable;
  * rows first, and they are held here and given out last.
  */
 public final class Scan implements Iterable<RowBatch>, AutoCloseable {
-    /** Past this, rows outside the base table are given out as they come, and a break among them is a failure. */
-    private static final long HELD_BYTES = 64 << 20;
-
     /** A file that cannot be read ends every response at the same place. A broken connection is always tried again. */
     private static final int MOST_FAILURES_WITHOUT_ROWS = 5;
 
@@ -40,10 +33,9 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     private final Source source;
     private final Schema schema;
     private final @Nullable String tableId;
-    private final Queue<RowBatch> held = new ArrayDeque<>();
+    private final HeldRows held = new HeldRows();
     private volatile Response response;
     private Part part = Part.UNMERGED;
-    private long heldBytes;
     private long baseRows;
     private long given;
     private int breaks;
@@ -152,8 +144,8 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     }
 
     private @Nullable RowBatch nextInOrder() {
-        while (part != Part.HELD && heldBytes <= HELD_BYTES) {
-            RowBatch batch = receive();
+        while (part != Part.HELD && !held.overflows()) {
+            RowBatch batch = inFirstSchema(receive());
             if (batch == null) {
                 part = Part.HELD;
             } else if (batch.rowCount() == 0) {
@@ -165,18 +157,15 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
                 return batch;
             } else {
                 held.add(batch);
-                heldBytes += batch.sizeBytes();
             }
         }
-        RowBatch oldest = held.poll();
-        heldBytes -= oldest == null ? 0 : oldest.sizeBytes();
-        return oldest;
+        return held.poll();
     }
 
     private @Nullable RowBatch receive() {
         while (true) {
             try {
-                return inFirstSchema(response.reader.next());
+                return response.reader.next();
             } catch (TidewaterException broken) {
                 if (!(part == Part.BASE || given == 0) || !mayTryAgain(response.download, broken)) {
                     throw broken;
@@ -186,9 +175,13 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
         }
     }
 
-    /** A response that began afresh has the columns that were added meanwhile too. */
     private @Nullable RowBatch inFirstSchema(@Nullable RowBatch batch) {
-        return batch == null ? null : batch.project(schema);
+        return batch == null
+                ? null
+                : FirstSchema.fit(batch, schema)
+                        .orElseThrow(() -> new TidewaterException(
+                                ErrorCode.UNAVAILABLE,
+                                "the scan broke, and a column of " + table + " has changed: run it again"));
     }
 
     private void carryOn() {
@@ -199,7 +192,6 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
             response = begin(() -> source.resume(query, breaks, tableId));
         } else {
             held.clear();
-            heldBytes = 0;
             response = begin(() -> source.open(queryFromStart(request), breaks));
         }
         // A node of an earlier release does not say.
@@ -207,25 +199,6 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
         if (tableId != null && idNow != null && !idNow.equals(tableId)) {
             throw dropped(table);
         }
-        if (!request.count()
-                && !areAmong(schema.fields(), response.reader.schema().fields())) {
-            throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE, "the scan broke, and a column of " + table + " has changed: run it again");
-        }
-    }
-
-    private static boolean areAmong(List<Field> first, List<Field> now) {
-        return first.size() <= now.size()
-                && IntStream.range(0, first.size()).allMatch(i -> {
-                    Field was = first.get(i);
-                    Field is = now.get(i);
-                    return was.equals(is)
-                            || (was.id() == is.id()
-                                    && was.name().equals(is.name())
-                                    && was.type().isNested()
-                                    && was.type().kind() == is.type().kind()
-                                    && areAmong(was.type().children(), is.type().children()));
-                });
     }
 
     private Response begin(Supplier<Download> open) {
@@ -274,5 +247,6 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     public void close() {
         closed = true;
         response.download.close();
+        held.close();
     }
 }

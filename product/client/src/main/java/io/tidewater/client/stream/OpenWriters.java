@@ -2,6 +2,7 @@ package io.tidewater.client.stream;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
@@ -12,20 +13,25 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
-import java.util.function.Supplier;
 
 /** Keeps a client, or its JVM, from ending well while rows that its writers took are not stored. Thread-safe. */
 public final class OpenWriters {
     /** Writers with a batch under way, or with a failure that the application has not seen. */
     private static final Map<StreamWriter, OpenWriters> UNSETTLED = new ConcurrentHashMap<>();
 
-    private static final JvmEnd END = new JvmEnd(OpenWriters::storeOrFail);
+    private static final JvmEnd END =
+            new JvmEnd(OpenWriters::noteExit, () -> !UNSETTLED.isEmpty(), OpenWriters::storeOrFail);
 
     private final Duration patience;
+    private final BooleanSupplier onClientsThread;
+
+    /** The thread that would send the batches is waiting for the JVM to end. */
+    private volatile boolean stranded;
 
     /** A wait is given up once no batch has been acknowledged for {@code patience}. */
-    public OpenWriters(Duration patience) {
+    public OpenWriters(Duration patience, BooleanSupplier onClientsThread) {
         this.patience = patience;
+        this.onClientsThread = onClientsThread;
     }
 
     void track(StreamWriter writer, boolean unsettled) {
@@ -38,16 +44,13 @@ public final class OpenWriters {
 
     /** Waits for the batches so far, and throws if any may not be stored and the application does not know. */
     public void await() {
-        await(() -> false, () -> false);
-    }
-
-    private void await(BooleanSupplier leftToApplication, BooleanSupplier judgedLater) {
         List<StreamWriter> writers = UNSETTLED.keySet().stream()
                 .filter(writer -> equals(UNSETTLED.get(writer)))
                 .toList();
-        awaitOrStop(writers, leftToApplication);
-        if (judgedLater.getAsBoolean()) {
-            return;
+        if (stranded) {
+            stop(writers, "System.exit was called in a callback, on the thread that sends the batches");
+        } else {
+            awaitOrStop(writers);
         }
         List<TidewaterException> failures = writers.stream()
                 .map(StreamWriter::takeUnseenFailure)
@@ -59,17 +62,22 @@ public final class OpenWriters {
         }
     }
 
-    /** Another shutdown hook may append after this class's own has run. */
+    /** A shutdown hook may append. */
     void appended() {
-        END.checkAgainBeforeThisThreadEnds();
+        END.holdIfNeeded();
     }
 
-    /** Runs a wait of the application for a writer. One that a shutdown hook begins is not cut short. */
-    public <T> T whileApplicationWaits(Supplier<T> wait) {
-        return END.during(wait);
+    /** The writers of a stream that have failed, or that the application has given up waiting for. */
+    static List<StreamWriter> inDoubtOn(TableDefinition table, String stream) {
+        return UNSETTLED.keySet().stream()
+                .filter(writer -> writer.name().equals(stream)
+                        && writer.table().name().equals(table.name())
+                        && writer.table().id().equals(table.id())
+                        && writer.isInDoubt())
+                .toList();
     }
 
-    private void awaitOrStop(List<StreamWriter> writers, BooleanSupplier leftToApplication) {
+    private void awaitOrStop(List<StreamWriter> writers) {
         var all = CompletableFuture.allOf(
                 writers.stream().map(StreamWriter::flush).toArray(CompletableFuture<?>[]::new));
         String why = "no batch was acknowledged for " + patience.toMillis() / 1000.0 + " s";
@@ -89,11 +97,10 @@ public final class OpenWriters {
                 // It goes on for as long as batches are acknowledged.
             }
         } while (acknowledgedBy(writers) > before);
-        if (leftToApplication.getAsBoolean()) {
-            // Nothing tells whether the waiting thread is a hook. If it is not, the JVM ends now.
-            System.err.println("tidewater: rows are not stored yet, and the program is waiting for them: " + why);
-            return;
-        }
+        stop(writers, why);
+    }
+
+    private static void stop(List<StreamWriter> writers, String why) {
         var cause = new TidewaterException(ErrorCode.UNAVAILABLE, why);
         writers.forEach(writer -> writer.stop(cause));
     }
@@ -102,12 +109,18 @@ public final class OpenWriters {
         return writers.stream().mapToLong(StreamWriter::acknowledgedBatches).sum();
     }
 
+    /** Runs on the thread that ends the JVM, which returns from no callback that it is in. */
+    private static void noteExit() {
+        Outcome.noteHandledOnThisThread();
+        UNSETTLED.values().forEach(client -> client.stranded = client.onClientsThread.getAsBoolean());
+    }
+
     /** Only a halt can still change the exit status. */
     private static void storeOrFail() {
         boolean failed = false;
         for (OpenWriters client : UNSETTLED.values().stream().distinct().toList()) {
             try {
-                client.await(END::applicationIsWaiting, END::aHookIsWaiting);
+                client.await();
             } catch (TidewaterException failure) {
                 failed = true;
                 System.err.println("tidewater: " + failure.getMessage());

@@ -1,5 +1,7 @@
 package io.tidewater.client.stream;
 
+import java.util.ArrayDeque;
+import java.util.Deque;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -8,12 +10,16 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.function.Supplier;
 
 /**
  * A future that knows when its failure reaches the application, so that only one that nobody saw is reported again. A
- * handler that throws has only passed the failure on.
+ * handler that throws has only passed the failure on. The writer is also told of a wait that timed out.
  */
 final class Outcome<T> extends CompletableFuture<T> {
+    /** The futures whose handlers a thread is in. */
+    private static final ThreadLocal<Deque<Outcome<?>>> HANDLING = ThreadLocal.withInitial(ArrayDeque::new);
+
     private final Runnable onFailureSeen;
 
     private Outcome(Runnable onFailureSeen) {
@@ -51,6 +57,9 @@ final class Outcome<T> extends CompletableFuture<T> {
     public T get(long timeout, TimeUnit unit) throws InterruptedException, ExecutionException, TimeoutException {
         try {
             return super.get(timeout, unit);
+        } catch (TimeoutException givenUp) {
+            onFailureSeen.run();
+            throw givenUp;
         } finally {
             noteSeen();
         }
@@ -112,26 +121,35 @@ final class Outcome<T> extends CompletableFuture<T> {
     }
 
     private BiConsumer<T, Throwable> seenByAction(BiConsumer<? super T, ? super Throwable> action) {
-        return (value, thrown) -> {
+        return (value, thrown) -> seenBy(() -> {
             action.accept(value, thrown);
-            noteSeen();
-        };
+            return value;
+        });
     }
 
     private <U> BiFunction<T, Throwable, U> seenByHandler(BiFunction<? super T, Throwable, ? extends U> handler) {
-        return (value, thrown) -> {
-            U handled = handler.apply(value, thrown);
-            noteSeen();
-            return handled;
-        };
+        return (value, thrown) -> seenBy(() -> handler.apply(value, thrown));
     }
 
     private Function<Throwable, T> seenByFallback(Function<Throwable, ? extends T> handler) {
-        return thrown -> {
-            T handled = handler.apply(thrown);
+        return thrown -> seenBy(() -> handler.apply(thrown));
+    }
+
+    private <U> U seenBy(Supplier<U> handler) {
+        Deque<Outcome<?>> handling = HANDLING.get();
+        handling.push(this);
+        try {
+            U handled = handler.get();
             noteSeen();
             return handled;
-        };
+        } finally {
+            handling.pop();
+        }
+    }
+
+    /** A handler that ends the JVM never returns, and has dealt with its failure. */
+    static void noteHandledOnThisThread() {
+        HANDLING.get().forEach(Outcome::noteSeen);
     }
 
     private void noteSeen() {

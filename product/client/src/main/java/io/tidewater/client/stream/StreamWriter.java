@@ -10,6 +10,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
@@ -37,15 +38,27 @@ public final class StreamWriter {
     private @Nullable TidewaterException ended;
     private @Nullable TidewaterException failure;
     private boolean failureSeen;
+
+    /** The application's wait for batches that are still under way has timed out. */
+    private boolean givenUpOn;
+
+    /** The application has learnt from a later writer what became of the batches so far. */
+    private boolean superseded;
+
     private long storedOffset;
     private long acknowledgedBatches;
+
+    /** Earlier writers of the stream that were in doubt. A job that asks where to resume knows what they have lost. */
+    private volatile List<StreamWriter> doubtedBefore;
 
     StreamWriter(
             TableDefinition table,
             StreamState opened,
             StreamOptions options,
             Pipeline pipeline,
-            @Nullable OpenWriters writers) {
+            @Nullable OpenWriters writers,
+            List<StreamWriter> doubtedBefore) {
+        this.doubtedBefore = doubtedBefore;
         this.writers = writers;
         this.storedOffset = opened.nextOffset();
         this.table = table;
@@ -71,13 +84,24 @@ public final class StreamWriter {
     }
 
     /** The offset that the next appended row will get. */
-    public synchronized long nextOffset() {
-        return nextOffset;
+    public long nextOffset() {
+        noteResuming();
+        synchronized (this) {
+            return nextOffset;
+        }
     }
 
     /** The newest cursor that is known to be stored: just after opening, the one that the previous writer left. */
-    public synchronized @Nullable String cursor() {
-        return cursor;
+    public @Nullable String cursor() {
+        noteResuming();
+        synchronized (this) {
+            return cursor;
+        }
+    }
+
+    private void noteResuming() {
+        doubtedBefore.forEach(StreamWriter::noteSuperseded);
+        doubtedBefore = List.of();
     }
 
     public CompletableFuture<Long> append(RowBatch batch) {
@@ -159,6 +183,15 @@ public final class StreamWriter {
         pipeline.abandon(cause);
     }
 
+    synchronized boolean isInDoubt() {
+        return failure != null || givenUpOn;
+    }
+
+    private synchronized void noteSuperseded() {
+        superseded = true;
+        noteFailureSeen();
+    }
+
     synchronized long acknowledgedBatches() {
         return acknowledgedBatches;
     }
@@ -181,12 +214,14 @@ public final class StreamWriter {
 
     private synchronized void noteFailureSeen() {
         failureSeen = failure != null;
+        givenUpOn = bufferedBytes > 0;
         track();
     }
 
     private void fail(TidewaterException cause) {
         failure = failure == null ? cause : failure;
         ended = failure;
+        failureSeen |= superseded;
     }
 
     private void track() {
@@ -228,7 +263,9 @@ public final class StreamWriter {
         synchronized (this) {
             checkOpen();
             bufferedBytes += size;
+            superseded = false;
             track();
+            doubtedBefore = List.of();
             newest = acknowledged;
             pipeline.submit(nextOffset, encoded, newCursor, stored);
             nextOffset += encoded.rowCount();
@@ -243,6 +280,7 @@ public final class StreamWriter {
         CompletableFuture<Void> freed = null;
         synchronized (this) {
             bufferedBytes -= size;
+            givenUpOn &= bufferedBytes > 0;
             if (thrown != null) {
                 fail(TidewaterException.from(thrown));
             } else {

@@ -21,6 +21,12 @@ import org.jspecify.annotations.Nullable;
 
 /** Opens, lists and deletes streams. Thread-safe. */
 public final class Streams {
+    /**
+     * The first attempt learns the writer, and the second may lose to a dead client's late open. Whoever beats the third
+     * named a token that is newer than this open, so it is a living rival, and might as well have come just after it.
+     */
+    private static final int ATTEMPTS = 3;
+
     private final Caller caller;
     private final Scheduler scheduler;
     private final @Nullable OpenWriters writers;
@@ -45,26 +51,34 @@ public final class Streams {
     public CompletableFuture<StreamWriter> open(TableDefinition table, String stream, StreamOptions options) {
         int tablet = HashSpace.tabletOf(stream, table.tablets());
         var open = new Call.OpenStream(table.name(), table.id(), tablet, stream, Ids.draw(scheduler), options.epoch());
+        List<StreamWriter> inDoubt = writers == null ? List.of() : OpenWriters.inDoubtOn(table, stream);
         return Operation.run(
                 caller,
-                operation -> take(operation, open.replacing(0)).thenApply(opened -> {
+                operation -> take(operation, open.replacing(0), 1).thenApply(opened -> {
                     var pipeline = new Pipeline(caller, scheduler, open, opened.token());
-                    return new StreamWriter(table, opened, options, pipeline, writers);
+                    return new StreamWriter(table, opened, options, pipeline, writers, inDoubt);
                 }));
     }
 
     /** Opens a stream for a caller that sends its own batches. */
     public CompletableFuture<StreamState> take(Call.OpenStream open) {
-        return Operation.run(caller, operation -> take(operation, open.replacing(0)));
+        return Operation.run(caller, operation -> take(operation, open.replacing(0), 1));
     }
 
     /** Each attempt names the writer that it fences, so one that arrives late cannot fence a newer writer. */
-    private static CompletableFuture<StreamState> take(Operation operation, Call.OpenStream open) {
-        return operation
-                .call(open)
-                .thenCompose(reply -> Boolean.TRUE.equals(reply.held())
-                        ? take(operation, open.replacing(reply.stream().token()))
-                        : CompletableFuture.completedFuture(reply.stream()));
+    private static CompletableFuture<StreamState> take(Operation operation, Call.OpenStream open, int attempt) {
+        return operation.call(open).thenCompose(reply -> {
+            StreamState found = reply.stream();
+            if (!Boolean.TRUE.equals(reply.held())) {
+                return CompletableFuture.completedFuture(found);
+            }
+            if (attempt >= ATTEMPTS && found.epoch() >= open.epoch()) {
+                throw new TidewaterException(
+                        ErrorCode.STREAM_FENCED,
+                        "other writers are opening stream \"" + open.stream() + "\" at the same time");
+            }
+            return take(operation, open.replacing(found.token()), attempt + 1);
+        });
     }
 
     /** The table's streams, by name. */

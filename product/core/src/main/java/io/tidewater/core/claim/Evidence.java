@@ -4,6 +4,7 @@ import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.core.cluster.Heartbeat;
+import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Filing;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.Origin;
@@ -21,9 +22,15 @@ import java.util.stream.Stream;
 final class Evidence {
     private Evidence() {}
 
+    /** Every bucket's copies, since one bucket may have been wound back alone. Like a node, it passes over a damaged one. */
     static List<NodeStatus> heartbeats(ObjectStore store) {
-        return await(store.list(Keys.NODES)).stream()
-                .flatMap(key -> await(Heartbeat.fetch(store, Keys.addressOf(key))).stream())
+        return IntStream.range(0, store.buckets().first())
+                .mapToObj(bucket -> await(store.list(Keys.heartbeatsIn(bucket))))
+                .flatMap(List::stream)
+                .flatMap(key -> await(store.find(key))
+                        .filter(bytes -> !Envelope.isDamaged(bytes))
+                        .map(bytes -> Envelope.HEARTBEAT.read(key, bytes, Heartbeat.class))
+                        .stream())
                 .map(Heartbeat::status)
                 .toList();
     }

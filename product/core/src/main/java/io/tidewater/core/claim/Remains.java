@@ -2,6 +2,7 @@ package io.tidewater.core.claim;
 
 import static io.tidewater.api.time.Futures.await;
 
+import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Estate;
@@ -15,7 +16,9 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
@@ -54,6 +57,13 @@ final class Remains {
     /** Every log that an owner could still write to. */
     Stream<Remnant> open() {
         return Stream.concat(unclosed.stream(), unsplit.stream()).filter(left -> !left.isBarred());
+    }
+
+    /** The log objects that count as lost although something has their key. */
+    List<String> damaged() {
+        return Stream.concat(unclosed.stream(), unsplit.stream())
+                .flatMap(left -> left.damaged().stream())
+                .toList();
     }
 
     private void descend(ShardId shard, Start start) {
@@ -102,8 +112,9 @@ final class Remains {
         var stored = new TreeSet<Long>();
         await(store.list(Keys.logOf(shard))).forEach(key -> stored.add(Keys.numberIn(key)));
         var beyond = new ArrayList<LogObject>();
+        var damaged = new ConcurrentSkipListSet<Long>();
         stored.tailSet(manifest.position(), false).stream()
-                .gather(Gatherers.mapConcurrent(OBJECTS_AT_ONCE, position -> fetch(shard, position)))
+                .gather(Gatherers.mapConcurrent(OBJECTS_AT_ONCE, position -> fetch(shard, position, damaged)))
                 .flatMap(Optional::stream)
                 .forEachOrdered(object -> {
                     if (start.whole() && manifest.isContinuedBy(object) && !Remnant.isBar(object)) {
@@ -116,6 +127,7 @@ final class Remains {
         long lastEpoch = Math.max(manifest.epoch(), uploadEpochs.getOrDefault(shard.name(), 0L));
         boolean lacksEnd = !start.whole() || Mending.lacksRows(manifest) || lastEpoch > manifest.epoch();
         long reached = Math.max(witnessed, manifest.position() + (lacksEnd ? 1 : 0));
+        reached = Math.max(reached, damaged.isEmpty() ? 0 : damaged.last());
         var fences = new TreeSet<>(manifest.snapshot().fences());
         fences.retainAll(stored);
         for (LogObject object : beyond) {
@@ -125,11 +137,18 @@ final class Remains {
                 fences.add(object.position());
             }
         }
-        return new Remnant(manifest, reached, beyond, List.copyOf(fences), lastEpoch);
+        List<String> damagedKeys =
+                damaged.stream().map(position -> Keys.log(shard, position)).toList();
+        return new Remnant(manifest, reached, beyond, damagedKeys, List.copyOf(fences), lastEpoch);
     }
 
-    private Optional<LogObject> fetch(ShardId shard, long position) {
-        return await(store.find(Keys.log(shard, position))).map(bytes -> LogObject.decode(shard, position, bytes));
+    private Optional<LogObject> fetch(ShardId shard, long position, Set<Long> damaged) {
+        Optional<byte[]> found = await(store.find(Keys.log(shard, position)));
+        if (found.filter(Envelope::isDamaged).isPresent()) {
+            damaged.add(position);
+            return Optional.empty();
+        }
+        return found.map(bytes -> LogObject.decode(shard, position, bytes));
     }
 
     private Optional<String> newestSnapshot(ShardId shard) {

@@ -15,10 +15,17 @@ import java.util.stream.Stream;
  * @param manifest its last whole state
  * @param reached how far its log is known to have come
  * @param beyond the stored objects that no replay gets to, in order
+ * @param damaged the keys of those after its last whole state that are stored, but no longer as they were written
  * @param fences the positions of all its claims that are still stored
  * @param lastEpoch the highest that anything stored shows
  */
-record Remnant(Manifest manifest, long reached, List<LogObject> beyond, List<Long> fences, long lastEpoch) {
+record Remnant(
+        Manifest manifest,
+        long reached,
+        List<LogObject> beyond,
+        List<String> damaged,
+        List<Long> fences,
+        long lastEpoch) {
     private static final LogRecord.Claim AFTER_A_LOSS = new LogRecord.Claim("accept-loss", "loss");
     private static final LogRecord.Claim AFTER_A_RESTORE = new LogRecord.Claim("accept-loss", "restore");
 

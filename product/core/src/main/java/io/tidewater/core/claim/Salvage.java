@@ -7,13 +7,9 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.layout.ClusterFile;
-import io.tidewater.core.layout.Envelope;
-import io.tidewater.core.layout.Filing;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
-import io.tidewater.core.layout.Trash;
-import io.tidewater.core.manifest.Holdings;
 import io.tidewater.core.manifest.Mending;
 import io.tidewater.core.manifest.Needs;
 import io.tidewater.core.manifest.Snapshot;
@@ -21,7 +17,6 @@ import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.ObjectStore;
-import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -30,7 +25,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -57,6 +51,7 @@ public final class Salvage {
      * @param vanished those that will not exist
      * @param holed those that have lost rows which their streams' offsets count
      * @param ahead those that hold rows which their streams' offsets no longer count
+     * @param stopped those whose streams a run that was cut short may have stopped
      * @param unreadable for each table that needs an upload which is gone, one such key
      */
     public record Plan(
@@ -67,7 +62,13 @@ public final class Salvage {
             Set<TableName> vanished,
             Set<TableName> holed,
             Set<TableName> ahead,
-            SortedMap<TableName, String> unreadable) {}
+            Set<TableName> stopped,
+            SortedMap<TableName, String> unreadable) {
+        /** Whether the logs are all there and agree, as those of one instant do. */
+        public boolean isWhole() {
+            return losses.isEmpty() && closed.isEmpty() && tables.isEmpty();
+        }
+    }
 
     private final ObjectStore store;
     private final List<ShardId> roots;
@@ -98,9 +99,16 @@ public final class Salvage {
         List<Loss> losses = lossesIn(shards);
         List<Remnant> cut = shards.stream().filter(Remnant::isShort).toList();
         Set<TableName> tables = tablesIn(cut.stream());
+        Set<TableName> stopped = tabletsIn(shards.stream())
+                .filter(tablet -> tablet.streams().anyStopped())
+                .map(tablet -> tablet.ref().table())
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (shards.stream().noneMatch(Remnant::isBarred)) {
+            stopped.clear();
+        }
         Mending mending = mend(shards);
         tables.addAll(tablesIn(cut.stream()));
-        Stream.of(mending.vanished(), mending.holed(), mending.ahead()).forEach(tables::addAll);
+        Stream.of(mending.vanished(), mending.holed(), mending.ahead(), stopped).forEach(tables::addAll);
         cut.stream().flatMap(Remnant::tablesBeyond).forEach(tables::add);
         var vanished = new TreeSet<>(tables);
         vanished.removeAll(tablesIn(shards.stream()));
@@ -116,6 +124,7 @@ public final class Salvage {
                 vanished,
                 mending.holed(),
                 mending.ahead(),
+                stopped,
                 unreadable(shards));
     }
 
@@ -134,6 +143,8 @@ public final class Salvage {
             copyAside(historyOf(closing.shard()).toList());
             save(closing);
         }
+        // They have been copied aside, and snapshots cover their positions.
+        await(store.delete(remains.damaged()));
     }
 
     /** A restore is of the whole store, so one bar that tells of it speaks for the shards that its run did not reach. */
@@ -174,17 +185,15 @@ public final class Salvage {
     private void carryOn(Remains remains, Plan plan) {
         List<Remnant> shards = remains.unsplit();
         requireNoMoreThan(plan, shards);
-        Set<String> packs = shards.stream()
-                .flatMap(left -> left.manifest().holdings().packs().stream())
-                .map(Holdings.Pack::key)
-                .collect(Collectors.toSet());
+        var review = new TrashReview(store, shards);
         Mending mending = mend(shards);
         // The shards that lost go last, so that a later run still finds the reason to mend the others.
         List<Snapshot> states = shards.stream()
                 .sorted(Comparator.comparing(this::isWoundBack))
                 .map(left -> mending.stateOf(left.manifest(), left.reached() + 1, left.lastEpoch(), left.fences()))
                 .toList();
-        List<String> trash = those(await(store.list(Keys.TRASH)), key -> isUnsafe(key, shards, packs));
+        List<String> trash =
+                review.unsafe(shards.stream().filter(this::isWoundBack).toList());
 
         if (!plan.losses().isEmpty()) {
             copyAside(shards.stream().flatMap(left -> historyOf(left.shard())).toList());
@@ -214,37 +223,19 @@ public final class Salvage {
         return restored || left.isShort();
     }
 
-    /** Trash that a lost part filed may name anything that is in use again, and a relative's may name inherited packs. */
-    private boolean isUnsafe(String trash, List<Remnant> shards, Set<String> packsInUse) {
-        Filing filing = Filing.of(trash).orElse(null);
-        if (filing == null) {
-            return false;
-        }
-        List<Remnant> relatives = shards.stream()
-                .filter(left -> isWoundBack(left) && trash.startsWith(Keys.trashOf(left.shard())))
-                .toList();
-        for (Remnant left : relatives) {
-            String name = left.shard().name();
-            if ((name.startsWith(filing.shard()) || filing.shard().startsWith(name))
-                    && (filing.position() == 0
-                            || filing.position() > left.manifest().position())) {
-                return true;
-            }
-        }
-        return !relatives.isEmpty()
-                && await(store.find(trash)).stream()
-                        .flatMap(bytes -> Envelope.TRASH.read(trash, bytes, Trash.class).keys().stream())
-                        .anyMatch(packsInUse::contains);
-    }
-
     private SortedMap<TableName, String> unreadable(List<Remnant> shards) {
         List<Tablet> tablets = tabletsIn(shards.stream()).toList();
-        Set<String> missing = Set.copyOf(those(
-                tablets.stream().flatMap(Needs::of).distinct().toList(), key -> await(Needs.isMissing(store, key))));
+        Map<String, String> missing = tablets.stream()
+                .flatMap(Needs::of)
+                .distinct()
+                .gather(Gatherers.mapConcurrent(
+                        AT_ONCE, key -> await(Needs.lack(store, key)).map(lack -> Map.entry(key, lack))))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
         var unreadable = new TreeMap<TableName, String>();
         tablets.forEach(tablet -> Needs.of(tablet)
-                .filter(missing::contains)
-                .forEach(key -> unreadable.putIfAbsent(tablet.ref().table(), key)));
+                .filter(missing::containsKey)
+                .forEach(key -> unreadable.putIfAbsent(tablet.ref().table(), missing.get(key))));
         return unreadable;
     }
 
@@ -274,13 +265,6 @@ public final class Salvage {
         return new TidewaterException(
                 ErrorCode.BAD_REQUEST,
                 "the bucket changed meanwhile: " + how + ". Shards may stay shut until `accept-loss` is run again.");
-    }
-
-    private static List<String> those(Collection<String> keys, Predicate<String> slowTest) {
-        return keys.stream()
-                .gather(Gatherers.mapConcurrent(AT_ONCE, key -> Optional.of(key).filter(slowTest)))
-                .flatMap(Optional::stream)
-                .toList();
     }
 
     private static List<Loss> lossesIn(List<Remnant> shards) {

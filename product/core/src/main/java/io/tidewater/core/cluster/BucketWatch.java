@@ -78,6 +78,12 @@ public final class BucketWatch {
                 .filter(membership::reaches)
                 .toList();
         if (peers.isEmpty()) {
+            // Peers that have restarted can no longer be asked. That they could start shows that the store works for
+            // them.
+            if (membership.trust().cannotJudge()) {
+                doubt.witnessed = true;
+                doubt.witnessedNanos = loop.nanoTime();
+            }
             return;
         }
         String peer = peers.get(doubt.turn % peers.size());

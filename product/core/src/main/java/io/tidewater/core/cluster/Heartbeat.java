@@ -3,17 +3,24 @@ package io.tidewater.core.cluster;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.Reach;
 import io.tidewater.store.ObjectStore;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * A node's object in the bucket, by which others find it, and tell a node that is cut off from one that is dead.
  *
  * @param restarts how many times in a row the node has come back soon after its last start
  * @param introduces whether the node takes part in {@link Trust}'s proof, which those of earlier releases do not
+ * @param reach absent from those of earlier releases
  */
-public record Heartbeat(NodeStatus status, int restarts, boolean introduces) {
+public record Heartbeat(
+        NodeStatus status,
+        int restarts,
+        boolean introduces,
+        @Nullable Reach reach) {
     byte[] encode() {
         return Envelope.HEARTBEAT.write(this);
     }

@@ -1,46 +1,122 @@
 package io.tidewater.core.cluster;
 
+import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.layout.Copies;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.Reach;
 import io.tidewater.store.ObjectStore;
-import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * The heartbeats in the store. Each is kept in the first bucket and, if there is a second, in that too, so that no one
- * bucket's outage hides who is alive. Thread-safe.
+ * bucket's outage hides who is alive. Any further buckets that the cluster began with get a copy too, by which a starting
+ * node tells them from their backups. Thread-safe.
  */
 final class Heartbeats {
     private static final Comparator<Heartbeat> AGE = Comparator.<Heartbeat>comparingLong(
                     beat -> beat.status().startedAtMillis())
             .thenComparingLong(beat -> beat.status().beat());
 
+    private static final int READ_COPIES = 2;
+
     private final ObjectStore store;
     private final Scheduler loop;
-    private final Duration grace;
+    private final Timing timing;
+    private final AtomicLongArray beatsTaken;
+    private long nextFurtherCopiesNanos;
 
-    /** @param grace how long a bucket is waited for once another has answered */
-    Heartbeats(ObjectStore store, Scheduler loop, Duration grace) {
+    /** This node's own key in the first bucket, while that may hold a last run's heartbeat that could not be read. */
+    private volatile @Nullable String unread;
+
+    Heartbeats(ObjectStore store, Scheduler loop, Timing timing) {
         this.store = store;
         this.loop = loop;
-        this.grace = grace;
+        this.timing = timing;
+        this.beatsTaken = new AtomicLongArray(store.buckets().first());
+        this.nextFurtherCopiesNanos = loop.nanoTime();
     }
 
-    /** Succeeds once any copy is stored. */
-    CompletableFuture<Void> write(Heartbeat beat) {
-        byte[] bytes = beat.encode();
-        return Copies.any(keysOf(beat.status().address()).stream()
-                .map(key -> store.overwrite(key, bytes))
+    /** Succeeds once a copy that peers read is stored. On the loop. */
+    CompletableFuture<Void> write(NodeStatus status, int restarts) {
+        var reach = new Reach(
+                IntStream.range(0, beatsTaken.length())
+                        .mapToObj(beatsTaken::get)
+                        .toList(),
+                timing.slowHeartbeat().toMillis());
+        byte[] bytes = new Heartbeat(status, restarts, true, reach).encode();
+        int buckets = Math.min(READ_COPIES, beatsTaken.length());
+        if (loop.nanoTime() - nextFurtherCopiesNanos >= 0) {
+            nextFurtherCopiesNanos = loop.nanoTime() + timing.slowHeartbeat().toNanos() / 2;
+            IntStream.range(buckets, beatsTaken.length()).forEach(bucket -> writeTo(bucket, status, bytes));
+        }
+        return Copies.any(IntStream.range(unread == null ? 0 : 1, buckets)
+                .mapToObj(bucket -> writeTo(bucket, status, bytes))
                 .toList());
+    }
+
+    private CompletableFuture<Void> writeTo(int bucket, NodeStatus status, byte[] bytes) {
+        return store.overwrite(keyIn(bucket, status.address()), bytes)
+                .thenRun(() -> beatsTaken.accumulateAndGet(bucket, status.beat(), Math::max));
+    }
+
+    /**
+     * Gives {@code keep}, on the loop, the heartbeat of this node's last run, if there is one. If only the first bucket could
+     * have it, and that is down, this succeeds meanwhile, and that copy is left alone until it has been kept.
+     */
+    CompletableFuture<Void> inherit(String address, Function<Heartbeat, CompletableFuture<Void>> keep) {
+        CompletableFuture<Void> kept = keepUnlessDamaged(newest(address), keep);
+        if (beatsTaken.length() == 1) {
+            return kept;
+        }
+        CompletableFuture<Void> inherited = kept.copy();
+        loop.sleep(timing.storeTimeout()).thenRun(() -> {
+            if (!inherited.isDone()) {
+                read(keyIn(1, address))
+                        .thenAcceptAsync(
+                                spare -> {
+                                    if (spare.isEmpty() && !inherited.isDone()) {
+                                        unread = keyIn(0, address);
+                                        inheritFromFirst(address, keep);
+                                        inherited.complete(null);
+                                    }
+                                },
+                                loop);
+            }
+        });
+        return inherited;
+    }
+
+    private void inheritFromFirst(String address, Function<Heartbeat, CompletableFuture<Void>> keep) {
+        keepUnlessDamaged(read(keyIn(0, address)), keep).whenComplete((_, failure) -> {
+            if (failure == null) {
+                unread = null;
+            } else {
+                loop.schedule(timing.tick(), () -> inheritFromFirst(address, keep));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> keepUnlessDamaged(
+            CompletableFuture<Optional<Heartbeat>> found, Function<Heartbeat, CompletableFuture<Void>> keep) {
+        return found.exceptionallyCompose(
+                        failure -> TidewaterException.from(failure).code() == ErrorCode.CORRUPT
+                                ? CompletableFuture.completedFuture(Optional.empty())
+                                : CompletableFuture.failedFuture(failure))
+                .thenComposeAsync(last -> last.map(keep).orElseGet(Futures::done), loop);
     }
 
     /** A node of the last release writes only the first copy, so only the first bucket can say that there is none. */
@@ -94,8 +170,11 @@ final class Heartbeats {
     }
 
     CompletableFuture<Void> delete(String address) {
-        return settle(
-                keysOf(address).stream().map(key -> store.delete(List.of(key))).toList());
+        return settle(IntStream.range(0, beatsTaken.length())
+                .mapToObj(bucket -> keyIn(bucket, address))
+                .filter(key -> !key.equals(unread))
+                .map(key -> store.delete(List.of(key)))
+                .toList());
     }
 
     private CompletableFuture<Optional<Heartbeat>> read(String key) {
@@ -103,7 +182,11 @@ final class Heartbeats {
     }
 
     private CompletableFuture<Void> settle(List<? extends CompletableFuture<?>> requests) {
-        return Copies.settle(requests, () -> loop.sleep(grace));
+        return Copies.settle(requests, () -> loop.sleep(timing.tick()));
+    }
+
+    private static String keyIn(int bucket, String address) {
+        return Keys.heartbeat(Keys.heartbeatsIn(bucket), address);
     }
 
     private List<String> keysOf(String address) {

@@ -44,15 +44,10 @@ public final class Heirs {
         return owners;
     }
 
-    /**
-     * The taker of each shard of a node that has failed. An heir that has itself failed lately passes its turn. One that
-     * is only full does not: in a burst all are, by turns, and any other node would have to replay the log.
-     */
+    /** The taker of each shard of a node that has failed. An heir that takes its turn keeps what it has followed. */
     Map<String, String> of(NodeStatus failed) {
         List<NodeStatus> heirs = heirsOf(failed.address());
-        List<NodeStatus> sound =
-                heirs.stream().filter(heir -> !heir.failedLately()).toList();
-        List<NodeStatus> fit = 2 * sound.size() >= heirs.size() ? sound : heirs;
+        List<NodeStatus> fit = Takers.among(heirs, failed.shards());
         Map<String, NodeStatus> dealt = deal(shardsOf(failed), heirs, _ -> 0);
         dealt.putAll(deal(
                 dealt.keySet().stream()
@@ -67,7 +62,7 @@ public final class Heirs {
     Map<String, String> ofStrays(List<String> shards) {
         return addresses(deal(
                 shards,
-                Placement.targetsAmong(List.copyOf(able.values())),
+                Takers.among(List.copyOf(able.values()), List.of()),
                 node -> node.shards().stream().filter(shard -> !shard.serving()).count()));
     }
 

@@ -16,6 +16,7 @@ final class Lag {
     private final Timing timing;
     private final List<Probe> probes = new CopyOnWriteArrayList<>();
     private long laggingUntilNanos;
+    private long jammedUntilNanos;
 
     private static final class Probe {
         final Executor queue;
@@ -31,6 +32,7 @@ final class Lag {
         this.loop = loop;
         this.timing = timing;
         this.laggingUntilNanos = loop.nanoTime();
+        this.jammedUntilNanos = loop.nanoTime();
     }
 
     /** May be called from any thread, unlike the rest. */
@@ -53,6 +55,14 @@ final class Lag {
             // It has to last until a peer has read it in a heartbeat.
             laggingUntilNanos = now + timing.failureTimeout().toNanos();
         }
+        if (worst > timing.isolation().toNanos() / 2) {
+            jammedUntilNanos = now + timing.failureTimeout().toNanos();
+        }
+    }
+
+    /** Whether a ping would wait so long that its sender may give it up. */
+    boolean isJammed() {
+        return loop.nanoTime() - jammedUntilNanos < 0;
     }
 
     boolean isLagging() {

@@ -11,6 +11,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Environment;
 import io.tidewater.core.claim.Witness;
+import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.Envelope;
 import java.time.Duration;
 import java.util.List;
@@ -63,6 +64,12 @@ public final class Membership {
     /** How long it has been out of touch with most peers, leaving out the time for which somebody's lag explains that. */
     private long cutNanos;
 
+    private long inTouchMillis;
+    private String lastPingFailure = "they do not answer";
+    private volatile boolean metPeers;
+    /** When more than half of its peers had last answered a ping, however late. */
+    private long answeredNanos;
+
     private boolean joined;
     private volatile boolean left;
 
@@ -76,20 +83,22 @@ public final class Membership {
         this.ownStatus = ownStatus;
         this.onChange = onChange;
         this.witness = new Witness(env.store(), () -> loop.sleep(timing.suspicion()));
-        this.heartbeats = new Heartbeats(env.store(), loop, timing.tick());
+        this.heartbeats = new Heartbeats(env.store(), loop, timing);
         this.trust = new Trust(loop, timing, heartbeats, ownStatus, this::beat);
         this.lag = new Lag(loop, timing);
         this.rollEndsNanos = loop.nanoTime();
+        this.inTouchMillis = loop.wallMillis();
     }
 
     /** Announces this node and finds the others. Gives the count of its recent restarts. */
-    public CompletableFuture<Integer> join() {
-        return Upgrade.ifNeeded(env, timing)
-                .thenRun(() -> NewBuckets.watch(env))
+    public CompletableFuture<Integer> join(ClusterFile cluster) {
+        return Upgrade.ifNeeded(cluster, env, timing)
+                .thenAccept(current -> NewBuckets.watch(env, current))
                 .thenCompose(_ -> beat().exceptionally(_ -> null))
                 .thenComposeAsync(_ -> discover(), loop)
                 .thenApply(_ -> {
                     lastTickNanos = loop.nanoTime();
+                    answeredNanos = lastTickNanos;
                     joined = true;
                     return restarts;
                 });
@@ -112,16 +121,6 @@ public final class Membership {
     }
 
     /** Learns what the last run of this node left, and stores the positions in its heartbeat as marks. */
-    private CompletableFuture<?> inherit() {
-        return heartbeats
-                .newest(address)
-                .exceptionallyCompose(
-                        failure -> TidewaterException.from(failure).code() == ErrorCode.CORRUPT
-                                ? CompletableFuture.completedFuture(Optional.empty())
-                                : CompletableFuture.failedFuture(failure))
-                .thenComposeAsync(last -> last.isEmpty() ? Futures.done() : inherit(last.get()), loop);
-    }
-
     private CompletableFuture<Void> inherit(Heartbeat last) {
         boolean recent = loop.wallMillis() - last.status().startedAtMillis()
                 < timing.oblivion().toMillis();
@@ -173,6 +172,11 @@ public final class Membership {
         return lag.isLagging();
     }
 
+    /** Whether this node's lag could be why pings go unanswered. A short one makes them late, and explains no long silence. */
+    public boolean explainsSilence() {
+        return lastTickNanos - answeredNanos > timing.longSilence().toNanos() ? lag.isJammed() : lag.isLagging();
+    }
+
     public void tick() {
         long now = loop.nanoTime();
         if (now - lastTickNanos > timing.suspicion().toNanos()) {
@@ -221,8 +225,18 @@ public final class Membership {
      * silence counts towards a cut only while both ends say, in their heartbeats, that a ping would not wait there.
      */
     private void judgeCut() {
+        metPeers = metPeers || isMost(peer -> peer.everReached);
+        List<Peer> near = peers.values().stream().filter(peer -> peer.watched).toList();
+        long unanswered = near.stream()
+                .filter(peer ->
+                        lastTickNanos - peer.reachedNanos > timing.isolation().toNanos())
+                .count();
+        if (unanswered == 0 || 2 * unanswered < near.size()) {
+            answeredNanos = lastTickNanos;
+        }
         if (isMost(peer -> !isSuspect(peer))) {
             cutNanos = 0;
+            inTouchMillis = loop.wallMillis();
         } else if (!ownStatus.get().lagging()
                 && !isMost(peer -> !isSuspect(peer) || (peer.status != null && peer.status.lagging()))) {
             cutNanos += timing.tick().toNanos() + latenessNanos;
@@ -309,6 +323,18 @@ public final class Membership {
     /** Whether this node has long been cut from most live nodes, so that its tablets cannot reach their homes. */
     public boolean isIsolated() {
         return cutNanos > timing.isolation().toNanos();
+    }
+
+    /** The same for an operator, who would otherwise take this for a node that is stopping. */
+    public Optional<NodeStatus.Stall> isolation() {
+        return isIsolated()
+                ? Optional.of(new NodeStatus.Stall("reaching most other nodes", inTouchMillis, lastPingFailure))
+                : Optional.empty();
+    }
+
+    /** Whether this run has at some time been in touch with most live nodes. May be called from any thread. */
+    public boolean hasMetPeers() {
+        return metPeers;
     }
 
     /** Whether the node at the address is known to be dead. An unknown one is watched from now on. */
@@ -432,6 +458,12 @@ public final class Membership {
                 (replies, failure) -> {
                     peer.pinging = false;
                     peer.ticksUnanswered = Math.max(1, peer.ticksUnanswered);
+                    if (failure != null && !peer.dead) {
+                        lastPingFailure = sent.isCancelled()
+                                ? peer.address + " does not answer"
+                                : String.valueOf(
+                                        TidewaterException.from(failure).getMessage());
+                    }
                     if (failure == null
                             && replies.getFirst() instanceof Reply.Pong pong
                             && pong.status().address().equals(peer.address)) {
@@ -534,11 +566,11 @@ public final class Membership {
     private CompletableFuture<Void> beat() {
         lastHeartbeatNanos = loop.nanoTime();
         if (inherited == null || inherited.isCompletedExceptionally()) {
-            inherited = loop.resume(inherit());
+            inherited = loop.resume(heartbeats.inherit(address, this::inherit));
         }
         return inherited.thenCompose(_ -> left
                 ? CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "this node is stopping"))
-                : heartbeats.write(new Heartbeat(ownStatus.get(), restarts, true)));
+                : heartbeats.write(ownStatus.get(), restarts));
     }
 
     private CompletableFuture<Void> discover() {

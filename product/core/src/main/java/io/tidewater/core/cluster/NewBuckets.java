@@ -2,6 +2,8 @@ package io.tidewater.core.cluster;
 
 import io.tidewater.core.Environment;
 import io.tidewater.core.layout.AddedBucket;
+import io.tidewater.core.layout.ClusterFile;
+import io.tidewater.core.layout.SpareRecords;
 import java.time.Duration;
 
 /**
@@ -15,11 +17,16 @@ public final class NewBuckets {
     private NewBuckets() {}
 
     /** Goes on for as long as the loop does. */
-    public static void watch(Environment env) {
+    public static void watch(Environment env, ClusterFile cluster) {
+        watch(env, new SpareRecords(env.store(), cluster));
+    }
+
+    private static void watch(Environment env, SpareRecords spares) {
+        spares.update();
         env.loop()
                 .sleep(INTERVAL)
                 .thenCompose(_ -> AddedBucket.useKnown(env.store()))
                 .thenCompose(_ -> AddedBucket.learnAll(env.store()))
-                .whenCompleteAsync((_, _) -> watch(env), env.loop());
+                .whenCompleteAsync((_, _) -> watch(env, spares), env.loop());
     }
 }

@@ -73,6 +73,10 @@ public final class Placement {
     private final double allCapacity;
     private final double slack;
     private final double hotLoad;
+    private final boolean atRest;
+
+    /** A node that is steady then has probably only caught up for a moment. */
+    private final boolean mostAreFull;
 
     /**
      * Places shards among these nodes.
@@ -91,6 +95,12 @@ public final class Placement {
                 .sum();
         this.slack = Math.min(1, excess(allLoad, Math.max(1, allCapacity))) * (atRest ? SLACK_AT_REST : 1);
         this.hotLoad = HOT_LOAD * (atRest ? PRICE : 1);
+        this.atRest = atRest;
+        this.mostAreFull = 2
+                        * able.stream()
+                                .filter(node -> !node.steady() && !node.failedLately())
+                                .count()
+                > able.size();
     }
 
     /**
@@ -103,12 +113,6 @@ public final class Placement {
 
     static boolean isAble(NodeStatus node) {
         return node.storeReachable() && !node.draining();
-    }
-
-    /** Where shards that must go somewhere may go: to no full node, unless most are, when sparing them would sink the rest. */
-    static List<NodeStatus> targetsAmong(List<NodeStatus> nodes) {
-        List<NodeStatus> steady = nodes.stream().filter(NodeStatus::steady).toList();
-        return 2 * steady.size() >= nodes.size() ? steady : nodes;
     }
 
     /** The nodes that can take shards, in order of address. */
@@ -129,6 +133,11 @@ public final class Placement {
             }
             // One that lacks its share of the hash space, as after a long absence, is no matter of lumpy load.
             boolean lacksItsShare = taker.level() < FAIR_SHARE - BAND;
+            // While the load is rising, it still measures less than it is.
+            boolean hasRoom = atRest && excess(taker.node(), taker.burden()) < 1;
+            if (mostAreFull && !hasRoom && !lacksItsShare) {
+                break;
+            }
             if (!lacksItsShare && giver.level() - taker.level() <= BAND + slackOf(giver)) {
                 continue;
             }
@@ -150,7 +159,7 @@ public final class Placement {
 
     /** Where a draining node's shards go: the heaviest first, each to the target that it leaves lowest. */
     public List<Move> evacuate(NodeStatus leaver, List<NodeStatus> takers) {
-        var seats = new ArrayList<>(lowestFirst(targetsAmong(takers)));
+        var seats = new ArrayList<>(lowestFirst(Takers.among(takers, leaver.shards())));
         var moves = new ArrayList<Move>();
         for (ShardStatus shard : leaver.shards().stream()
                 .sorted(Comparator.comparingLong(ShardStatus::load).reversed())
@@ -162,7 +171,7 @@ public final class Placement {
         return moves;
     }
 
-    /** The widest shards while there are too few for the nodes, and otherwise those too heavy to place. */
+    /** The widest shards while there are too few for the nodes, and otherwise those too heavy or wide to place. */
     public List<Split> splits(int shardsPerNode) {
         int shards = able.stream().mapToInt(node -> node.shards().size()).sum();
         long missing = able.stream().filter(NodeStatus::steady).count() * shardsPerNode - shards;
@@ -175,11 +184,14 @@ public final class Placement {
                     .limit(Math.min(missing, 1 + shards / 4))
                     .toList();
         }
-        if (shards >= MOST_SHARDS_FACTOR * shardsPerNode * able.size()) {
+        if (mostAreFull || shards >= MOST_SHARDS_FACTOR * shardsPerNode * able.size()) {
             return List.of();
         }
         List<Seat> seats = lowestFirst(able);
         double mean = seats.stream().mapToDouble(Seat::level).average().orElse(0);
+        // A node may be full because of one shard that no other has room for, and only a split can help it.
+        boolean mostCope = 2 * able.stream().filter(NodeStatus::steady).count() > able.size();
+        boolean calm = seats.stream().allMatch(seat -> seat.node().steady() && excess(seat.node(), seat.burden()) == 0);
         var splits = new ArrayList<Split>();
         for (Seat seat : seats) {
             boolean stuck = seat(
@@ -193,11 +205,29 @@ public final class Placement {
                     && bestShard(seat, seats.getFirst()).isEmpty();
             double tooHeavy = stuck ? Math.min(HOT_LOAD, seat.burden().load() / 4) : hotLoad;
             seat.node().shards().stream()
-                    .filter(shard -> seat.node().steady() && shard.load() > tooHeavy)
+                    .filter(shard -> (seat.node().steady() || mostCope) && shard.load() > tooHeavy)
                     .forEach(shard ->
                             splits.add(new Split(shard.id(), seat.node().address(), true)));
+            if (calm && seat.level() > mean + BAND / 2) {
+                tooWide(seat, seats.getFirst())
+                        .ifPresent(shard ->
+                                splits.add(new Split(shard.id(), seat.node().address(), false)));
+            }
         }
         return splits;
+    }
+
+    /**
+     * Shards are halves of halves, so whole ones can leave a node a quarter over its share, and every burst then waits
+     * for that node. This is the shard to split, if none can move and half of one could.
+     */
+    private Optional<ShardStatus> tooWide(Seat giver, Seat taker) {
+        if (giver.level() - taker.level() <= BAND || bestShard(giver, taker).isPresent()) {
+            return Optional.empty();
+        }
+        return giver.node().shards().stream()
+                .max(Comparator.comparingInt(shard -> shard.id().length()))
+                .filter(shard -> levelWith(taker, shard, PRICE / 2) < giver.level());
     }
 
     private List<Seat> lowestFirst(List<NodeStatus> nodes) {
@@ -205,7 +235,9 @@ public final class Placement {
                 .map(node -> seat(
                         node,
                         node.shards().stream().map(this::burdenOf).reduce(new Burden(0, 0), (a, b) -> a.plus(b, 1))))
-                .sorted(Comparator.comparingDouble(Seat::level))
+                // Of two that differ only by rounding, the one with fewer logs to write takes first.
+                .sorted(Comparator.<Seat>comparingLong(seat -> Math.round(seat.level() * 1e6))
+                        .thenComparingInt(seat -> seat.node().shards().size()))
                 .toList();
     }
 
@@ -237,7 +269,7 @@ public final class Placement {
         return new Burden(ShardId.shareOf(shard.id(), roots), (double) shard.load());
     }
 
-    private static double capacityOf(NodeStatus node) {
+    static double capacityOf(NodeStatus node) {
         return (double) Math.max(1, Objects.requireNonNullElse(node.capacity(), Standing.LOAD_PER_CORE));
     }
 }

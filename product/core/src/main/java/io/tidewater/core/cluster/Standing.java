@@ -2,6 +2,7 @@ package io.tidewater.core.cluster;
 
 import io.tidewater.api.time.Scheduler;
 import java.time.Duration;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -22,10 +23,11 @@ public final class Standing {
     private static final int TIMEOUTS_FULL_BEFORE_HALVING = 5;
     private static final int MOST_HALVINGS = 5;
 
-    /** Only new shards can show whether a slow node has mended, and their writers pay for the try, so it waits longer. */
+    /** Writers pay if a slow node is given shards before it has mended, so it waits longer. */
     private static final int WAITS_AFTER_HALVING = 8;
 
     private static final int MOST_DOUBLINGS = 5;
+    private static final int MOST_RELAPSES = 5;
     private static final Logger LOG = LoggerFactory.getLogger(Standing.class);
 
     private final Scheduler loop;
@@ -38,12 +40,23 @@ public final class Standing {
     private int setbacks;
     private long trustedAtNanos;
 
+    /** How many times in a row it was slow again soon after it was given shards. */
+    private int relapses;
+
+    /** A longer wait than {@link #trustedAtNanos}, which lasts only while the others can do without this node. */
+    private long restsUntilNanos;
+
+    private long sparedNanos;
+    private @Nullable Long mendedNanos;
+
     public Standing(Scheduler loop, Timing timing, int cores) {
         this.loop = loop;
         this.timing = timing;
         this.ratedCapacity = LOAD_PER_CORE * Math.min(cores, MOST_USEFUL_CORES);
         this.unexplainedSinceNanos = loop.nanoTime();
         this.trustedAtNanos = loop.nanoTime();
+        this.restsUntilNanos = loop.nanoTime();
+        this.sparedNanos = loop.nanoTime();
     }
 
     /** One restart is routine. More in a row are a crash loop. */
@@ -77,12 +90,45 @@ public final class Standing {
         } else if (now - unexplainedSinceNanos > timing.failureTimeout().toNanos() * TIMEOUTS_FULL_BEFORE_HALVING) {
             LOG.warn("this node cannot keep up while others can, so it halves the capacity that it offers");
             unexplainedSinceNanos = now;
+            if (halvings == 0) {
+                countRelapse(now);
+            }
             halvings = Math.min(halvings + 1, MOST_HALVINGS);
             setBack(WAITS_AFTER_HALVING);
         }
-        if (isSteady()) {
+        if (halvings > 0 && isSteady()) {
             halvings = 0;
+            mendedNanos = now;
         }
+    }
+
+    /** No trial saw what is wrong with a node that relapses. Only more shards can tell, so they come ever more seldom. */
+    private void countRelapse(long now) {
+        long oblivion = timing.oblivion().toNanos();
+        relapses = mendedNanos != null && now - mendedNanos < oblivion ? Math.min(relapses + 1, MOST_RELAPSES) : 0;
+        restsUntilNanos = now + (relapses == 0 ? 0 : oblivion << (relapses - 1));
+    }
+
+    /**
+     * Keeps a node that was slow from new shards while its link is in doubt. Once most others have long been full, even a
+     * slow node is a help, and it rests no more. Called once a tick.
+     */
+    public void rest(boolean linkInDoubt, boolean mostOthersAreSteady) {
+        long now = loop.nanoTime();
+        if (mostOthersAreSteady) {
+            sparedNanos = now;
+        }
+        if (now - sparedNanos > timing.recovery().toNanos()) {
+            restsUntilNanos = now;
+        } else if (linkInDoubt && halvings > 0) {
+            restsUntilNanos = now
+                    + Math.max(restsUntilNanos - now, timing.failureTimeout().toNanos());
+        }
+    }
+
+    /** Whether it has halved its capacity, and keeps up since. */
+    public boolean isRelieved() {
+        return halvings > 0 && !full;
     }
 
     public long capacity() {
@@ -100,7 +146,7 @@ public final class Standing {
 
     /** Whether it has lately crashed again and again, lost a claim, or been slow among peers that were not. */
     public boolean hasFailedLately() {
-        return loop.nanoTime() - trustedAtNanos < 0;
+        return loop.nanoTime() - trustedAtNanos < 0 || loop.nanoTime() - restsUntilNanos < 0;
     }
 
     /** Each spell of trouble doubles the wait for new shards, until one has been long in coming. */

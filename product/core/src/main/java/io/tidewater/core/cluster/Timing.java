@@ -15,7 +15,7 @@ public record Timing(Duration failureTimeout) {
     }
 
     /** With pings unanswered this long, both sides turn to heartbeats. */
-    Duration suspicion() {
+    public Duration suspicion() {
         return failureTimeout.dividedBy(3);
     }
 
@@ -61,6 +61,11 @@ public record Timing(Duration failureTimeout) {
     /** How long a node may be cut from most peers before it leaves its shards to them. */
     Duration isolation() {
         return failureTimeout.multipliedBy(4);
+    }
+
+    /** How long pings may be lost outright before only a jam, and no shorter lag, is taken for the cause. */
+    Duration longSilence() {
+        return isolation().multipliedBy(4);
     }
 
     /** How long after the last node of the last release has gone that one is still expected back. */

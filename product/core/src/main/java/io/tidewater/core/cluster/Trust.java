@@ -9,10 +9,12 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Admission;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -39,6 +41,16 @@ public final class Trust implements Admission {
         }
     }
 
+    /** When the looks for a heartbeat began that have been made since the store last answered one. */
+    private record Unanswered(long firstNanos, long lastNanos) {
+        /** A look fails after 30 s, and a process that is still there then asks again. */
+        private static final Duration FORGOTTEN = Duration.ofMinutes(1);
+
+        boolean isRecentAt(long nowNanos) {
+            return nowNanos - lastNanos < FORGOTTEN.toNanos();
+        }
+    }
+
     private final Scheduler loop;
     private final Timing timing;
     private final Heartbeats heartbeats;
@@ -48,6 +60,7 @@ public final class Trust implements Admission {
     private final Map<String, String> introduced = new ConcurrentHashMap<>();
     private final Map<String, String> oldRunByAddress = new ConcurrentHashMap<>();
     private final Map<String, CompletableFuture<Void>> watchesByRun = new HashMap<>();
+    private final AtomicReference<@Nullable Unanswered> unanswered = new AtomicReference<>();
 
     /** Both suppliers are called on the loop. {@code beat} stores this node's heartbeat. */
     Trust(
@@ -75,8 +88,7 @@ public final class Trust implements Admission {
         }
         return run.equals(introduced.get(address)) && trusts(address, run)
                 ? Futures.done()
-                : heartbeats
-                        .show(address, run)
+                : show(address, run)
                         .thenComposeAsync(shown -> shown ? introduce(address, run, ask, true) : disown(address), loop);
     }
 
@@ -84,7 +96,7 @@ public final class Trust implements Admission {
     public CompletableFuture<Reply> answer(Call.Introduce peer) {
         CompletableFuture<Boolean> shown = trusts(peer.address(), peer.run())
                 ? CompletableFuture.completedFuture(true)
-                : heartbeats.show(peer.address(), peer.run());
+                : show(peer.address(), peer.run());
         return shown.thenApply(known -> {
             if (known) {
                 noteIntroduced(peer.address(), peer.run());
@@ -116,6 +128,25 @@ public final class Trust implements Admission {
     /** Whether this run is known to be of the last release. */
     boolean isOld(NodeStatus peer) {
         return peer.run().equals(oldRunByAddress.get(peer.address())) && !wasIntroduced(peer);
+    }
+
+    /** Whether a process has long been waiting to be judged, because this node cannot read the heartbeats. */
+    public boolean cannotJudge() {
+        long now = loop.nanoTime();
+        Unanswered looks = unanswered.get();
+        return looks != null
+                && looks.isRecentAt(now)
+                && now - looks.firstNanos() >= timing.storeTimeout().toNanos();
+    }
+
+    private CompletableFuture<Boolean> show(String address, String run) {
+        long now = loop.nanoTime();
+        unanswered.updateAndGet(
+                looks -> new Unanswered(looks != null && looks.isRecentAt(now) ? looks.firstNanos() : now, now));
+        return heartbeats.show(address, run).thenApply(shown -> {
+            unanswered.set(null);
+            return shown;
+        });
     }
 
     private void noteIntroduced(String address, String run) {

@@ -24,12 +24,12 @@ final class Upgrade {
     private Upgrade() {}
 
     /** Completes on the loop once the cluster is at this release's level, or fails and says what to do. */
-    static CompletableFuture<ClusterFile> ifNeeded(Environment env, Timing timing) {
+    static CompletableFuture<ClusterFile> ifNeeded(ClusterFile cluster, Environment env, Timing timing) {
         return env.loop()
-                .resume(ClusterFile.open(env.store())
-                        .thenCompose(cluster -> cluster.level() == Envelope.FORMAT_VERSION
+                .resume(
+                        cluster.level() == Envelope.FORMAT_VERSION
                                 ? CompletableFuture.completedFuture(cluster)
-                                : raise(cluster, env, timing)));
+                                : raise(cluster, env, timing));
     }
 
     private static CompletableFuture<ClusterFile> raise(ClusterFile cluster, Environment env, Timing timing) {

@@ -1,5 +1,7 @@
 package io.tidewater.core.connection;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Admission;
@@ -11,7 +13,26 @@ import java.util.concurrent.CompletableFuture;
 public record PeerLinks(Transport control, Transport data) implements Transport {
     @Override
     public CompletableFuture<List<Reply>> send(String address, List<Call<?>> calls) {
-        return (isControl(calls.getFirst()) ? control : data).send(address, calls);
+        CompletableFuture<List<Reply>> sent = (isControl(calls.getFirst()) ? control : data).send(address, calls);
+        var replies = new CompletableFuture<List<Reply>>();
+        sent.whenComplete((answers, failure) -> {
+            if (failure == null) {
+                replies.complete(answers);
+            } else {
+                replies.completeExceptionally(forClients(address, failure));
+            }
+        });
+        replies.whenComplete((_, _) -> sent.cancel(false));
+        return replies;
+    }
+
+    /** It is this node's token that a peer refuses, and a client whose call it passes on must not take that for its own. */
+    private static Throwable forClients(String peer, Throwable failure) {
+        TidewaterException cause = TidewaterException.from(failure);
+        return cause.code() == ErrorCode.UNAUTHENTICATED || cause.code() == ErrorCode.FORBIDDEN
+                ? new TidewaterException(
+                        ErrorCode.UNAVAILABLE, peer + " refuses this node's `node` token: " + cause.getMessage(), cause)
+                : failure;
     }
 
     @Override

@@ -18,7 +18,7 @@ public final class RouteFeed {
     private volatile Reply.Routes current = new Reply.Routes(List.of(), List.of());
 
     /** Starts from a node's first routes, and asks it again after each answer for as long as it lives. */
-    public void follow(Function<Call<?>, CompletableFuture<Reply>> node, Reply.Routes routes) {
+    public void follow(Function<Call.GetRoutes, CompletableFuture<Reply>> node, Reply.Routes routes) {
         if (!routes.equals(current)) {
             current = routes;
             subscribers.forEach(Runnable::run);

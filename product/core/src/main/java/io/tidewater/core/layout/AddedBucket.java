@@ -18,14 +18,18 @@ public record AddedBucket(String url) {
 
     /** Tells the store of every bucket that had been added before this call. */
     public static CompletableFuture<Void> learnAll(ObjectStore store) {
+        return learnFrom("", store);
+    }
+
+    static CompletableFuture<Void> learnFrom(String folder, ObjectStore store) {
         int next = store.buckets().known();
-        String key = keyOf(next);
+        String key = folder + keyOf(next);
         return store.find(key).thenCompose(found -> {
             if (found.isEmpty()) {
                 return Futures.done();
             }
             store.buckets().add(next, Envelope.CLUSTER.read(key, found.get(), AddedBucket.class).url);
-            return learnAll(store);
+            return learnFrom(folder, store);
         });
     }
 

@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class ClusterBuckets {
     private static final Logger LOG = LoggerFactory.getLogger(ClusterBuckets.class);
 
-    /** How long a starting node waits for a bucket other than the first. A refusal takes about three seconds. */
+    /** How long a starting node waits for a bucket that it can do without. A refusal takes about three seconds. */
     private static final Duration PATIENCE = Duration.ofSeconds(10);
 
     private final List<BlockingBucket> given;
@@ -47,21 +47,73 @@ public final class ClusterBuckets {
         this.opener = opener;
     }
 
-    /** For a node, which makes a cluster of {@code roots} shards if every bucket is empty. */
+    /**
+     * For a node, which makes a cluster of {@code roots} shards if every bucket is empty. The first bucket says what the
+     * cluster is, or the second while the first is down. The others are checked against that one.
+     */
     public Bucket openOrCreate(int roots) {
+        var byFirst = CompletableFuture.supplyAsync(() -> enlistFirst(roots), Thread::startVirtualThread);
+        Optional<Identity> spare =
+                given.size() > SpareRecords.BUCKET && isDown(byFirst) ? enlistSpare() : Optional.empty();
+        Identity identity = spare.orElseGet(() -> Futures.await(byFirst));
+        int leader = spare.isPresent() ? SpareRecords.BUCKET : 0;
+        List<Bucket> stripes = IntStream.range(0, given.size())
+                .mapToObj(i -> i == leader ? given.get(i).bucket() : follower(i, leader, identity))
+                .toList();
+        if (spare.isPresent()) {
+            warnOfOutage(stripes.getFirst());
+        }
+        Futures.await(Futures.all(stripes.stream()
+                .skip(leader + 1)
+                .map(stripe -> checkUnlessDown((GuardedBucket) stripe))
+                .toList()));
+        return striped(stripes, Optional.of(identity), true);
+    }
+
+    private Identity enlistFirst(int roots) {
         Optional<ClusterFile> cluster = findCluster();
         Optional<Identity> known = findIdentity(cluster);
         Identity identity = cluster.isPresent() && known.isPresent() ? known.get() : identify(cluster, roots);
         enlist(given.getFirst(), placeOf(0), identity);
-        List<GuardedBucket> later = IntStream.range(1, given.size())
-                .mapToObj(i -> guarded(given.get(i).bucket(), placeOf(i), Optional.of(identity), true))
-                .toList();
-        Futures.await(
-                Futures.all(later.stream().map(ClusterBuckets::checkUnlessDown).toList()));
-        List<Bucket> stripes = IntStream.range(0, given.size())
-                .mapToObj(i -> i == 0 ? given.getFirst().bucket() : later.get(i - 1))
-                .toList();
-        return striped(stripes, Optional.of(identity), true);
+        return identity;
+    }
+
+    private static boolean isDown(CompletableFuture<Identity> check) {
+        return Futures.await(check.handle(
+                        (_, failure) -> failure != null && BlockingBucket.isOutage(TidewaterException.from(failure)))
+                .completeOnTimeout(true, PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
+    }
+
+    /** Nothing unless a node has run here, and so has found the cluster whole and at this release's level. */
+    private Optional<Identity> enlistSpare() {
+        BlockingBucket second = given.get(SpareRecords.BUCKET);
+        Optional<Identity> identity;
+        try {
+            identity = second.get(SpareRecords.CLUSTER).flatMap(_ -> Identity.in(second));
+        } catch (TidewaterException unreadable) {
+            // The first bucket may only be slow, and otherwise its failure is the one to report.
+            return Optional.empty();
+        }
+        identity.ifPresent(ours -> {
+            ours.requireNamed(urls, second);
+            requireOurs(second, placeOf(SpareRecords.BUCKET), identity);
+            enlist(second, placeOf(SpareRecords.BUCKET), ours);
+        });
+        return identity;
+    }
+
+    private GuardedBucket follower(int number, int leader, Identity identity) {
+        BlockingBucket bucket = given.get(number);
+        return new GuardedBucket(bucket.bucket(), () -> {
+            requireOurs(bucket, placeOf(number), Optional.of(identity));
+            if (number == 0) {
+                // It throws if a first bucket that has come back lacks its cluster's object, or has another.
+                findIdentity(Optional.of(findCluster().orElseThrow(() -> bucket.unfit("holds no cluster"))));
+            }
+            CopiedBucket.ruleOut(
+                    new CopiedBucket.Numbered(leader, given.get(leader)), new CopiedBucket.Numbered(number, bucket));
+            enlist(bucket, placeOf(number), identity);
+        });
     }
 
     /** For a command, which needs an answer from every bucket that the cluster began with. The checks write nothing. */
@@ -142,8 +194,8 @@ public final class ClusterBuckets {
         // The first goes alone, so that a rival with a list of another length marks no other bucket.
         StoreProbe.check(given.getFirst(), placeOf(0));
         forEachBucket(i -> StoreProbe.check(given.get(i), placeOf(i)));
-        Identity identity = earlier.orElseGet(() -> Identity.of(
-                        UUID.randomUUID().toString(), urls, cluster.orElseGet(() -> ClusterFile.fresh(roots))))
+        Identity identity = earlier.orElseGet(
+                        () -> Identity.of(newId().toString(), urls, cluster.orElseGet(() -> ClusterFile.fresh(roots))))
                 .offerTo(given.getFirst());
         identity.requireNamed(urls, given.getFirst());
         forEachBucket(i -> identity.requireSame(identity.offerTo(given.get(i)), given.get(i)));
@@ -151,6 +203,17 @@ public final class ClusterBuckets {
             given.getFirst().putIfAbsent(Keys.CLUSTER, Envelope.CLUSTER.write(identity.cluster()));
         }
         return identity;
+    }
+
+    /**
+     * A cluster that has run is named after its first claim, which is never deleted and holds a random run. So a backup from
+     * before it had an id is given the same one, and its clients carry on.
+     */
+    private UUID newId() {
+        return given.getFirst()
+                .get(Keys.log(ShardId.root(0, 1), 1))
+                .map(UUID::nameUUIDFromBytes)
+                .orElseGet(UUID::randomUUID);
     }
 
     /** Checks a cluster whose first bucket has no identity, and gives the one that another bucket has kept. */
@@ -194,11 +257,13 @@ public final class ClusterBuckets {
                 .completeOnTimeout(null, PATIENCE.toMillis(), TimeUnit.MILLISECONDS)
                 .thenRun(() -> {
                     if (!bucket.hasPassed()) {
-                        LOG.warn(
-                                "Starting without {}, which is down. Its shards and tables wait for it",
-                                bucket.locationOf(""));
+                        warnOfOutage(bucket);
                     }
                 });
+    }
+
+    private static void warnOfOutage(Bucket bucket) {
+        LOG.warn("Starting without {}, which is down. Its shards and tables wait for it", bucket.locationOf(""));
     }
 
     /** Tests a bucket that has shown itself to be ours, and gives it whichever of its two marks it lacks. */

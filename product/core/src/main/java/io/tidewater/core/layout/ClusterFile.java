@@ -25,7 +25,7 @@ public record ClusterFile(int roots, int level, boolean childrenApart) {
     public static CompletableFuture<ClusterFile> openOrCreate(ObjectStore store, int roots) {
         var fresh = fresh(roots);
         return store.create(Keys.CLUSTER, Envelope.CLUSTER.write(fresh))
-                .thenCompose(rival -> rival.map(ClusterFile::read).orElse(fresh).arrange(store))
+                .thenCompose(rival -> rival.map(ClusterFile::read).orElse(fresh).arrange(store, ""))
                 .thenCompose(cluster -> AddedBucket.useKnown(store).thenApply(_ -> cluster));
     }
 
@@ -34,7 +34,7 @@ public record ClusterFile(int roots, int level, boolean childrenApart) {
                 .thenCompose(found -> found.map(ClusterFile::read)
                         .orElseThrow(() -> new TidewaterException(
                                 ErrorCode.BAD_REQUEST, "there is no Tidewater cluster at " + store.locationOf("")))
-                        .arrange(store));
+                        .arrange(store, ""));
     }
 
     /** The object's envelope gets the new version too, so that earlier releases refuse to start. */
@@ -43,9 +43,10 @@ public record ClusterFile(int roots, int level, boolean childrenApart) {
         return store.upload(Keys.CLUSTER, Envelope.CLUSTER.write(raised)).thenApply(_ -> raised);
     }
 
-    private CompletableFuture<ClusterFile> arrange(ObjectStore store) {
+    /** @param folder where the added buckets' records are */
+    CompletableFuture<ClusterFile> arrange(ObjectStore store, String folder) {
         store.buckets().stripeBy(new ShardStriping(childrenApart));
-        return AddedBucket.learnAll(store).thenApply(_ -> this);
+        return AddedBucket.learnFrom(folder, store).thenApply(_ -> this);
     }
 
     static ClusterFile read(byte[] bytes) {

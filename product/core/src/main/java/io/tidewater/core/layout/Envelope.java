@@ -91,6 +91,13 @@ public enum Envelope {
         return buffer.remaining() < HEADER_BYTES ? 0 : Byte.toUnsignedInt(buffer.get(buffer.position() + 3));
     }
 
+    /** Whether an object of one envelope is not what was stored. One that only a later release can read is not damaged. */
+    public static boolean isDamaged(byte[] stored) {
+        int end = stored.length - CHECKSUM_BYTES;
+        return stored.length < OVERHEAD_BYTES
+                || ByteBuffer.wrap(stored).getInt(end) != Checksums.crc32c(stored, 0, end);
+    }
+
     /** For an object whose envelope is sound and whose payload is not. */
     public static TidewaterException unreadable(String key, Exception cause) {
         return new TidewaterException(

@@ -2,7 +2,6 @@ package io.tidewater.core.layout;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.store.Striping;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 
@@ -10,8 +9,14 @@ import java.util.Base64;
 public final class Keys {
     public static final String CLUSTER = "cluster";
     public static final String NODES = "nodes/";
+    /**
+     * Copies of evidence, each under the number of its bucket. The name sorts before {@link #SHARDS}, so a restore that
+     * stops half way has put back the marks that show it.
+     */
+    public static final String MIRRORS = "mirrors/";
+
     /** The second copy of each heartbeat, in the second bucket. */
-    public static final String SPARE_NODES = Striping.PROBES + "1/" + NODES;
+    public static final String SPARE_NODES = MIRRORS + "1/" + NODES;
 
     public static final String SHARDS = "shards/";
     public static final String UPLOADS = "objects/";
@@ -30,6 +35,11 @@ public final class Keys {
     public static String heartbeat(String folder, String address) {
         return folder
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(address.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Where one of the buckets that the cluster began with keeps its copies of the heartbeats. */
+    public static String heartbeatsIn(int bucket) {
+        return bucket == 0 ? NODES : MIRRORS + bucket + "/" + NODES;
     }
 
     public static boolean isHeartbeat(String key) {
@@ -57,7 +67,7 @@ public final class Keys {
 
     /** Where one bucket keeps copies of those marks, apart from the logs that they vouch for. */
     public static String spareMarksOfRoot(int bucket, String shard) {
-        return Striping.PROBES + bucket + MARKS + ShardId.rootOf(shard) + "/";
+        return MIRRORS + bucket + MARKS + ShardId.rootOf(shard) + "/";
     }
 
     /** One shard's marks, in either kind of folder. */

@@ -5,7 +5,7 @@ import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
 /**
- * A table's folder and a probe name their bucket. A shard's is one of the cluster's first buckets, by the shard's name.
+ * A table's folder, a probe and a mirror name their bucket. A shard's is one of the cluster's first buckets, by the shard's name.
  * All else is in the first.
  *
  * @param childrenApart whether a split's upper child takes the next bucket, or stays with its parent as in format 1
@@ -15,7 +15,7 @@ public record ShardStriping(boolean childrenApart) implements Striping {
     public static final Striping INSTANCE = new ShardStriping(true);
 
     private static final Pattern NUMBERED =
-            Pattern.compile("(?:" + TableFolders.ALL + "\\w+-|" + PROBES + ")(\\d{1,9})(?:/|$)");
+            Pattern.compile("(?:" + TableFolders.ALL + "\\w+-|" + PROBES + "|" + Keys.MIRRORS + ")(\\d{1,9})(?:/|$)");
     private static final Pattern OF_A_SHARD =
             Pattern.compile("(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH) + ")(\\d{1,9})([ab]*)/");
 

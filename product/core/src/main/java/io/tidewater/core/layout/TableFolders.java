@@ -61,6 +61,15 @@ public record TableFolders(String stem) {
         return among(buckets.inUse());
     }
 
+    /** The folder that the table had before its bucket was added, and so on back, until one works or is in a first bucket. */
+    public String lastThatWorks(Buckets buckets, IntPredicate works) {
+        int count = buckets.inUse();
+        while (bucketAmong(count) >= buckets.first() && !works.test(bucketAmong(count))) {
+            count = bucketAmong(count);
+        }
+        return among(count);
+    }
+
     /** Every folder that a node may have written to. */
     public List<String> all(Buckets buckets) {
         return IntStream.rangeClosed(buckets.first(), buckets.known())

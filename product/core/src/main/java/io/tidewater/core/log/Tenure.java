@@ -61,7 +61,7 @@ public final class Tenure {
             Supplier<Duration> gather) {
         this.manifest = manifest;
         this.log = new ShardLog(manifest, env, counters, settings.retention(), gather);
-        this.uploads = new Uploads(manifest, env.store().buckets());
+        this.uploads = new Uploads(manifest, env.store());
         this.env = env;
         this.settings = settings;
         this.counters = counters;
@@ -70,6 +70,15 @@ public final class Tenure {
         this.upkeep = "the upkeep of shard " + manifest.shard();
         log.onClose(() -> List.copyOf(calls).forEach(call -> call.cancel(false)));
         log.onClose(() -> rounds.values().forEach(Stalls.Work::end));
+    }
+
+    /** Snapshots expire by their times, which never go back, so one from a wrong clock would empty a table's history. */
+    public long commitTimeMillis() {
+        long own = env().loop().wallMillis();
+        return env().store()
+                .storeTime(Keys.logOf(manifest().shard()))
+                .map(time -> time.nearestTo(own))
+                .orElse(own);
     }
 
     public Manifest manifest() {

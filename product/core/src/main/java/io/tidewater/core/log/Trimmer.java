@@ -6,6 +6,7 @@ import io.tidewater.core.Environment;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.record.LogObject;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Set;
@@ -55,11 +56,26 @@ public final class Trimmer {
         });
     }
 
-    /** In a bucket that has been restored, a snapshot would hide the loss, and name objects that are gone. */
+    /**
+     * In a bucket that has been restored, a snapshot would hide the loss, and name objects that are gone. If another owner
+     * has filled the position since, it would replace that owner's rows too.
+     */
     private CompletableFuture<?> requireLog(Snapshot snapshot) {
-        return snapshot.split()
-                ? Futures.done()
-                : env.store().getRange(Keys.log(snapshot.shard(), snapshot.position()), 0, 1);
+        if (snapshot.split()) {
+            return Futures.done();
+        }
+        String key = Keys.log(snapshot.shard(), snapshot.position());
+        return env.store()
+                .get(key)
+                .thenAcceptAsync(
+                        bytes -> {
+                            LogObject stored = LogObject.decode(snapshot.shard(), snapshot.position(), bytes);
+                            if (stored.epoch() != snapshot.epoch()
+                                    || stored.writtenAtMillis() != snapshot.writtenAtMillis()) {
+                                throw new Continuity.Broken(key);
+                            }
+                        },
+                        env.chores());
     }
 
     /** Once for each owner, for what landed later still. It may take minutes, so nothing waits for it. */

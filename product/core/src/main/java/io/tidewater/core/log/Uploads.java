@@ -4,8 +4,11 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.manifest.UploadLedger;
 import io.tidewater.store.Buckets;
+import io.tidewater.store.ObjectStore;
+import java.time.Duration;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -19,17 +22,22 @@ public final class Uploads {
     /** A number, and what the keys of its objects start with. */
     public record Lot(long number, String keyPrefix) {}
 
+    /** Long, since files in two buckets keep some readers from a table, and shorter than a failing pass takes. */
+    private static final Duration LOST = Duration.ofSeconds(20);
+
     private final String uploadsOfEpoch;
     private final UploadLedger ledger;
-    private final Buckets buckets;
+    private final Manifest manifest;
+    private final ObjectStore store;
     private final Set<Long> active = new HashSet<>();
     private final Map<Long, Lot> open = new TreeMap<>();
     private long next;
 
-    public Uploads(Manifest manifest, Buckets buckets) {
+    public Uploads(Manifest manifest, ObjectStore store) {
         this.uploadsOfEpoch = Keys.uploadsOf(manifest.shard(), manifest.epoch());
         this.ledger = manifest.ledger();
-        this.buckets = buckets;
+        this.manifest = manifest;
+        this.store = store;
     }
 
     /**
@@ -42,7 +50,22 @@ public final class Uploads {
 
     /** The same for a table's files. The table has a tablet here, or the work first logs that it is being created. */
     public <T> CompletableFuture<T> withLot(TableDefinition table, Function<Lot, CompletableFuture<T>> work) {
-        return withLot(TableFolders.uploadsIn(TableFolders.of(table).current(buckets), uploadsOfEpoch), work);
+        return withLot(TableFolders.uploadsIn(folderOf(table), uploadsOfEpoch), work);
+    }
+
+    /** A table does not move into an added bucket that is lost. One that is known to be there already waits for it. */
+    private String folderOf(TableDefinition table) {
+        var folders = TableFolders.of(table);
+        Buckets buckets = store.buckets();
+        String current = folders.current(buckets);
+        if (buckets.inUse() == buckets.first()) {
+            return current;
+        }
+        Tablet home = manifest.named(table.name(), 0);
+        return home != null && home.home().base().metadataKey().startsWith(current)
+                ? current
+                : folders.lastThatWorks(
+                        buckets, bucket -> store.silences().get(bucket).compareTo(LOST) < 0);
     }
 
     private <T> CompletableFuture<T> withLot(String uploads, Function<Lot, CompletableFuture<T>> work) {

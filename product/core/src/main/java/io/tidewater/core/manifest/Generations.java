@@ -109,7 +109,7 @@ public final class Generations {
     /** See {@link Mending}. */
     void forgetMissingRows() {
         for (Unmerged generation : unmerged) {
-            if (!generation.logged.isEmpty() && generation.logged.getFirst().leftOut()) {
+            while (!generation.logged.isEmpty() && generation.logged.getFirst().leftOut()) {
                 LoggedRows missing = generation.logged.removeFirst();
                 generation.rows -= missing.rowCount();
                 account(0, -missing.sizeBytes());

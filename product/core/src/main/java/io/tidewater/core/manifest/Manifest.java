@@ -41,6 +41,7 @@ public final class Manifest {
     private final Schemas schemas = new Schemas();
     private final LinkedHashSet<String> tombstones;
     private final List<Long> fences;
+    private final Lineage lineage;
     private final List<Estate> estates;
     private final Garbage garbage;
     private final Holdings holdings;
@@ -66,6 +67,7 @@ public final class Manifest {
         ration = saved.ration();
         tombstones = new LinkedHashSet<>(saved.tombstones());
         fences = new ArrayList<>(saved.fences());
+        lineage = new Lineage(saved.lineage());
         estates = new ArrayList<>(saved.estates());
         garbage = new Garbage(saved.garbagePacks(), saved.garbageFiles());
         ledger = new UploadLedger(saved.uploads());
@@ -91,6 +93,7 @@ public final class Manifest {
                 promisedUntilMillis,
                 ration,
                 List.copyOf(fences),
+                lineage.links(),
                 List.copyOf(tombstones),
                 List.copyOf(estates),
                 ledger.epochs(),
@@ -310,6 +313,7 @@ public final class Manifest {
         switch (fence) {
             case LogRecord.Claim next -> {
                 claim = next;
+                lineage.add(position, next, writtenAtMillis);
                 ledger.beginEpoch(Keys.uploadsOf(shard, epoch));
             }
             case LogRecord.Split _ -> {
@@ -399,6 +403,15 @@ public final class Manifest {
     /** The last position applied. */
     public long position() {
         return position;
+    }
+
+    /** Names this state, as no state after a restore will be named. See {@link Lineage}. */
+    public @Nullable String origin() {
+        return lineage.originAt(position);
+    }
+
+    public boolean descendsFrom(String origin) {
+        return lineage.includes(origin, position);
     }
 
     public long epoch() {

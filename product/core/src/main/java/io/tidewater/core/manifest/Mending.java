@@ -104,6 +104,7 @@ public final class Mending {
                 mended.promisedUntilMillis(),
                 mended.ration(),
                 fences,
+                mended.lineage(),
                 mended.tombstones(),
                 mended.estates(),
                 mended.uploads(),
@@ -147,8 +148,10 @@ public final class Mending {
         var tablets = new ArrayList<>(List.of(home));
         for (int index = 1; index < table.tablets(); index++) {
             Manifest holder = holderOf(table, index);
-            // A tombstone may be another table's, so it shows a drop only where the home may have lost one.
+            // A tombstone may be another table's, which kept this tablet from ever being made. So it shows a drop only
+            // where the tablet has had rows, and the home may have lost one.
             if (holder.named(table.name(), index) == null
+                    && home.home().published().get(index) > 0
                     && holder.hasTombstone(table.id())
                     && !woundBack.contains(holder.shard())
                     && woundBack.contains(holderOf(table, 0).shard())) {

@@ -4,8 +4,10 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
+import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.store.MissingObjectException;
 import io.tidewater.store.ObjectStore;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 
@@ -32,11 +34,19 @@ public final class Needs {
                 .flatMap(keys -> keys);
     }
 
-    public static CompletableFuture<Boolean> isMissing(ObjectStore store, String key) {
+    /** The object that is gone, if this one cannot be read for that reason: itself, or the record of its bucket. */
+    public static CompletableFuture<Optional<String>> lack(ObjectStore store, String key) {
+        if (store.buckets().numberOf(key).isEmpty()) {
+            return AddedBucket.learnAll(store)
+                    .thenCompose(_ -> store.buckets().numberOf(key).isEmpty()
+                            ? CompletableFuture.completedFuture(Optional.of(
+                                    AddedBucket.keyOf(store.buckets().known())))
+                            : lack(store, key));
+        }
         return store.getRange(key, 0, 1)
-                .thenApply(_ -> false)
+                .thenApply(_ -> Optional.<String>empty())
                 .exceptionallyCompose(failure -> TidewaterException.from(failure) instanceof MissingObjectException
-                        ? CompletableFuture.completedFuture(true)
+                        ? CompletableFuture.completedFuture(Optional.of(key))
                         : CompletableFuture.failedFuture(failure));
     }
 }

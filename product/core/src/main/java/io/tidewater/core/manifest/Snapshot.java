@@ -29,6 +29,7 @@ public record Snapshot(
         @Nullable Long promisedUntilMillis,
         @Nullable Long ration,
         List<Long> fences,
+        List<Lineage.Link> lineage,
         List<String> tombstones,
         List<Estate> estates,
         List<UploadLedger.Epoch> uploads,
@@ -53,7 +54,7 @@ public record Snapshot(
     private static Snapshot bare(ShardId shard, long position, boolean split, List<Long> fences) {
         return new Snapshot(
                 shard, position, 0, null, split, 0, null, null, fences, List.of(), List.of(), List.of(), List.of(),
-                List.of(), List.of(), List.of(), List.of());
+                List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
     /** Whether this is a split shard's last state, from which its children start. */
@@ -78,6 +79,7 @@ public record Snapshot(
                 promisedUntilMillis,
                 ration,
                 List.of(),
+                lineage,
                 tombstones,
                 heir ? estates : List.of(),
                 uploads,
@@ -100,6 +102,7 @@ public record Snapshot(
                 promisedUntilMillis,
                 ration,
                 fences,
+                lineage,
                 tombstones,
                 estates,
                 uploads,

@@ -150,6 +150,18 @@ public final class Streams {
         put(entry.heldBy(STOPPER, ++lastToken, Long.MAX_VALUE));
     }
 
+    /** The rows that the offsets vouch for. A stopped stream's offset vouches for none. */
+    public long acknowledgedRows() {
+        return entries.values().stream()
+                .filter(entry -> !entry.isStopped())
+                .mapToLong(Entry::nextOffset)
+                .sum();
+    }
+
+    public boolean anyStopped() {
+        return entries.values().stream().anyMatch(Entry::isStopped);
+    }
+
     /** Why a writer that resumed this stream from its offset might skip or double rows, if it might. */
     public Optional<String> whyStopped(TableName table, String stream) {
         Entry entry = entries.get(stream);

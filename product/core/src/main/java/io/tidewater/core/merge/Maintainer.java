@@ -3,6 +3,7 @@ package io.tidewater.core.merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
+import io.tidewater.core.Stalls;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.store.Due;
@@ -30,6 +31,7 @@ final class Maintainer {
         this.pool = pool;
         this.publisher = publisher;
         tenure.log().onClose(() -> rounds.values().forEach(pool::remove));
+        tenure.log().onClose(() -> rounds.values().forEach(Round::endStall));
     }
 
     /** What a round is taken to hold until it has written its files. */
@@ -60,13 +62,18 @@ final class Maintainer {
     private boolean wantsMaintenance(Tablet tablet) {
         return tablet.isHome()
                 && !tablet.isDropped()
-                && tablet.home().base().wantsMaintenance()
+                && tenure.env()
+                        .lake()
+                        .wantsMaintenance(tablet.definition(), tablet.home().base())
                 && tenure.log().isOpen();
     }
 
     private final class Round implements WorkerPool.Job {
         private final Tablet home;
         private int failures;
+
+        /** From the first failure on. A round that is only long, or queued, holds up nobody. */
+        private Stalls.@Nullable Work stall;
 
         Round(Tablet home) {
             this.home = home;
@@ -87,8 +94,12 @@ final class Maintainer {
             return (wantsMaintenance(home) ? rewrite(worker) : Futures.done()).whenComplete((_, failure) -> {
                 if (failure == null) {
                     rounds.remove(home);
-                } else {
-                    tenure.report("maintenance of " + home.ref().table(), failure);
+                    endStall();
+                } else if (tenure.log().isOpen()) {
+                    stall = stall == null
+                            ? tenure.stalls().begin("maintaining " + home.ref().table())
+                            : stall;
+                    stall.blame(tenure.report("maintenance of " + home.ref().table(), failure));
                     tenure.retry(failures++, () -> queue(this));
                 }
                 current = null;
@@ -96,7 +107,14 @@ final class Maintainer {
             });
         }
 
+        void endStall() {
+            if (stall != null) {
+                stall.end();
+            }
+        }
+
         private CompletableFuture<Void> rewrite(WorkerPool.Worker worker) {
+            Due due = worker.due();
             return tenure.uploads()
                     .withLot(
                             home.definition(),
@@ -105,7 +123,9 @@ final class Maintainer {
                                             .rewrite(
                                                     home.definition(),
                                                     home.home().base(),
-                                                    lot.keyPrefix()))
+                                                    lot.keyPrefix(),
+                                                    tenure.commitTimeMillis(),
+                                                    objects -> tenure.upload(objects, due)))
                                     .thenCompose(rewrite -> {
                                         worker.holds(rewrite.uploads().stream()
                                                 .mapToLong(file -> file.bytes().length)

@@ -97,6 +97,12 @@ public final class Merger {
         return !tablet.generations().hasSealed() && !publisher.owesVersion(tablet);
     }
 
+    /** Whether the tablet's last pass failed. */
+    boolean isFailing(Tablet tablet) {
+        Work work = works.get(tablet);
+        return work != null && work.failures > 0;
+    }
+
     /** Why passes and commits are failing. */
     public List<String> causes() {
         return Stream.concat(

@@ -41,6 +41,17 @@ public final class Patrol {
         }
     }
 
+    /** For a tablet that is refused rows because of those it has, which might otherwise wait for the merge age. */
+    public void mergeEarly(Tablet tablet) {
+        if (tablet.generations().openBytes() > 0 && !tablet.generations().hasSealed()) {
+            seal(tablet);
+        }
+    }
+
+    public boolean cannotMerge(Tablet tablet) {
+        return merger.isFailing(tablet);
+    }
+
     public long oldestUnmergedMillis() {
         return Math.max(0, tenure.env().loop().wallMillis() - oldestUnmergedAtMillis);
     }

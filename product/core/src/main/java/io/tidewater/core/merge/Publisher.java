@@ -168,22 +168,25 @@ public final class Publisher {
 
     /** Gives the table its next schema, unless another has followed {@code fromSchemaId} by the time of its turn. */
     public CompletableFuture<Void> alter(Tablet home, int fromSchemaId, Schema schema) {
-        return inTurn(
-                home,
-                () -> home.definition().schemaId() != fromSchemaId
-                        ? Futures.done()
-                        : commit(
-                                home,
-                                new Change(
-                                        List.of(),
-                                        schema,
-                                        List.of(),
-                                        tenure.dueNow(home.ref().table()),
-                                        prefix -> lake.alter(
-                                                home.definition().withSchema(schema),
-                                                home.home().base(),
-                                                prefix,
-                                                now()))));
+        return inTurn(home, () -> {
+            if (home.definition().schemaId() != fromSchemaId) {
+                return Futures.done();
+            }
+            Due due = tenure.dueNow(home.ref().table());
+            return commit(
+                    home,
+                    new Change(
+                            List.of(),
+                            schema,
+                            List.of(),
+                            due,
+                            prefix -> lake.alter(
+                                    home.definition().withSchema(schema),
+                                    home.home().base(),
+                                    prefix,
+                                    now(),
+                                    objects -> tenure.upload(objects, due))));
+        });
     }
 
     /** Sees to it that every committed merge that the home knows of gets published. */
@@ -368,6 +371,6 @@ public final class Publisher {
     }
 
     private long now() {
-        return tenure.env().loop().wallMillis();
+        return tenure.commitTimeMillis();
     }
 }

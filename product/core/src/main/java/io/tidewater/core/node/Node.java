@@ -17,10 +17,12 @@ import io.tidewater.core.Stalls;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.cluster.PeerTransport;
 import io.tidewater.core.cluster.Timing;
+import io.tidewater.core.cluster.Trials;
 import io.tidewater.core.connection.Relaying;
 import io.tidewater.core.connection.RouteFeed;
 import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.ShardMap;
+import io.tidewater.core.layout.SpareRecords;
 import io.tidewater.core.merge.WorkerPool;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.pack.ReadAhead;
@@ -54,6 +56,7 @@ public final class Node {
     private final Router router;
     private final RouteFeed routes = new RouteFeed();
     private final Relaying relaying;
+    private final Trials trials;
     private final NodeResources resources;
     private @Nullable Steward steward;
     private boolean started;
@@ -72,6 +75,7 @@ public final class Node {
         this.router = new Router(
                 List.of(address), peers, env.loop(), RouterOptions.defaults().straightToOwners());
         this.relaying = new Relaying(address, routes, env.transport());
+        this.trials = new Trials(env.store(), env.loop());
         routes.subscribe(() -> router.learn(routes.current()));
         env.transport().watch((_, health) -> {
             if (health == Transport.Health.BROKEN) {
@@ -98,7 +102,10 @@ public final class Node {
 
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */
     public CompletableFuture<Void> start() {
-        return ClusterFile.openOrCreate(env.store(), settings.shards())
+        return SpareRecords.backUp(
+                        ClusterFile.openOrCreate(env.store(), settings.shards()),
+                        env.store(),
+                        () -> env.loop().sleep(new Timing(settings.failureTimeout()).storeTimeout()))
                 .thenComposeAsync(
                         cluster -> {
                             RandomGenerator random = env.loop().random();
@@ -106,14 +113,15 @@ public final class Node {
                                     address, new UUID(random.nextLong(), random.nextLong()).toString());
 
                             steward = new Steward(claim, resources, new ShardMap(cluster.roots()), membership, peers);
-                            return membership.join();
+                            return membership.join(cluster);
                         },
                         env.loop())
                 .thenAcceptAsync(
                         restarts -> {
                             started = true;
                             steward().start(restarts);
-                            routes.follow(this::handle, steward().directory().routes());
+                            routes.follow(
+                                    this::awaitRoutes, steward().directory().routes());
                         },
                         env.loop());
     }
@@ -183,6 +191,10 @@ public final class Node {
         membership.watchForLag(queue);
     }
 
+    public boolean hasMetPeers() {
+        return membership.hasMetPeers();
+    }
+
     public RouteFeed routes() {
         return routes;
     }
@@ -217,17 +229,14 @@ public final class Node {
         }
         switch (call) {
             case Call.Routed<?> routed -> steward().reception().accept(new Request(routed, checked, reply));
-            case Call.GetRoutes routes -> steward().directory().answer(routes, reply);
+            case Call.GetRoutes routes -> steward().answer(routes, reply);
             case Call.GetStatus _ -> reply.complete(steward().clusterStatus());
             case Call.ConvertRows _ ->
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST, "rows are converted by the node that receives them");
             case Call.Relay relay -> peers.relay(relay, reply);
-            case Call.ProbeBucket probe ->
-                env.store()
-                        .probe(probe.bucket())
-                        .whenComplete((_, failure) ->
-                                reply.complete(failure == null ? new Reply.Done() : Reply.Failure.of(failure)));
+            case Call.ProbeBucket probe -> report(env.store().probe(probe.bucket()), reply);
+            case Call.TryRequest like -> report(trials.run(like), reply);
             case Call.Introduce peer ->
                 membership
                         .trust()
@@ -244,6 +253,18 @@ public final class Node {
                 reply.complete(new Reply.Pong(status()));
             }
         }
+    }
+
+    /** A client may be refused the routes, but this node's own feed would end for good. */
+    private CompletableFuture<Reply> awaitRoutes(Call.GetRoutes call) {
+        var reply = new CompletableFuture<Reply>();
+        inbox.runNow(() -> steward().directory().answer(call, reply));
+        return reply;
+    }
+
+    private static void report(CompletableFuture<?> request, CompletableFuture<Reply> reply) {
+        request.whenComplete(
+                (_, failure) -> reply.complete(failure == null ? new Reply.Done() : Reply.Failure.of(failure)));
     }
 
     private static void refuse(CompletableFuture<Reply> reply, RuntimeException why) {

@@ -2,15 +2,20 @@ package io.tidewater.core.node;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.cluster.BucketWatch;
 import io.tidewater.core.cluster.Directory;
+import io.tidewater.core.cluster.Handicaps;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.cluster.Standing;
 import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.Envelope;
+import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.record.LogRecord;
@@ -33,6 +38,7 @@ final class Steward implements Claims.Listener {
     private final ShardMap map;
     private final Membership membership;
     private final BucketWatch buckets;
+    private final Handicaps handicaps;
     private final Standing standing;
     private final Directory directory;
     private final Claims claims;
@@ -57,6 +63,7 @@ final class Steward implements Claims.Listener {
         this.map = map;
         this.membership = membership;
         this.buckets = new BucketWatch(node.env(), timing, membership);
+        this.handicaps = new Handicaps(node.env(), timing, membership);
         this.standing = new Standing(loop, timing, node.env().cores());
         this.directory = new Directory(node.env().store().buckets().clusterId().orElse(null), map, loop, timing);
         this.claims = new Claims(mine, node, map, membership, peers, this);
@@ -93,9 +100,21 @@ final class Steward implements Claims.Listener {
         return succession.recovered();
     }
 
-    NodeStatus status() {
-        boolean storeReachable = node.env().store().unreachableFor().compareTo(timing.storeTimeout()) < 0
+    /** A node that cannot admit its peers would name only itself, and a client would send it every scan for ever. */
+    void answer(Call.GetRoutes call, CompletableFuture<Reply> reply) {
+        if (!reachesStore() && membership.trust().cannotJudge()) {
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE, "this node cannot read the store, so it does not know its peers");
+        }
+        directory.answer(call, reply);
+    }
+
+    private boolean reachesStore() {
+        return node.env().store().unreachableFor().compareTo(timing.storeTimeout()) < 0
                 && !buckets.lacksWhatAPeerReaches();
+    }
+
+    NodeStatus status() {
         int failing = claims.served().stream().mapToInt(Shard::failingTablets).sum();
         return new NodeStatus(
                 mine.address(),
@@ -104,13 +123,13 @@ final class Steward implements Claims.Listener {
                 ++beat,
                 standing.isSteady(),
                 standing.hasFailedLately(),
-                membership.isLagging() || !recovered().isDone(),
+                membership.explainsSilence() || !recovered().isDone(),
                 draining || membership.isIsolated(),
-                storeReachable,
+                reachesStore() && !handicaps.givesWay(),
                 standing.capacity(),
                 claims.statuses(),
                 node.pool().status(failing),
-                node.stalls().found(),
+                node.stalls().found().after(membership.isolation()),
                 Envelope.FORMAT_VERSION);
     }
 
@@ -178,15 +197,31 @@ final class Steward implements Claims.Listener {
         membership.tick();
         buckets.tick();
         List<Shard> served = claims.served();
+        boolean wasRelieved = standing.isRelieved();
         standing.observe(
                 membership.lateness().plus(delayOfMostLogs(served)),
                 served.stream().mapToLong(shard -> shard.load().loadNow()).sum(),
                 survey.othersCope()
                         && Collections.max(node.env().store().silences()).compareTo(timing.storeTimeout()) < 0);
+        if (standing.isRelieved() && !wasRelieved) {
+            handicaps.wasRelieved();
+        }
+        doubtSlowLogs(served);
+        handicaps.tick(survey.self());
+        standing.rest(handicaps.doubtsLink(), survey.mostOthersAreSteady());
         if (survey.live().size() <= NODES_SURVEYED_AT_ONCE || loop.nanoTime() - reviewDueNanos >= 0) {
             review();
         }
         claims.standby().tick(survey.heirs(), directory, claims.served());
+    }
+
+    /** Where others are pressed too, a slow log may only have met the load that they would meet. */
+    private void doubtSlowLogs(List<Shard> served) {
+        for (Shard shard : served) {
+            if (shard.log().waitingForStore().compareTo(timing.suspicion()) > 0 && survey.othersCope()) {
+                handicaps.logIsSlow(Keys.logOf(shard.manifest().shard()));
+            }
+        }
     }
 
     /** One slow log says something about its shard, and most of them about the node. */

@@ -8,6 +8,7 @@ import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.shard.Shard;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
@@ -72,10 +73,13 @@ final class Succession {
         claims.served().forEach(shard -> shard.log().close(why));
     }
 
-    /** If the node whose turn it is does not act, the others step in one after another. */
+    /** If the node whose turn it is does not act, the others step in one after another, the steady first. */
     void takeOrphans(Survey survey) {
         String address = survey.self().address();
-        int rank = survey.placement().able().indexOf(survey.self());
+        int rank = survey.placement().able().stream()
+                .sorted(Comparator.comparing(node -> !node.steady()))
+                .toList()
+                .indexOf(survey.self());
         for (Directory.Orphan orphan : directory.orphans()) {
             boolean myTurn = orphan.taker().equals(address)
                     ? !orphan.overdue().isNegative()

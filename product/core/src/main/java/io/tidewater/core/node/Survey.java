@@ -31,15 +31,25 @@ record Survey(NodeStatus self, List<NodeStatus> live, List<String> silent, Place
      * each is full by turns, and relieving those that are full just now sinks the rest.
      */
     boolean othersCope() {
-        List<NodeStatus> others = placement.able().stream()
-                .filter(node -> !node.address().equals(self.address()) && !node.failedLately())
-                .toList();
+        List<NodeStatus> others = soundOthers();
         long atEase = others.stream()
                 .filter(node -> node.steady() && !node.lagging() && node.pool().triggered() == 0)
                 .count();
         // Without the last test, relieving one node after another could leave a few with everything.
         return 10 * atEase >= 9L * others.size()
                 && 2 * atEase >= placement.able().size();
+    }
+
+    /** Whether at least half of all the other nodes may be given shards. */
+    boolean mostOthersAreSteady() {
+        long steady = soundOthers().stream().filter(NodeStatus::steady).count();
+        return steady > 0 && 2 * steady >= live.size() - 1;
+    }
+
+    private List<NodeStatus> soundOthers() {
+        return placement.able().stream()
+                .filter(node -> !node.address().equals(self.address()) && !node.failedLately())
+                .toList();
     }
 
     /** Whether no shard is about to move, or to split for lack of shards. */

@@ -3,6 +3,7 @@ package io.tidewater.core.pack;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Environment;
+import io.tidewater.core.Stalls;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.log.Trimmer;
@@ -20,6 +21,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 
 /** Moves a shard's logged rows into packs, so that memory is freed and the log can be trimmed. Runs on the loop. */
 public final class Packer {
@@ -53,6 +55,9 @@ public final class Packer {
     private long shortUntilNanos;
     private boolean saving;
 
+    /** From a snapshot's first attempt until one is stored. */
+    private Stalls.@Nullable Work trimming;
+
     public Packer(Tenure tenure, WorkerPool pool, long snapshotPosition, BooleanSupplier memoryIsShort) {
         this.tenure = tenure;
         this.manifest = tenure.manifest();
@@ -61,6 +66,7 @@ public final class Packer {
         this.snapshotPosition = snapshotPosition;
         this.memoryIsShort = memoryIsShort;
         this.pool = pool;
+        tenure.log().onClose(this::endTrimming);
     }
 
     public void start() {
@@ -110,7 +116,7 @@ public final class Packer {
         boolean due = env.loop().nanoTime() - dueNanos >= 0;
         if (hasRows
                 ? due || memoryIsShort.getAsBoolean()
-                : due && manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS) {
+                : due && (trimming != null || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
             return pack();
         }
         dueNanos += due ? interval : 0;
@@ -171,19 +177,30 @@ public final class Packer {
 
     /** Packing does not wait for a snapshot, which frees no memory. */
     private void save(Snapshot snapshot) {
-        if (saving || snapshot.position() <= snapshotPosition) {
+        if (saving || snapshot.position() <= snapshotPosition || !tenure.log().isOpen()) {
             return;
         }
         saving = true;
+        Stalls.Work work =
+                trimming == null ? tenure.stalls().begin("trimming the log of shard " + manifest.shard()) : trimming;
+        trimming = work;
         trimmer.saveAndTrim(snapshot).whenComplete((_, failure) -> {
             saving = false;
             if (failure == null) {
+                endTrimming();
                 snapshotPosition = snapshot.position();
                 shortUntilNanos = env.loop().nanoTime()
                         + 2 * tenure.settings().packInterval().toNanos() / CHECKS_PER_INTERVAL;
             } else {
-                tenure.report("a snapshot", failure);
+                work.blame(tenure.report("a snapshot", failure));
             }
         });
+    }
+
+    private void endTrimming() {
+        if (trimming != null) {
+            trimming.end();
+            trimming = null;
+        }
     }
 }

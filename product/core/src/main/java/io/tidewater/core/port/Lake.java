@@ -32,17 +32,32 @@ public interface Lake {
     CompletableFuture<Version> append(
             TableDefinition table, BaseTable parent, List<Merge> merges, String keyPrefix, long nowMillis);
 
-    /** The version after {@code parent} whose schema is the table's current one. */
-    CompletableFuture<Version> alter(TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis);
+    /**
+     * The version after {@code parent} whose schema is the table's current one. Widening a column takes as long as listing
+     * every file again.
+     */
+    CompletableFuture<Version> alter(
+            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis, Sink sink);
+
+    /** Whether a round is due. It is quick, and reads nothing. */
+    default boolean wantsMaintenance(TableDefinition table, BaseTable base) {
+        return base.wantsMaintenance();
+    }
 
     /** Does the slow part of one bounded round of maintenance, while appends go on. */
-    CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix);
+    CompletableFuture<Rewrite> rewrite(
+            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink);
 
     /** Every key that this version reaches, its own included. */
     CompletableFuture<List<String>> keysOf(BaseTable base);
 
     /** Starts reading what a commit on this version will need. */
     void prefetch(BaseTable base);
+
+    /** Uploads objects ahead of the rest, for work whose objects could not all be held at once. Any thread may call it. */
+    interface Sink {
+        CompletableFuture<Void> store(List<Upload> objects);
+    }
 
     record Upload(String key, byte[] bytes) {}
 

@@ -23,6 +23,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a checkpoint, and reading a tablet. Nothing here outlives the request that it serves (rule R10). */
@@ -34,14 +35,26 @@ final class CheckpointCalls {
     private final Merger merger;
     private final Publisher publisher;
     private final Waiters waiters;
+    private final Lacks lacks;
+    private final BooleanSupplier oldPeers;
 
-    CheckpointCalls(Tenure tenure, Lookup lookup, Views views, Merger merger, Publisher publisher, Waiters waiters) {
+    CheckpointCalls(
+            Tenure tenure,
+            Lookup lookup,
+            Views views,
+            Merger merger,
+            Publisher publisher,
+            Waiters waiters,
+            Lacks lacks,
+            BooleanSupplier oldPeers) {
         this.tenure = tenure;
         this.lookup = lookup;
         this.views = views;
         this.merger = merger;
         this.publisher = publisher;
         this.waiters = waiters;
+        this.lacks = lacks;
+        this.oldPeers = oldPeers;
     }
 
     /** A seal is logged even when there seems nothing to seal, since only the log can say so (rule R6). */
@@ -68,7 +81,11 @@ final class CheckpointCalls {
                                 sealed.tableId(),
                                 sealed.tablets(),
                                 tablet.numbering().shown(sealed.generation()),
-                                tablet.isHome() ? views.receipt(tablet) : null);
+                                tablet.isHome() ? views.receipt(tablet) : null,
+                                // A node of the last release refuses a ticket that has one.
+                                tablet.isHome() && !oldPeers.getAsBoolean()
+                                        ? tenure.manifest().origin()
+                                        : null);
                     });
         });
     }
@@ -146,7 +163,14 @@ final class CheckpointCalls {
 
     CompletableFuture<Reply> read(Call.ReadTablet call) {
         return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
-                .thenApply(tablet -> views.tablet(tablet, call.withRows(), call.withoutSchemas(), progressOf(tablet)));
+                .thenApply(tablet -> views.tablet(tablet, call.withRows(), call.withoutSchemas(), stateOf(tablet)));
+    }
+
+    /** A shard's status tells of one tablet's trouble only. */
+    private @Nullable Progress stateOf(Tablet tablet) {
+        return lacks.problemOf(tablet)
+                .map(lack -> new Progress(Progress.State.FAILING, 0, lack, null))
+                .orElseGet(() -> progressOf(tablet));
     }
 
     private @Nullable Progress progressOf(Tablet tablet) {
@@ -156,8 +180,11 @@ final class CheckpointCalls {
                 : merger.progressOf(tablet, rows.sealedThrough());
     }
 
-    private static boolean isCurrent(Tablet tablet, Call.Watch call) {
-        return tablet.numbering().includes(call.generations());
+    /** The home seals first, so a restore that kept its seal kept every row that the ticket promises. */
+    private boolean isCurrent(Tablet tablet, Call.Watch call) {
+        String origin = call.origin();
+        return tablet.numbering().includes(call.generations())
+                && (origin == null || !tablet.isHome() || tenure.manifest().descendsFrom(origin));
     }
 
     private static List<Long> generationsOf(Tablet tablet, Call.Watch call) {

@@ -5,10 +5,12 @@ import io.tidewater.core.manifest.Needs;
 import io.tidewater.core.manifest.Tablet;
 import java.util.ArrayDeque;
 import java.util.HashSet;
-import java.util.LinkedHashSet;
+import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Queue;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * Looks once for each upload that a shard names when it is taken. A copy that was made while nodes ran replays like a
@@ -26,7 +28,7 @@ final class Lacks {
 
     private final Tenure tenure;
     private final Queue<Need> unseen = new ArrayDeque<>();
-    private final Set<Need> missing = new LinkedHashSet<>();
+    private final Map<Need, String> missing = new LinkedHashMap<>();
     private int looking;
 
     Lacks(Tenure tenure) {
@@ -45,10 +47,19 @@ final class Lacks {
     }
 
     Optional<String> problem() {
-        return missing.stream()
-                .filter(Need::stands)
+        return problemAmong(_ -> true);
+    }
+
+    Optional<String> problemOf(Tablet tablet) {
+        return problemAmong(tablet::equals);
+    }
+
+    private Optional<String> problemAmong(Predicate<Tablet> tablets) {
+        return missing.keySet().stream()
+                .filter(need -> tablets.test(need.tablet()) && need.stands())
                 .findFirst()
-                .map(need -> need.tablet().ref().table() + " cannot be read: object " + need.key() + " is missing");
+                .map(need ->
+                        need.tablet().ref().table() + " cannot be read: object " + missing.get(need) + " is missing");
     }
 
     private void lookOn() {
@@ -60,14 +71,14 @@ final class Lacks {
 
     /** One that is missing may be put back, so it is looked for again. */
     private void look(Need need) {
-        tenure.resume(Needs.isMissing(tenure.env().store(), need.key())).whenComplete((gone, failure) -> {
+        tenure.resume(Needs.lack(tenure.env().store(), need.key())).whenComplete((gone, failure) -> {
             looking--;
-            if (failure == null && gone && need.stands()) {
-                missing.add(need);
+            if (failure == null && gone.isPresent() && need.stands()) {
+                missing.put(need, gone.get());
             } else if (failure == null) {
                 missing.remove(need);
             }
-            if (failure != null || missing.contains(need)) {
+            if (failure != null || missing.containsKey(need)) {
                 tenure.after(tenure.settings().sweepInterval(), () -> {
                     unseen.add(need);
                     lookOn();

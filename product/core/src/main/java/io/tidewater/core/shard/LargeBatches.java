@@ -13,6 +13,7 @@ import io.tidewater.core.pack.PackWriter;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,13 +24,17 @@ import java.util.function.Function;
 /**
  * Keeps large batches out of the log, where every other table's appends and seals would wait behind them. Each goes up
  * as a pack of its own, beside the others, and a small record then names it (rule R5). A stream's records are still
- * submitted in the order of its batches. Runs on the loop.
+ * submitted in the order of its batches, and a batch that is sent again joins its first copy. Runs on the loop.
  */
 final class LargeBatches {
     /** A pack of its own costs a PUT and a trip to the store, which is about what this much adds to a log write. */
     private static final long LEAST_BYTES = 1 << 20;
 
     private record StreamKey(TabletRef tablet, String stream) {}
+
+    private record Place(StreamKey stream, long token, long offset, long sequence) {}
+
+    private record UnderWay(LogRecord.Append append, CompletableFuture<Reply> outcome) {}
 
     private final Tenure tenure;
     private final Backlog backlog;
@@ -38,6 +43,8 @@ final class LargeBatches {
 
     /** For each stream that has a batch on its way: completes once its latest has been submitted, or has failed. */
     private final Map<StreamKey, CompletableFuture<Void>> turns = new HashMap<>();
+
+    private final Map<Place, UnderWay> underWay = new HashMap<>();
 
     LargeBatches(Tenure tenure, Backlog backlog, WorkerPool pool) {
         this.tenure = tenure;
@@ -64,13 +71,40 @@ final class LargeBatches {
             return outcome;
         });
         int bytes = append.batch().length;
-        backlog.countWaiting(bytes);
-        return (large ? upload(append, tablet, log) : log.apply(append)).whenComplete((_, _) -> {
-            backlog.countWaiting(-bytes);
+        backlog.countWaiting(tenure, bytes);
+        return (large ? joinOrUpload(key, append, tablet, log) : log.apply(append)).whenComplete((_, _) -> {
+            backlog.countWaiting(tenure, -bytes);
             if (!submitted.isDone()) {
                 turn.thenRun(endTurn);
             }
         });
+    }
+
+    /** Otherwise a batch that takes longer than a call may wait would be encoded and sent anew each time, and never end. */
+    private CompletableFuture<Reply> joinOrUpload(
+            StreamKey stream,
+            LogRecord.Append append,
+            Tablet tablet,
+            Function<LogRecord, CompletableFuture<Reply>> log) {
+        var place = new Place(stream, append.token(), append.offset(), append.sequence());
+        UnderWay earlier = underWay.get(place);
+        if (earlier != null && isRepeat(append, earlier.append())) {
+            // The first copy may be refused for a gap that has been filled since. Its write may have begun before this
+            // copy came, and so does not prove the claim for it (rule R6).
+            return earlier.outcome()
+                    .thenCompose(reply -> reply instanceof Reply.Appended
+                            ? tenure.log().barrier(ShardLog.Pace.GATHER).thenApply(_ -> reply)
+                            : upload(append, tablet, log));
+        }
+        var first = new UnderWay(append, upload(append, tablet, log));
+        underWay.put(place, first);
+        return first.outcome().whenComplete((_, _) -> underWay.remove(place, first));
+    }
+
+    private static boolean isRepeat(LogRecord.Append append, LogRecord.Append earlier) {
+        return append.schemaId() == earlier.schemaId()
+                && Objects.equals(append.cursor(), earlier.cursor())
+                && Arrays.equals(append.batch(), earlier.batch());
     }
 
     private CompletableFuture<Reply> upload(

@@ -14,6 +14,7 @@ import io.tidewater.core.record.TabletRef;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,9 +25,11 @@ import org.jspecify.annotations.Nullable;
 final class Reinstaller {
     private final Tenure tenure;
     private final Manifest manifest;
+    private final BooleanSupplier oldPeers;
     private final Map<TabletRef, CompletableFuture<Boolean>> asking = new HashMap<>();
 
-    Reinstaller(Tenure tenure) {
+    Reinstaller(Tenure tenure, BooleanSupplier oldPeers) {
+        this.oldPeers = oldPeers;
         this.tenure = tenure;
         this.manifest = tenure.manifest();
     }
@@ -108,6 +111,12 @@ final class Reinstaller {
         int first = tablet == null ? 0 : tablet.definition().schemas().size();
         if (first > table.schemaId() || (tablet == null && !hasYetToBeMade(ref, home))) {
             return CompletableFuture.completedFuture(false);
+        }
+        if (oldPeers.getAsBoolean()) {
+            // Such a node could not read the record, and so could never take this shard.
+            throw new TidewaterException(
+                    ErrorCode.UNAVAILABLE,
+                    "a tablet of \"" + ref.table() + "\" cannot be set up until the cluster's upgrade has ended");
         }
         TableDefinition news =
                 table.withSchemas(table.schemas().subList(first, table.schemas().size()));

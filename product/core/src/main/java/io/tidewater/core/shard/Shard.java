@@ -27,6 +27,7 @@ import io.tidewater.core.sweep.OrphanSweeper;
 import io.tidewater.core.sweep.TrashCollector;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -74,10 +75,10 @@ public final class Shard {
         var intents = new Intents(tenure);
         var lookup = new Lookup(tenure, intents);
         var views = new Views(manifest, node.env().store(), node.settings().retention());
-        reinstaller = new Reinstaller(tenure);
+        reinstaller = new Reinstaller(tenure, node.oldPeers());
         tables = new TableCalls(tenure, lookup, intents, views, publisher, waiters, reinstaller);
         streams = new StreamCalls(tenure, lookup, node, patrol, load);
-        checkpoints = new CheckpointCalls(tenure, lookup, views, merger, publisher, waiters);
+        checkpoints = new CheckpointCalls(tenure, lookup, views, merger, publisher, waiters, lacks, node.oldPeers());
     }
 
     public ShardLog log() {
@@ -193,7 +194,7 @@ public final class Shard {
     /** A failing pass is often why appends are refused, so both are told. */
     private @Nullable String problem() {
         return Stream.concat(
-                        streams.refusal().or(waiting::problem).stream(),
+                        Stream.concat(streams.refusal().stream(), waiting.problem().stream()),
                         Stream.concat(merger.causes().stream(), lacks.problem().stream())
                                 .limit(1))
                 .reduce((refusal, cause) -> refusal + "; " + cause)
@@ -217,10 +218,10 @@ public final class Shard {
     }
 
     private CompletableFuture<Reply> usesPacks(Call.UsesPacks call) {
+        Set<String> asked = Set.copyOf(call.packs());
         return log().barrier(ShardLog.Pace.GATHER)
                 .thenApply(_ -> new Reply.PackUse(
-                        manifest().holdings().packs().stream()
-                                .anyMatch(pack -> call.packs().contains(pack.key())),
+                        manifest().holdings().packs().stream().anyMatch(pack -> asked.contains(pack.key())),
                         manifest().shard().end()));
     }
 }

@@ -105,7 +105,7 @@ final class StreamCalls {
                         RowChecker.refOf(call),
                         tablet -> call.schemaId() <= tablet.definition().schemaId())
                 .thenCompose(tablet -> {
-                    String refusal = backlog.refusalFor(tenure, tablet);
+                    String refusal = backlog.refusalFor(tenure, tablet, patrol);
                     if (refusal != null) {
                         return CompletableFuture.completedFuture(refuse(refusal));
                     }
@@ -125,7 +125,7 @@ final class StreamCalls {
         List<Schema> schemas = tablet.definition().schemas();
         return slowLane.awaitTurn(call).thenCompose(_ -> {
             // What was decoded since this batch arrived may have filled the memory.
-            String refusal = backlog.refusalFor(tenure, tablet);
+            String refusal = backlog.refusalFor(tenure, tablet, patrol);
             if (refusal != null) {
                 slowLane.endTurnSoon();
                 return CompletableFuture.completedFuture(refuse(refusal));

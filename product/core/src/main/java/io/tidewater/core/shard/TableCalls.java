@@ -95,11 +95,7 @@ final class TableCalls {
         return tenure.uploads()
                 .withLot(
                         definition,
-                        lot -> tenure.resume(env.lake()
-                                        .create(
-                                                definition,
-                                                lot.keyPrefix(),
-                                                env.loop().wallMillis()))
+                        lot -> tenure.resume(env.lake().create(definition, lot.keyPrefix(), tenure.commitTimeMillis()))
                                 .thenCompose(version -> tenure.log()
                                         .commit(
                                                 new LogRecord.Creating(

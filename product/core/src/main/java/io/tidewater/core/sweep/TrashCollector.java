@@ -3,22 +3,25 @@ package io.tidewater.core.sweep;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.claim.Witness;
+import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.AddedBucket;
-import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Filing;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.TableFolders;
-import io.tidewater.core.layout.Trash;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.ObjectStore;
+import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * Deletes what the log has let go of, after a waiting period for readers' sake. Garbage stays garbage, so the waiting
+ * Deletes what the log has let go of, after a waiting period for readers' sake. Garbage stays garbage unless the log is wound back, which a list's permit
+ * guards against, so the waiting
  * is done in trash objects rather than in the manifest, and even a node that has lost its claim may empty them.
  */
 public final class TrashCollector {
@@ -34,16 +37,21 @@ public final class TrashCollector {
     private static final int MARGIN_DIVISOR = 10;
 
     private final Tenure tenure;
+    private final TrashLists lists;
     private final ObjectStore store;
     private final ShardId shard;
+    private final Witness witness;
     private long filed;
     private long rounds;
     private String emptiedThrough = "";
 
     public TrashCollector(Tenure tenure) {
         this.tenure = tenure;
+        this.lists = new TrashLists(tenure, this::delete);
         this.store = tenure.env().store();
         this.shard = tenure.manifest().shard();
+        Duration grace = new Timing(tenure.settings().failureTimeout()).storeTimeout();
+        this.witness = new Witness(store, () -> tenure.env().loop().sleep(grace));
     }
 
     public void start() {
@@ -59,27 +67,33 @@ public final class TrashCollector {
         if (packs.isEmpty() && files.isEmpty()) {
             return Futures.done();
         }
-        long now = tenure.env().loop().wallMillis();
+        // A clock that is behind must not bring deletion forward.
+        long now = Math.max(tenure.env().loop().wallMillis(), tenure.commitTimeMillis());
         long retention = tenure.settings().retention().toMillis();
         long readUntil = Math.max(now + retention, tenure.manifest().promisedUntilMillis());
         long position = tenure.manifest().position();
+        var listsByKey = new LinkedHashMap<String, List<String>>();
+        add(listsByKey, packs, now + tenure.settings().packRetention().toMillis());
+        add(listsByKey, files, readUntil + retention / MARGIN_DIVISOR);
         // A log that lost this position would use these objects again. With the mark it is refused instead.
-        return tenure.resume(new Witness(store).keep(shard.name(), position))
-                .thenCompose(_ -> tenure.resume(CompletableFuture.allOf(
-                        file(packs, now + tenure.settings().packRetention().toMillis(), position),
-                        file(files, readUntil + retention / MARGIN_DIVISOR, position))))
-                .thenCompose(_ ->
-                        tenure.log().commit(new LogRecord.Filed(packs.size(), files.size()), ShardLog.Pace.GATHER));
+        return tenure.resume(witness.keep(shard.name(), position))
+                .thenCompose(_ -> lists.file(listsByKey))
+                .thenCompose(permitted -> permitted
+                        ? tenure.log().commit(new LogRecord.Filed(packs.size(), files.size()), ShardLog.Pace.GATHER)
+                        : Futures.done());
     }
 
-    private CompletableFuture<Void> file(List<String> keys, long dueMillis, long position) {
-        if (keys.isEmpty()) {
-            return Futures.done();
+    private void add(Map<String, List<String>> listsByKey, List<String> keys, long dueMillis) {
+        if (!keys.isEmpty()) {
+            listsByKey.put(
+                    Filing.key(
+                            shard,
+                            dueMillis,
+                            tenure.manifest().epoch(),
+                            filed++,
+                            tenure.manifest().position()),
+                    keys);
         }
-        String key = Filing.key(shard, dueMillis, tenure.manifest().epoch(), filed++, position);
-        return tenure.env()
-                .offload(() -> Envelope.TRASH.write(new Trash(keys)))
-                .thenCompose(bytes -> store.upload(key, bytes));
     }
 
     private CompletableFuture<Void> emptyAllDue() {
@@ -100,8 +114,7 @@ public final class TrashCollector {
             List<String> due =
                     keys.stream().filter(key -> Keys.numberIn(key) <= now).toList();
             emptiedThrough = due.isEmpty() ? start : due.getLast();
-            CompletableFuture<Void> page = tenure.resume(
-                    CompletableFuture.allOf(due.stream().map(this::empty).toArray(CompletableFuture[]::new)));
+            CompletableFuture<Void> page = lists.empty(due, now);
             return due.size() < AT_ONCE
                     ? page
                     : page.exceptionally(_ -> null)
@@ -113,19 +126,9 @@ public final class TrashCollector {
     /** This node's clock may be ahead, so the store's must have come as far. */
     private long surelyReachedMillis() {
         long own = tenure.env().loop().wallMillis();
-        return Math.min(own, store.listedAtMillis(Keys.trashOf(shard)).orElse(own));
-    }
-
-    private CompletableFuture<Void> empty(String key) {
-        return store.find(key)
-                .thenApplyAsync(
-                        found -> found.map(bytes -> Envelope.TRASH
-                                        .read(key, bytes, Trash.class)
-                                        .keys())
-                                .orElse(List.of()),
-                        tenure.env().background())
-                .thenCompose(this::delete)
-                .thenCompose(_ -> store.delete(List.of(key)));
+        return store.storeTime(Keys.trashOf(shard))
+                .map(time -> Math.min(own, time.earliestMillis()))
+                .orElse(own);
     }
 
     private CompletableFuture<Void> delete(List<String> garbage) {
@@ -141,13 +144,16 @@ public final class TrashCollector {
         });
     }
 
+    /** While the first bucket is down the known folders go, and the list stays for any in a bucket that is not known. */
     private CompletableFuture<Void> deleteFolders(List<TableFolders> dropped) {
-        return tenure.resume(AddedBucket.learnAll(store))
+        CompletableFuture<Void> learnt = AddedBucket.learnAll(store);
+        return tenure.resume(learnt.exceptionally(_ -> null))
                 .thenCompose(_ -> Prefixes.delete(
                         tenure,
                         Counters.Count.DELETED_OBJECTS,
                         dropped.stream()
                                 .flatMap(table -> table.all(store.buckets()).stream())
-                                .map(Prefixes.Garbage::allUnder)));
+                                .map(Prefixes.Garbage::allUnder)))
+                .thenCompose(_ -> learnt);
     }
 }

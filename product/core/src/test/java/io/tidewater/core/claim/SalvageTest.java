@@ -170,6 +170,47 @@ class SalvageTest {
     }
 
     @Test
+    void aRestoreKeepsAnEarlierReleasesTrashUnlessSomeOfItNamesWhatIsInUse() {
+        String sound = trash(home.shard(), 0, "old");
+        restore(NOW);
+        assertThat(bucket.objects()).containsKey(sound);
+
+        String unsound = Keys.trash(home.shard(), NOW, 1, 1);
+        bucket.put(unsound, Envelope.TRASH.write(new Trash(List.of("metadata"))));
+        restore(NOW + 1);
+        assertThat(bucket.objects()).doesNotContainKeys(sound, unsound);
+    }
+
+    @Test
+    void aRunThatFinishesAKilledOneNamesTheStreamsThatItStopped() {
+        var span = new LogRecord.Span(1, 1, 1);
+        var base = new BaseTable("metadata", null, null, false);
+        log(home, new LogRecord.Published(HOME, "metadata", base, List.of(span), null, List.of(), List.of()));
+        loseTheHomesEnd();
+        assertThatThrownBy(() ->
+                accept(beforeEachWrite(() -> assertThat(bucket.objects().keySet())
+                        .noneMatch(key -> key.startsWith(Keys.snapshotsOf(away.shard()))))));
+
+        Salvage.Plan rerun = new Salvage(store, false, NOW).plan();
+
+        assertThat(rerun.ahead()).isEmpty();
+        assertThat(rerun.stopped()).containsExactly(NAME);
+    }
+
+    @Test
+    void aLostRecordOfAnAddedBucketIsNamed() {
+        var base = new BaseTable("objects/tables/0123456789abcdef-1/1-000-0-v.metadata.json", null, null, false);
+        log(home, new LogRecord.Published(HOME, "metadata", base, List.of(), null, List.of(), List.of()));
+
+        assertThat(new Salvage(store, true, NOW).plan().unreadable()).containsEntry(NAME, "buckets/1");
+    }
+
+    private void restore(long atMillis) {
+        var salvage = new Salvage(store, true, atMillis);
+        salvage.accept(salvage.plan());
+    }
+
+    @Test
     void trashIsSetAsideIfASiblingFiledAnInheritedPackThatIsInUseAgain() {
         String pack = Keys.upload(Keys.uploadsOf(away.shard(), 1), 0) + "rows.pack";
         log(away, new LogRecord.Packed(pack, 0, 9, 9, List.of(), List.of(new LogRecord.PackEntry(AWAY, 1, 0, 9))));
@@ -231,10 +272,64 @@ class SalvageTest {
         assertThat(faults).singleElement().asString().contains(Keys.logOf(away.shard()), "had reached");
     }
 
+    @Test
+    void aDamagedHeartbeatIsPassedOver() {
+        bucket.put(Keys.heartbeat("http://node"), new byte[40]);
+        loseTheHomesEnd();
+
+        accept(store);
+
+        assertThat(new StoredCluster(store).tables()).hasSize(1);
+    }
+
+    @Test
+    void aDamagedTrashListIsSetAsideAndTheShardsOpen() {
+        String list = trash(home.shard(), home.position(), "old");
+        damage(list);
+        loseTheHomesEnd();
+
+        accept(store);
+
+        assertThat(rowsAway()).isEqualTo(1);
+        assertThat(bucket.objects())
+                .containsKey(Salvage.GIVEN_UP + NOW + "/" + list)
+                .doesNotContainKey(list);
+    }
+
+    @Test
+    void aDamagedLogObjectIsGivenUpThoughItIsTheLast() {
+        append();
+        String last = Keys.log(away.shard(), away.position());
+        damage(last);
+        assertThat(new Salvage(store, false, NOW).plan().losses())
+                .containsExactly(new Salvage.Loss(away.shard().name(), away.position() - 1, away.position()));
+
+        accept(store);
+
+        assertThat(rowsAway()).isEqualTo(1);
+        assertThat(bucket.objects())
+                .containsKey(Salvage.GIVEN_UP + NOW + "/" + last)
+                .doesNotContainKey(last);
+    }
+
+    @Test
+    void aLogObjectThatIsWholeButMakesNoSenseHereIsNotGivenUp() {
+        String next = Keys.log(away.shard(), away.position() + 1);
+        bucket.put(next, Envelope.LOG.write(List.of("of a later release")));
+
+        assertThatThrownBy(() -> accept(store)).hasMessageContaining(next);
+    }
+
+    private void damage(String key) {
+        byte[] bytes = bucket.objects().get(key).clone();
+        bytes[bytes.length / 2] ^= 1;
+        bucket.put(key, bytes);
+    }
+
     private void loseTheHomesEnd() {
         log(home, new LogRecord.Seal(HOME));
         log(home, new LogRecord.Seal(HOME));
-        bucket.delete(List.of(Keys.log(home.shard(), 3)));
+        bucket.delete(List.of(Keys.log(home.shard(), home.position() - 1)));
     }
 
     private static void accept(ObjectStore objects) {

@@ -10,6 +10,7 @@ import io.tidewater.core.Settings;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -20,6 +21,8 @@ import java.util.TreeMap;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The placement's rule, applied again and again to a model of a cluster. */
 class PlacementTest {
@@ -31,6 +34,7 @@ class PlacementTest {
     private final Set<String> failedLately = new HashSet<>();
     private final Set<String> full = new HashSet<>();
     private final TreeMap<Long, Long> loadByPosition = new TreeMap<>();
+    private int queuedCheckpoints;
 
     PlacementTest() {
         owned.put("n0", new ArrayList<>(new ShardMap(ROOTS).shards()));
@@ -41,7 +45,7 @@ class PlacementTest {
         for (int nodes : List.of(2, 3, 4, 7, 30, 300)) {
             growTo(nodes);
             assertThat(owned.keySet())
-                    .allSatisfy(node -> assertThat(spaceOf(node) * nodes).isBetween(0.65, 1.3));
+                    .allSatisfy(node -> assertThat(spaceOf(node) * nodes).isBetween(0.75, 1.2));
         }
     }
 
@@ -84,9 +88,18 @@ class PlacementTest {
     }
 
     @Test
+    void aFullNodeIsGivenNothingByAMoveADrainOrADeath() {
+        assertGivenNothingOnceAmong(full);
+    }
+
+    @Test
     void aNodeThatFailedLatelyIsGivenNothingByAMoveADrainOrADeath() {
+        assertGivenNothingOnceAmong(failedLately);
+    }
+
+    private void assertGivenNothingOnceAmong(Set<String> troubled) {
         growTo(3);
-        failedLately.add("n1");
+        troubled.add("n1");
         owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
         NodeStatus leaver = statuses().getFirst();
         List<NodeStatus> others = statuses().subList(1, 3);
@@ -102,20 +115,70 @@ class PlacementTest {
                 .containsOnly("n2");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {3, 4})
+    void aFullNodeInheritsNothingWhileOthersAreAtEase(int nodes) {
+        growTo(nodes);
+        full.add("n1");
+        assertThat(heirsOfTheFirst()).hasSameSizeAs(owned.get("n0")).doesNotContain("n1");
+    }
+
     @Test
-    void aFullNodeInheritsWhatItHasFollowedAndIsGivenNothingElse() {
+    void twoSurvivorsThatBothServeShareADeadNodesShards() {
+        growTo(3);
+        failedLately.add("n1");
+        assertThat(heirsOfTheFirst()).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+    }
+
+    @Test
+    void inABurstAFullSurvivorOfTwoInheritsWhatItHasFollowed() {
         growTo(3);
         full.add("n1");
+        queuedCheckpoints = 100;
+        assertThat(heirsOfTheFirst()).containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+    }
+
+    @Test
+    void oneNodeIsNotGivenMoreThanItCanCarryToSpareAnother() {
+        growTo(3);
+        failedLately.add("n1");
+        owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
+        new ShardMap(ROOTS).shards().forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 10));
         List<NodeStatus> others = statuses().subList(1, 3);
-        assertThat(new Heirs(others, List.of("n0")).of(statuses().getFirst()).values())
-                .containsExactlyInAnyOrder("n1", "n1", "n2", "n2");
+
+        assertThat(heirsOfTheFirst()).contains("n1");
         assertThat(new Placement(others, ROOTS, false).evacuate(statuses().getFirst(), others))
                 .extracting(move -> move.to().address())
-                .containsOnly("n2");
+                .contains("n1");
+    }
 
-        owned.get("n2").addAll(owned.put("n1", new ArrayList<>()));
-        assertThat(new Placement(statuses(), ROOTS, false).moves())
-                .noneMatch(move -> move.to().address().equals("n1"));
+    private Collection<String> heirsOfTheFirst() {
+        List<NodeStatus> all = statuses();
+        return new Heirs(all.subList(1, all.size()), List.of("n0"))
+                .of(all.getFirst())
+                .values();
+    }
+
+    @Test
+    void aNodeThatOneShardHasMadeFullSplitsIt() {
+        growTo(3);
+        full.add("n1");
+        ShardId heavy = owned.get("n1").getFirst();
+        loadByPosition.put(heavy.start(), 2 * CAPACITY);
+        assertThat(new Placement(statuses(), ROOTS, true).splits(4))
+                .containsExactly(new Placement.Split(heavy.name(), "n1", true));
+    }
+
+    @Test
+    void whileMostNodesAreFullOnlyOneThatHasLongHadRoomIsGivenMore() {
+        growTo(3);
+        full.addAll(List.of("n0", "n1"));
+        owned.get("n0").forEach(shard -> loadByPosition.put(shard.start(), CAPACITY / 3));
+        assertThat(new Placement(statuses(), ROOTS, false).moves()).isEmpty();
+        assertThat(new Placement(statuses(), ROOTS, true).moves()).hasSize(1);
+
+        loadByPosition.put(owned.get("n2").getFirst().start(), 2 * CAPACITY);
+        assertThat(new Placement(statuses(), ROOTS, true).splits(4)).isEmpty();
     }
 
     @Test
@@ -231,7 +294,7 @@ class PlacementTest {
                                         0,
                                         null))
                                 .toList(),
-                        new PoolStatus(1, 0, 0, 0, 0, 0),
+                        new PoolStatus(1, 0, 0, queuedCheckpoints, 0, 0),
                         NodeStatus.Stalled.NOTHING,
                         2))
                 .toList();

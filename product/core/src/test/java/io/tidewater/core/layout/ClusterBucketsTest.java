@@ -120,6 +120,16 @@ class ClusterBucketsTest {
     }
 
     @Test
+    void aBackupFromBeforeTheUpgradeIsGivenTheSameIdAgain() {
+        run(first);
+        first.delete(List.of(Identity.KEY)).join();
+        MemoryBucket backup = copy(first, "s3://one");
+
+        assertThat(run(backup).buckets().clusterId())
+                .isEqualTo(run(first).buckets().clusterId());
+    }
+
+    @Test
     void aLostIdentityIsTakenFromAnotherBucket() {
         var id = run(first, second).buckets().clusterId();
         first.delete(List.of(Identity.KEY)).join();
@@ -153,6 +163,35 @@ class ClusterBucketsTest {
         assertThatThrownBy(() -> store.put(IN_SECOND, DATA).join())
                 .hasMessageContaining("not one of a cluster's buckets");
         assertThat(emptied.objects()).isEmpty();
+    }
+
+    @Test
+    void aFirstBucketThatWasDownAtTheStartAndComesBackEmptyIsNeitherReadNorWritten() {
+        run(first, second);
+        var emptied = new MemoryBucket("s3://one");
+        var fault = new AtomicReference<@Nullable IOException>(new IOException("HTTP 500"));
+        second.put(SpareRecords.CLUSTER, first.objects().get(Keys.CLUSTER)).join();
+        Bucket store = buckets(failing(emptied, fault::get), second).openOrCreate(2);
+        assertThat(store.get(IN_SECOND).join()).isPresent();
+
+        fault.set(null);
+
+        assertThatThrownBy(() -> store.get(IN_FIRST).join()).hasMessageContaining("not one of a cluster's buckets");
+        assertThatThrownBy(() -> store.put(IN_FIRST, DATA).join())
+                .hasMessageContaining("not one of a cluster's buckets");
+        assertThat(emptied.objects()).isEmpty();
+    }
+
+    @Test
+    void aSecondBucketStandsInOnlyForAWholeClusterOfThisName() {
+        run(first, second);
+        Bucket down = failing(first, () -> new IOException("HTTP 500"));
+        assertThatThrownBy(() -> buckets(down, second).openOrCreate(2)).hasMessageContaining("s3://one/: HTTP 500");
+
+        second.put(SpareRecords.CLUSTER, first.objects().get(Keys.CLUSTER)).join();
+
+        assertThatThrownBy(() -> buckets(down, copy(second, "s3://copy")).openOrCreate(2))
+                .hasMessageContaining("was created as s3://one/,s3://two/");
     }
 
     @Test

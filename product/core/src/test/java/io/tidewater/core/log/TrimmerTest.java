@@ -1,6 +1,7 @@
 package io.tidewater.core.log;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.core.Counters;
@@ -8,7 +9,10 @@ import io.tidewater.core.Environment;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Estate;
+import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
@@ -45,6 +49,23 @@ class TrimmerTest {
                 Thread.sleep(10);
             }
             assertThat(bucket.objects()).containsOnlyKeys(kept, snapshot.key());
+        }
+    }
+
+    @Test
+    void aDeposedOwnerStoresNoSnapshotOverARestoredLogThatHasGrownAgain() {
+        var lost = new Manifest(Snapshot.empty(SHARD));
+        lost.apply(new LogObject(SHARD.name(), 1, 1, 5, List.of(new LogRecord.Claim("http://a", "before"))));
+        var other = new LogObject(SHARD.name(), 1, 1, 9, List.of(new LogRecord.Claim("http://b", "after")));
+        bucket.put(Keys.log(SHARD, 1), other.encode());
+
+        try (var loop = new ThreadScheduler("test", Throwable::printStackTrace)) {
+            var env =
+                    new Environment(loop, loop, loop, loop, 1, new RetryingStore(bucket, loop), null, null, null, null);
+
+            assertThatThrownBy(new Trimmer(env, new Counters()).saveAndTrim(lost.snapshot())::join)
+                    .hasMessageContaining(Keys.log(SHARD, 1));
+            assertThat(bucket.objects()).containsOnlyKeys(Keys.log(SHARD, 1));
         }
     }
 

@@ -88,6 +88,27 @@ class MendingTest {
         assertThat(away.find(AWAY)).isNotNull();
     }
 
+    @Test
+    void anotherTablesTombstoneDoesNotDropARestoredHome() {
+        log(home, new LogRecord.Create(TABLE, base("v0"), 0));
+        log(away, new LogRecord.Remove(TableName.parse("web.other"), TABLE.id(), 1, List.of()));
+
+        assertThat(new Mending(List.of(home, away), Set.of(home.shard()), 0).vanished())
+                .isEmpty();
+        assertThat(home.find(HOME)).isNotNull();
+    }
+
+    @Test
+    void aDropThatTheHomeLostIsFinishedIfATabletWithRowsWasRemoved() {
+        create();
+        var span = new LogRecord.Span(1, 1, 1);
+        log(home, new LogRecord.Published(HOME, "v0", base("v1"), List.of(span), null, List.of(), List.of()));
+        log(away, new LogRecord.Remove(NAME, TABLE.id(), 1, List.of()));
+
+        assertThat(new Mending(List.of(home, away), Set.of(home.shard()), 0).vanished())
+                .containsExactly(NAME);
+    }
+
     private void reconcile() {
         var _ = new Mending(List.of(home, away), Set.of(), 0);
     }

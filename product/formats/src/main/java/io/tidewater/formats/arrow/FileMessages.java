@@ -1,5 +1,6 @@
 package io.tidewater.formats.arrow;
 
+import io.tidewater.formats.JoinedFiles;
 import io.tidewater.formats.Spool;
 import io.tidewater.formats.batch.Budget;
 import java.io.Closeable;
@@ -13,6 +14,8 @@ import java.nio.ByteOrder;
 import java.nio.channels.FileChannel;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.apache.arrow.flatbuf.Footer;
 import org.apache.arrow.flatbuf.Schema;
 import org.jspecify.annotations.Nullable;
@@ -71,6 +74,16 @@ final class FileMessages extends ArrowMessages {
         }
         position = footerEnd - length;
         footer = Footer.getRootAsFooter(readHeader(length, budget));
+        long listed = Stream.concat(
+                        IntStream.range(0, footer.dictionariesLength()).mapToObj(footer::dictionaries),
+                        IntStream.range(0, footer.recordBatchesLength()).mapToObj(footer::recordBatches))
+                .mapToLong(block -> block.metaDataLength() + block.bodyLength())
+                .sum();
+        position = 0;
+        JoinedFiles.refuse(
+                () -> position < footerEnd ? file.get(ValueLayout.JAVA_BYTE, position++) & 0xFF : -1,
+                new String(MAGIC, StandardCharsets.US_ASCII),
+                footerEnd - length - listed);
         return footer.schema();
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.formats.arrow;
 
+import io.tidewater.api.rows.BadRowException;
 import io.tidewater.formats.batch.Budget;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -12,29 +13,33 @@ import org.apache.arrow.flatbuf.MessageHeader;
 import org.apache.arrow.flatbuf.Schema;
 import org.jspecify.annotations.Nullable;
 
-/** The stream form: one message after another, and an end marker that may be left out. */
+/** The stream form: one message after another, and an end marker. */
 final class StreamMessages extends ArrowMessages {
     private static final int FIRST_READ_BYTES = 1 << 20;
 
     private final PushbackInputStream in;
     private final int firstReadBytes;
 
+    /** The format lets a writer leave it out, but nothing else tells a whole file or pipe from one whose writer died. */
+    private final boolean needsEndMarker;
+
     StreamMessages(InputStream in) {
-        this(in, FIRST_READ_BYTES);
+        this(in, FIRST_READ_BYTES, true);
     }
 
     StreamMessages(byte[] whole) {
-        this(new ByteArrayInputStream(whole), Math.max(1, whole.length));
+        this(new ByteArrayInputStream(whole), Math.max(1, whole.length), false);
     }
 
-    private StreamMessages(InputStream in, int firstReadBytes) {
+    private StreamMessages(InputStream in, int firstReadBytes, boolean needsEndMarker) {
+        this.needsEndMarker = needsEndMarker;
         this.in = new PushbackInputStream(in);
         this.firstReadBytes = firstReadBytes;
     }
 
     @Override
     Schema readSchema(Budget budget) throws IOException {
-        Frame first = next(budget);
+        Frame first = hasMore() ? next(budget) : null;
         if (first == null || first.header().headerType() != MessageHeader.Schema) {
             throw malformed("it does not start with a schema");
         }
@@ -44,7 +49,12 @@ final class StreamMessages extends ArrowMessages {
     @Override
     @Nullable
     Frame next(Budget budget) throws IOException {
-        Frame frame = hasMore() ? readFrame(budget) : null;
+        boolean more = hasMore();
+        if (!more && needsEndMarker) {
+            throw new BadRowException(
+                    "the Arrow stream has no end marker: it was cut short, or its writer was not closed");
+        }
+        Frame frame = more ? readFrame(budget) : null;
         if (frame == null && hasMore()) {
             throw malformed("more bytes follow the end of the stream");
         }

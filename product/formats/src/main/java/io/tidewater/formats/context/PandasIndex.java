@@ -11,6 +11,7 @@ import io.tidewater.api.schema.Type;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.formats.batch.BatchReader;
 import java.io.IOException;
+import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -90,8 +91,21 @@ public final class PandasIndex implements BatchReader {
     private boolean holds(RowBatch batch, Range range) {
         int column = batch.schema().indexOf(range.name());
         return IntStream.range(0, batch.rowCount())
-                .allMatch(
-                        row -> String.valueOf(batch.get(row, column)).equals(Long.toString(range.at(rowsDone + row))));
+                .allMatch(row -> isCastOf(range.at(rowsDone + row), batch.get(row, column)));
+    }
+
+    private static boolean isCastOf(long index, @Nullable Object value) {
+        if (value instanceof Float single) {
+            return single == (float) index;
+        }
+        if (value instanceof Double number) {
+            return number == (double) index;
+        }
+        try {
+            return new BigDecimal(String.valueOf(value)).compareTo(BigDecimal.valueOf(index)) == 0;
+        } catch (NumberFormatException notANumber) {
+            return false;
+        }
     }
 
     private void checkRanges() {

@@ -2,9 +2,9 @@ package io.tidewater.lake.audit;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.time.Futures;
 import io.tidewater.core.Iterators;
-import io.tidewater.lake.history.History;
+import io.tidewater.lake.history.Segment;
+import io.tidewater.lake.history.SegmentRef;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestLists;
 import io.tidewater.lake.iceberg.Manifests;
@@ -33,7 +33,6 @@ public final class Auditor {
     private static final long UNKNOWN_BYTES = 4 << 20;
 
     private final LakeStore store;
-    private final History history;
     private final List<String> problems = new ArrayList<>();
     private final Set<String> seenFiles = new HashSet<>();
     private SortedMap<Integer, Long> generations = new TreeMap<>();
@@ -41,14 +40,13 @@ public final class Auditor {
     private int files;
     private long bytes;
 
-    private Auditor(LakeStore store, History history) {
-        this.history = history;
+    private Auditor(LakeStore store) {
         this.store = store;
     }
 
     /** Blocks. Damage is reported in the result; a store that does not answer is an exception. */
-    public static Audit audit(LakeStore store, History history, String metadataKey) {
-        var auditor = new Auditor(store, history);
+    public static Audit audit(LakeStore store, String metadataKey) {
+        var auditor = new Auditor(store);
         auditor.readEach(
                 List.of(metadataKey),
                 key -> key,
@@ -65,7 +63,13 @@ public final class Auditor {
         }
         generations = Summary.of(current).totalGenerations();
         Snapshot parent = null;
-        var olderKeys = new ArrayList<>(Futures.await(history.keysOf(metadata)));
+        var olderKeys = new ArrayList<String>();
+        readEach(
+                SegmentRef.allIn(metadata),
+                SegmentRef::key,
+                _ -> UNKNOWN_BYTES,
+                (segment, json) ->
+                        Segment.parse(segment.key(), json).keys(store).forEach(olderKeys::add));
         for (Snapshot snapshot : metadata.snapshots()) {
             if (parent != null) {
                 olderKeys.add(store.keyOf(parent.manifestList()));

@@ -25,6 +25,9 @@ import java.util.function.Function;
 
 /** Builds one version on top of its parent, in memory. Used once, by one thread. */
 public final class Commit {
+    /** Earlier releases wrote a bare "v". */
+    private static final String STEM = "v-2";
+
     private final LakeStore store;
     private final VersionCache cache;
     private final TableDefinition table;
@@ -98,6 +101,12 @@ public final class Commit {
         }
     }
 
+    /** Whether an earlier release made this version, and so judged by its own rules what maintenance it wants. */
+    public static boolean isInherited(BaseTable base) {
+        String key = base.metadataKey();
+        return !key.startsWith(STEM, key.lastIndexOf('-') - STEM.length());
+    }
+
     public int mergesSinceRewrite() {
         return snapshots.reversed().stream()
                 .mapToInt(snapshot -> Summary.of(snapshot).addedMerges())
@@ -140,6 +149,11 @@ public final class Commit {
                 sequence, id, parentId, timestampMillis, summary.entries(), store.locationOf(list.key()), schemaId));
     }
 
+    /** Has objects deleted that were stored for this version in vain. */
+    public void discard(List<String> keys) {
+        obsolete.addAll(keys);
+    }
+
     public void apply(History.Change change) {
         snapshots.removeIf(snapshot -> snapshot.sequenceNumber() < change.firstSequence());
         properties = change.properties();
@@ -151,7 +165,7 @@ public final class Commit {
         String folder = store.locationOf(keyPrefix);
         String location = folder.substring(0, folder.lastIndexOf('/'));
         Upload metadata = CheckedKeys.name(
-                keyPrefix + "v",
+                keyPrefix + STEM,
                 ".metadata.json",
                 parent.next(table, snapshots, manifests, timestampMillis)
                         .with(location, properties)

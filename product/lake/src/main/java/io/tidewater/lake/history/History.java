@@ -41,7 +41,11 @@ public final class History {
      * @param firstSequence that of the oldest snapshot that stays in the metadata file
      */
     public record Change(
-            long firstSequence, Map<String, String> properties, List<Upload> uploads, List<String> obsolete) {}
+            long firstSequence, Map<String, String> properties, List<Upload> uploads, List<String> obsolete) {
+        public static Change none(Metadata table) {
+            return new Change(0, table.properties(), List.of(), List.of());
+        }
+    }
 
     private final LakeStore store;
     private final long keepMillis;
@@ -55,13 +59,13 @@ public final class History {
 
     /** Whether rounds are so rare that one is worth having only to expire snapshots. */
     public boolean isOverdue(Metadata table, long nowMillis) {
-        return secondReplacedAt(SegmentRef.allIn(table), table.snapshots()) <= nowMillis - 2 * keepMillis;
+        return secondReplacedAt(datedSegmentsOf(table), table.snapshots()) <= nowMillis - 2 * keepMillis;
     }
 
     /** It can be applied to any later version that only appends and schema changes have led to. */
     public CompletableFuture<Change> tidy(Metadata table, String keyPrefix) {
         long horizon = table.lastUpdatedMs() - keepMillis;
-        var segments = new ArrayList<>(SegmentRef.allIn(table));
+        var segments = new ArrayList<>(datedSegmentsOf(table));
         var line = new ArrayList<>(table.snapshots());
         var expired = new ArrayList<SegmentRef>();
         while (!segments.isEmpty()
@@ -75,7 +79,7 @@ public final class History {
             line.removeFirst();
         }
         long firstReplacedAt = replacedAt(line, 0);
-        int movable = firstReplacedAt == NOT_YET ? 0 : line.size() - LEFT_IN_FILE;
+        int movable = line.size() - LEFT_IN_FILE;
         int moved = movable < SMALLEST_SEGMENT ? 0 : movable;
         List<SegmentRef> joined = moved == 0 ? List.of() : takeJoinable(segments, moved, table.lastUpdatedMs());
         joined.forEach(segment -> obsolete.add(segment.key()));
@@ -100,6 +104,15 @@ public final class History {
                             return new Change(first, SegmentRef.listedIn(table, segments), uploads, obsolete);
                         },
                         executor);
+    }
+
+    /** Rounds go on while nobody appends, so a segment may be made before the append that its age runs from. */
+    private static List<SegmentRef> datedSegmentsOf(Metadata table) {
+        return SegmentRef.allIn(table).stream()
+                .map(segment -> segment.replacedAtMillis() == NOT_YET
+                        ? new SegmentRef(segment.key(), segment.snapshots(), firstAppendAt(table.snapshots(), 0))
+                        : segment)
+                .toList();
     }
 
     /** The table's segments, and every key that only their snapshots reach. */
@@ -139,8 +152,12 @@ public final class History {
     }
 
     private static long replacedAt(List<Snapshot> line, int index) {
+        return firstAppendAt(line, index + 1);
+    }
+
+    private static long firstAppendAt(List<Snapshot> line, int from) {
         return line.stream()
-                .skip(index + 1L)
+                .skip(from)
                 .filter(later -> Summary.of(later).isAppend())
                 .mapToLong(Snapshot::timestampMs)
                 .findFirst()

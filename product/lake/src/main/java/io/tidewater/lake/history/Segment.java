@@ -15,7 +15,7 @@ import java.util.stream.Stream;
  * @param snapshots oldest first, with short summaries
  * @param replaced the keys that these snapshots reach, apart from their lists, and that no later one does
  */
-record Segment(List<Snapshot> snapshots, List<String> replaced) {
+public record Segment(List<Snapshot> snapshots, List<String> replaced) {
     /** All of this line of snapshots but the last, which says what it replaced. */
     static Segment before(List<Snapshot> line) {
         return new Segment(
@@ -34,7 +34,7 @@ record Segment(List<Snapshot> snapshots, List<String> replaced) {
                 parts.stream().flatMap(part -> part.replaced.stream()).toList());
     }
 
-    static Segment parse(String key, byte[] json) {
+    public static Segment parse(String key, byte[] json) {
         return Metadata.parse(key, json, Segment.class);
     }
 
@@ -43,7 +43,7 @@ record Segment(List<Snapshot> snapshots, List<String> replaced) {
     }
 
     /** What is garbage once these snapshots and all before them have expired. */
-    Stream<String> keys(LakeStore store) {
+    public Stream<String> keys(LakeStore store) {
         return Stream.concat(
                 snapshots.stream().map(snapshot -> store.keyOf(snapshot.manifestList())), replaced.stream());
     }

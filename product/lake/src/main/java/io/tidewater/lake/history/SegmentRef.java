@@ -11,13 +11,13 @@ import java.util.Map;
 /**
  * What a metadata file says of one {@link Segment}, which is enough to plan expiry without reading it.
  *
- * @param replacedAtMillis the time of the first append after its first snapshot
+ * @param replacedAtMillis the time of the first append after its first snapshot, or the greatest long until a round has seen one
  */
-record SegmentRef(String key, int snapshots, long replacedAtMillis) {
+public record SegmentRef(String key, int snapshots, long replacedAtMillis) {
     private static final String PROPERTY = "tidewater.history";
 
     /** Oldest first. */
-    static List<SegmentRef> allIn(Metadata metadata) {
+    public static List<SegmentRef> allIn(Metadata metadata) {
         String listed = metadata.properties().get(PROPERTY);
         return listed == null
                 ? List.of()

@@ -3,8 +3,11 @@ package io.tidewater.lake.iceberg;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.function.BiPredicate;
+import java.util.stream.IntStream;
+import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
 
 /**
  * A few values have no partition in which every reader would look for them. Their rows go into files of a second spec
@@ -20,6 +23,16 @@ public final class DisputedPartitions {
         return specId == spec.specId()
                 ? spec
                 : PartitionSpec.builderFor(spec.schema()).withSpecId(SPEC_ID).build();
+    }
+
+    /** Spark and PyIceberg take "null != 1" for true of a partition, and then do not test its rows. */
+    public static boolean hasNull(StructLike partition) {
+        return IntStream.range(0, partition.size()).anyMatch(i -> partition.get(i, Object.class) == null);
+    }
+
+    /** Only earlier releases listed such files under their partitions. */
+    public static boolean listsNull(Manifest manifest) {
+        return manifest.partitions().stream().anyMatch(PartitionFieldSummary::containsNull);
     }
 
     /** Tests a column's value and what the field's transform made of it. */

@@ -76,9 +76,26 @@ public final class FileDetails {
 
     /** The id of the spec that lists this file, in the table that is partitioned by {@code spec}. */
     public static int specId(PartitionSpec spec, DataFile file) {
-        return version(DecoderFactory.get().binaryDecoder(file.details(), null), file) == DISPUTED
-                ? DisputedPartitions.SPEC_ID
-                : spec.specId();
+        return readPartition(DecoderFactory.get().binaryDecoder(file.details(), null), spec, file)
+                                .size()
+                        == spec.fields().size()
+                ? spec.specId()
+                : DisputedPartitions.SPEC_ID;
+    }
+
+    /** Empty for a file that is listed among the {@link DisputedPartitions}. */
+    private static AvroFormat.Row readPartition(Decoder in, PartitionSpec spec, DataFile file) {
+        var fields = spec.partitionType().fields();
+        var partition = new AvroFormat.Row(new Object[version(in, file) == DISPUTED ? 0 : fields.size()]);
+        try {
+            for (int i = 0; i < partition.size(); i++) {
+                Object value = Conversions.fromByteBuffer(fields.get(i).type(), readValue(in));
+                partition.set(i, value instanceof CharSequence text ? text.toString() : value);
+            }
+        } catch (IOException e) {
+            throw damaged(file, e);
+        }
+        return DisputedPartitions.hasNull(partition) ? AvroFormat.row() : partition;
     }
 
     private static int version(Decoder in, DataFile file) {
@@ -100,16 +117,9 @@ public final class FileDetails {
     /** The file as a manifest lists it. */
     public static org.apache.iceberg.DataFile decode(PartitionSpec tableSpec, DataFile file, String location) {
         Decoder in = DecoderFactory.get().binaryDecoder(file.details(), null);
-        PartitionSpec spec = version(in, file) == DISPUTED
-                ? DisputedPartitions.specOf(tableSpec, DisputedPartitions.SPEC_ID)
-                : tableSpec;
+        AvroFormat.Row partition = readPartition(in, tableSpec, file);
+        int specId = partition.size() == tableSpec.fields().size() ? tableSpec.specId() : DisputedPartitions.SPEC_ID;
         try {
-            var fields = spec.partitionType().fields();
-            var partition = new AvroFormat.Row(new Object[fields.size()]);
-            for (int i = 0; i < fields.size(); i++) {
-                Object value = Conversions.fromByteBuffer(fields.get(i).type(), readValue(in));
-                partition.set(i, value instanceof CharSequence text ? text.toString() : value);
-            }
             var offsets = new ArrayList<Long>();
             for (int left = in.readInt(); left > 0; left--) {
                 offsets.add(in.readLong());
@@ -126,7 +136,7 @@ public final class FileDetails {
                         readValue(in)));
             }
             return new MergedFile(
-                    spec.specId(), location, partition, file.sizeBytes(), offsets, metrics(file.rows(), columns));
+                    specId, location, partition, file.sizeBytes(), offsets, metrics(file.rows(), columns));
         } catch (IOException e) {
             throw damaged(file, e);
         }

@@ -15,6 +15,14 @@ public final class IcebergSchemas {
                 schemaId, SchemaParser.fromJson(asReadersSee(schema).toJson()).columns());
     }
 
+    /** Whether the metadata has just these schemas. Release 0.1 listed them as they are, and not as readers should see them. */
+    public static boolean areListedIn(Metadata metadata, List<Schema> schemas) {
+        return metadata.schemas().stream()
+                .map(listed -> asReadersSee(Schema.fromJson(listed)))
+                .toList()
+                .equals(schemas.stream().map(IcebergSchemas::asReadersSee).toList());
+    }
+
     /**
      * The schema of Iceberg's metadata and of data files, in which the fields of a struct that may be null are optional.
      * Such a field does read as null, and PyIceberg takes "is null" as false if either schema calls it required.

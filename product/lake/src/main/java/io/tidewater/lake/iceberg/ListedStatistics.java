@@ -1,6 +1,7 @@
 package io.tidewater.lake.iceberg;
 
 import io.tidewater.api.rows.Layout;
+import io.tidewater.api.schema.Type.Kind;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
 import java.util.HashMap;
@@ -18,11 +19,22 @@ import org.jspecify.annotations.Nullable;
  * stock reader would skip matching rows is left out, or is the type's own where the reader takes an absent one for zero.
  * {@link Metadata#with} tells engines not to answer from them.
  */
-record ListedStatistics(
+public record ListedStatistics(
         Map<Integer, Long> nullCounts,
         Map<Integer, Long> nanCounts,
         Map<Integer, ByteBuffer> lowerBounds,
         Map<Integer, ByteBuffer> upperBounds) {
+    /** Two bounds of 16 bytes, with their lengths and field ids. */
+    private static final int ENCLOSED_BYTES = 40;
+
+    /** The most that listing a file in this schema adds to the statistics that it came with. */
+    public static long mostAddedBytes(io.tidewater.api.schema.Schema schema) {
+        return ENCLOSED_BYTES
+                * schema.fields().stream()
+                        .filter(field -> field.type().kind() == Kind.DECIMAL)
+                        .count();
+    }
+
     static ListedStatistics of(DataFile file, Schema schema) {
         var listed = new ListedStatistics(
                 copyOf(file.nullValueCounts()),

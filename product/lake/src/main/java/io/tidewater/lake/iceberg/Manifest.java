@@ -27,7 +27,8 @@ public record Manifest(
 
     public static final int UNNAMED_SCHEMA = -1;
 
-    private static final Pattern SCHEMA_IN_NAME = Pattern.compile("[mu](\\d{1,9})-\\p{XDigit}{8}\\.[a-z]+\\.avro$");
+    private static final Pattern SCHEMA_IN_NAME =
+            Pattern.compile("[mu](\\d{1,9})(?:-s\\d+)?-\\p{XDigit}{8}\\.[a-z]+\\.avro$");
 
     /** Where a manifest stands in maintenance. Its extension says so. */
     public enum Kind {
@@ -35,7 +36,7 @@ public record Manifest(
         FRESH(".fresh.avro"),
         /** Holds the files that may still be compacted. Every round rewrites it. */
         WORKING(".working.avro"),
-        /** Left alone, with its files, until a column is widened. */
+        /** Left alone, with its files, until the schema changes. */
         SETTLED(".settled.avro");
 
         final String extension;

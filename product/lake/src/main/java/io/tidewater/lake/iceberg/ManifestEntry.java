@@ -25,20 +25,23 @@ public record ManifestEntry(
         }
     }
 
-    public static ManifestEntry appended(DataFile file, Metadata parent) {
-        return new ManifestEntry(Status.ADDED, SnapshotIds.ofAppendTo(parent), null, null, file);
+    public static ManifestEntry appended(DataFile file, long snapshotId) {
+        return new ManifestEntry(Status.ADDED, snapshotId, null, null, file);
     }
 
-    /** A file that a round of maintenance on {@code base} has made, or has read from a manifest and kept. */
-    public static ManifestEntry folded(DataFile file, Metadata base) {
-        return file.dataSequenceNumber() == null
-                ? new ManifestEntry(Status.ADDED, SnapshotIds.ofRewriteOf(base), base.lastSequenceNumber(), null, file)
-                : listedBefore(Status.EXISTING, SnapshotIds.thatAdded(file, base), file);
+    /** A file that a round of maintenance on {@code base} has made. */
+    public static ManifestEntry compacted(DataFile file, long snapshotId, Metadata base) {
+        return new ManifestEntry(Status.ADDED, snapshotId, base.lastSequenceNumber(), null, file);
     }
 
-    /** A file that a round of maintenance on {@code base} has compacted away. */
-    public static ManifestEntry replaced(DataFile file, Metadata base) {
-        return listedBefore(Status.DELETED, SnapshotIds.ofRewriteOf(base), file);
+    /** A file that a round of maintenance has read from a manifest and kept. */
+    public static ManifestEntry kept(DataFile file, long addedBySnapshotId) {
+        return listedBefore(Status.EXISTING, addedBySnapshotId, file);
+    }
+
+    /** A file that a round of maintenance has compacted away. */
+    public static ManifestEntry replaced(DataFile file, long snapshotId) {
+        return listedBefore(Status.DELETED, snapshotId, file);
     }
 
     ManifestEntry withoutStatistics() {

@@ -35,35 +35,70 @@ public final class Manifests {
     /** A manifest that no snapshot holds yet. */
     public record Written(Manifest manifest, Upload upload) {}
 
+    /** Some manifests, and the bytes of each. */
+    public record Fetched(List<Manifest> manifests, List<byte[]> contents, PartitionSpec spec) {
+        public Entries files() {
+            return () -> Iterators.flatMap(
+                    IntStream.range(0, manifests.size()).iterator(),
+                    i -> parse(manifests.get(i), contents.get(i), spec).iterator());
+        }
+
+        /** The snapshot that each entry names, which Iceberg's reader does not give. */
+        public Map<String, Long> snapshotIdsByLocation() {
+            return contents.stream()
+                    .flatMap(bytes -> AvroFiles.read(bytes, Fetched::snapshotOf).stream())
+                    .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        }
+
+        private static Map.Entry<String, Long> snapshotOf(GenericRecord entry) {
+            var file = (GenericRecord) entry.get("data_file");
+            return Map.entry(file.get("file_path").toString(), (Long) entry.get("snapshot_id"));
+        }
+    }
+
     public Manifests(LakeStore store) {
         this.store = store;
     }
 
-    /** The manifests that add these files to {@code parent}: one, and another if some have a disputed partition. */
+    /** The manifests that add these files in that snapshot: one, and another if some have a disputed partition. */
     public List<Written> writeFresh(
-            PartitionSpec spec, List<io.tidewater.api.table.DataFile> files, Metadata parent, String keyPrefix) {
+            PartitionSpec spec, List<io.tidewater.api.table.DataFile> files, long snapshotId, String keyPrefix) {
         var written = new ArrayList<Written>();
         files.stream()
                 .collect(Collectors.groupingBy(file -> FileDetails.specId(spec, file)))
                 .forEach((specId, some) -> written.add(write(
                         DisputedPartitions.specOf(spec, specId),
-                        Iterators.map(describe(spec, some).iterator(), file -> ManifestEntry.appended(file, parent)),
+                        Iterators.map(
+                                describe(spec, some).iterator(), file -> ManifestEntry.appended(file, snapshotId)),
                         Manifest.Kind.FRESH,
+                        FileSchemas.oldestOf(some.stream().map(io.tidewater.api.table.DataFile::key))
+                                .orElseThrow(),
                         keyPrefix)));
         return written;
     }
 
-    /** Reads {@code source} once, and keeps its statistics only as bytes. */
-    public Written write(PartitionSpec spec, Iterator<ManifestEntry> source, Manifest.Kind kind, String keyPrefix) {
+    /**
+     * Reads {@code source} once, and keeps its statistics only as bytes.
+     *
+     * @param fileSchemaId the oldest schema among its live files
+     */
+    public Written write(
+            PartitionSpec spec,
+            Iterator<ManifestEntry> source,
+            Manifest.Kind kind,
+            int fileSchemaId,
+            String keyPrefix) {
         var entries = new ArrayList<ManifestEntry>();
         Iterator<ManifestEntry> noted = Iterators.map(source, entry -> {
             entries.add(entry.withoutStatistics());
             return entry;
         });
         Upload upload = CheckedKeys.name(
-                keyPrefix
-                        + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
-                        + spec.schema().schemaId(),
+                FileSchemas.named(
+                        keyPrefix
+                                + (spec.specId() == DisputedPartitions.SPEC_ID ? "u" : "m")
+                                + spec.schema().schemaId(),
+                        fileSchemaId),
                 kind.extension,
                 formats.get(spec).write(noted));
         LongSummaryStatistics added = rowCounts(entries, Status.ADDED);
@@ -108,12 +143,13 @@ public final class Manifests {
 
     /** The live files of all these manifests, in order. */
     public CompletableFuture<Entries> fetchFiles(List<Manifest> manifests, PartitionSpec spec) {
+        return fetch(manifests, spec).thenApply(Fetched::files);
+    }
+
+    public CompletableFuture<Fetched> fetch(List<Manifest> manifests, PartitionSpec spec) {
         var keys =
                 manifests.stream().map(manifest -> store.keyOf(manifest.path())).toList();
-        return store.fetchAll(keys)
-                .thenApply(contents -> () -> Iterators.flatMap(
-                        IntStream.range(0, manifests.size()).iterator(),
-                        i -> parse(manifests.get(i), contents.get(i), spec).iterator()));
+        return store.fetchAll(keys).thenApply(contents -> new Fetched(manifests, contents, spec));
     }
 
     /** The reader is over memory, so it needs no closing. */

@@ -103,7 +103,8 @@ public record Metadata(
         var log = retained.stream().map(Snapshot::logEntry).toList();
         var specs = new ArrayList<>(partitionSpecs);
         if (manifests.stream().anyMatch(manifest -> manifest.partitionSpecId() == specs.size())) {
-            specs.add(tree(PartitionSpecParser.toJson(DisputedPartitions.specOf(parseSpec(), specs.size()))));
+            specs.add(tree(PartitionSpecParser.toJson(
+                    DisputedPartitions.specOf(PartitionSpec.unpartitioned(), specs.size()))));
         }
         return with(allSchemas, specs, highestColumnId, retained, log, timestampMs);
     }

@@ -1,40 +1,40 @@
 package io.tidewater.lake.iceberg;
 
-import org.apache.iceberg.DataFile;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.util.UUID;
 
 /**
- * Derives a table's snapshot ids, so that a manifest can name its snapshot before that is committed, and a file's
- * sequence numbers tell which snapshot added it. They stay below 2^53, so that JavaScript reads them exactly.
+ * Derives a table's snapshot ids, so that a manifest can name its snapshot before that is committed. The low bits are a
+ * sequence number, so no two snapshots that are kept share an id. A restore winds those numbers back, so the others are
+ * a hash of the commit's parent and time. They stay below 2^53, so that JavaScript reads them exactly.
  */
 public final class SnapshotIds {
     private static final long REWRITE_BIT = 1L << 52;
+    private static final int SEQUENCE_BITS = 20;
 
     private SnapshotIds() {}
 
-    public static long ofAppendTo(Metadata parent) {
-        return at(parent, parent.lastSequenceNumber() + 1);
+    public static long ofAppendTo(Metadata parent, long nowMillis) {
+        return at(parent, parent.lastSequenceNumber() + 1, nowMillis);
     }
 
     /**
      * Appends may overtake a round of maintenance, so its id follows from the version that it read. Of the rounds that
      * read one snapshot, only the first can commit.
      */
-    public static long ofRewriteOf(Metadata base) {
-        return at(base, base.lastSequenceNumber()) | REWRITE_BIT;
+    public static long ofRewriteOf(Metadata base, long nowMillis) {
+        return at(base, base.lastSequenceNumber(), nowMillis) | REWRITE_BIT;
     }
 
-    /** The bit is among those that every commit of a table shares, so none of them has this id. */
+    /** It keeps the sequence number, which no other commit of its kind has, so none of them has this id. */
     static long ofSquashed(long snapshotId) {
         return snapshotId ^ (REWRITE_BIT >> 1);
     }
 
-    /** A compacted file's data sequence number is that of the version that its round read, and so below its own. */
-    static long thatAdded(DataFile file, Metadata table) {
-        long sequence = file.dataSequenceNumber();
-        return at(table, sequence) | (sequence < file.fileSequenceNumber() ? REWRITE_BIT : 0);
-    }
-
-    private static long at(Metadata table, long sequenceNumber) {
-        return ((long) (table.tableUuid().hashCode() & 0xF_FFFF) << 32) + sequenceNumber;
+    private static long at(Metadata table, long sequenceNumber, long nowMillis) {
+        String commit = table.tableUuid() + "/" + table.currentSnapshotId() + "/" + nowMillis;
+        long hash = UUID.nameUUIDFromBytes(commit.getBytes(UTF_8)).getMostSignificantBits() >>> Integer.SIZE;
+        return (hash << SEQUENCE_BITS) + sequenceNumber % (1L << SEQUENCE_BITS);
     }
 }

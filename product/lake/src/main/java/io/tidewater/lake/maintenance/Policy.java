@@ -5,8 +5,8 @@ import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
-import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.stream.Collectors;
 import org.apache.iceberg.DataFile;
@@ -32,6 +32,12 @@ public final class Policy {
     /** About 10,000 files of ten columns. */
     private static final long WORKING_MANIFEST_BYTES = 4 << 20;
 
+    private static final long RELISTED_BYTES = 16 * WORKING_MANIFEST_BYTES;
+
+    /** A round holds such a file about four times over, and a node runs two rounds at once. */
+    private static final long LARGEST_RENEWED_BYTES =
+            Math.min(160 << 20, Runtime.getRuntime().maxMemory() / 16);
+
     /** Groups of files that each become one file; {@code more} if others had to wait for the next round. */
     record Plan(List<List<DataFile>> groups, boolean more) {
         List<DataFile> inputs() {
@@ -51,7 +57,8 @@ public final class Policy {
     }
 
     public static boolean hasStale(TableDefinition table, List<Manifest> manifests) {
-        return !StaleManifests.among(manifests, table).isEmpty();
+        return !StaleManifests.among(manifests, table).isEmpty()
+                || !StaleManifests.withOutdatedFiles(manifests, table).isEmpty();
     }
 
     /** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */
@@ -65,26 +72,63 @@ public final class Policy {
         return manifests.stream().filter(manifest -> manifest.is(Kind.FRESH)).count();
     }
 
-    /** The working manifest, and the oldest fresh or stale ones that fit in a round. */
+    /** What a round only lists again, before any is folded: stale manifests, or ones that would outgrow a round. */
+    static List<Manifest> manifestsToRelist(TableDefinition table, List<Manifest> all) {
+        List<Manifest> stale = StaleManifests.among(all, table);
+        List<Manifest> wanted = stale.isEmpty()
+                ? manifestsToFold(table, all).stream()
+                        .filter(manifest -> StaleManifests.growthOf(manifest, table) > WORKING_MANIFEST_BYTES)
+                        .toList()
+                : stale;
+        return wanted.subList(0, countWithin(RELISTED_BYTES, table, wanted));
+    }
+
+    /** How many of these to read at once. */
+    static int countToRead(TableDefinition table, List<Manifest> manifests) {
+        return countWithin(WORKING_MANIFEST_BYTES, table, manifests);
+    }
+
+    /** The last one that is counted may pass the limit. */
+    private static int countWithin(long mostBytes, TableDefinition table, List<Manifest> manifests) {
+        int count = 0;
+        for (long bytes = 0; count < Math.min(ROUND_MANIFESTS, manifests.size()) && bytes < mostBytes; count++) {
+            bytes += bytesOf(table, List.of(manifests.get(count)));
+        }
+        return count;
+    }
+
+    /** The working manifest, the oldest fresh ones that fit in a round, and one with outdated files if those have none. */
     static List<Manifest> manifestsToFold(TableDefinition table, List<Manifest> all) {
-        var stale = new LinkedHashSet<>(StaleManifests.among(all, table));
-        List<Manifest> manifests = stale.isEmpty()
-                ? ofBusiestSpec(all)
+        List<Manifest> outdated = StaleManifests.withOutdatedFiles(all, table);
+        List<Manifest> busiest = ofBusiestSpec(all);
+        List<Manifest> manifests = outdated.isEmpty() || countFresh(busiest) >= MIN_COMMITS_PER_ROUND
+                ? busiest
                 : all.stream()
-                        .filter(manifest ->
-                                manifest.partitionSpecId() == stale.getFirst().partitionSpecId())
+                        .filter(manifest -> manifest.partitionSpecId()
+                                == outdated.getFirst().partitionSpecId())
                         .toList();
         var chosen = new ArrayList<Manifest>();
         manifests.stream().filter(manifest -> manifest.is(Kind.WORKING)).forEach(chosen::add);
-        long bytes = bytesOf(chosen);
-        for (Manifest manifest : manifests) {
-            boolean wanted = manifest.is(Kind.FRESH) || (manifest.is(Kind.SETTLED) && stale.contains(manifest));
-            if (wanted && chosen.size() < ROUND_MANIFESTS && bytes < 2 * WORKING_MANIFEST_BYTES) {
-                chosen.add(manifest);
-                bytes += manifest.length();
-            }
+        List<Manifest> fresh =
+                manifests.stream().filter(manifest -> manifest.is(Kind.FRESH)).toList();
+        chosen.addAll(fresh.subList(0, countWithin(2 * WORKING_MANIFEST_BYTES - bytesOf(table, chosen), table, fresh)));
+        if (StaleManifests.withOutdatedFiles(chosen, table).isEmpty()) {
+            StaleManifests.withOutdatedFiles(manifests, table).stream().limit(1).forEach(chosen::add);
         }
         return chosen;
+    }
+
+    /** The outdated files that a round takes on besides its plan: those that it has room for, and at least one. */
+    static List<DataFile> filesToRenew(List<DataFile> outdated, Plan plan) {
+        var others = new ArrayList<>(outdated);
+        others.removeAll(new HashSet<>(plan.inputs()));
+        var budget = new Budget();
+        budget.spend(plan.inputs());
+        return others.subList(0, Math.min(others.size(), Math.max(1, budget.covers(others))));
+    }
+
+    static boolean fitsInMemory(DataFile file) {
+        return file.fileSizeInBytes() <= Math.max(SMALL_BYTES, LARGEST_RENEWED_BYTES);
     }
 
     /**
@@ -146,26 +190,33 @@ public final class Policy {
      * The files to move out of a working manifest that has grown too long, so that the cost of a round does not grow
      * with the table: large files first, then the oldest, until it is half full.
      */
-    static List<DataFile> filesToSettle(List<DataFile> files, List<Manifest> folded) {
-        long entries = folded.stream()
-                .mapToLong(manifest -> (long) manifest.files() + manifest.deletedFilesCount())
-                .sum();
-        long bytesPerFile = bytesOf(folded) / Math.max(1, entries);
-        if (files.size() * bytesPerFile <= WORKING_MANIFEST_BYTES) {
+    static List<DataFile> filesToSettle(List<DataFile> files, int filesPerManifest) {
+        if (files.size() <= filesPerManifest) {
             return List.of();
         }
         return files.stream()
                 .sorted(Comparator.comparing(Policy::isSmall))
-                .limit(files.size() - WORKING_MANIFEST_BYTES / 2 / bytesPerFile)
+                .limit(files.size() - filesPerManifest / 2)
                 .toList();
+    }
+
+    /** How many entries like those of these manifests fill one. */
+    static int filesPerManifest(TableDefinition table, List<Manifest> like) {
+        long entries = like.stream()
+                .mapToLong(manifest -> (long) manifest.files() + manifest.deletedFilesCount())
+                .sum();
+        return (int) Math.max(1, WORKING_MANIFEST_BYTES * entries / Math.max(1, bytesOf(table, like)));
     }
 
     private static boolean isSmall(DataFile file) {
         return file.fileSizeInBytes() < SMALL_BYTES && file.recordCount() < SMALL_ROWS;
     }
 
-    private static long bytesOf(List<Manifest> manifests) {
-        return manifests.stream().mapToLong(Manifest::length).sum();
+    /** As they will be once they are written again. */
+    private static long bytesOf(TableDefinition table, List<Manifest> manifests) {
+        return manifests.stream()
+                .mapToLong(manifest -> manifest.length() + StaleManifests.growthOf(manifest, table))
+                .sum();
     }
 
     private static final class Budget {

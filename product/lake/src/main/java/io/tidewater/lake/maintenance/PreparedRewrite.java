@@ -21,11 +21,15 @@ import java.util.concurrent.CompletableFuture;
  * A round whose files and manifests are written. Committing only swaps manifests in the list, so it holds up the
  * table's appends no longer than another append would.
  *
+ * @param schemaId the table's when the round began
+ * @param stored the keys of the objects that it stored as it went, which are not among its uploads
  * @param more whether the round left work that it had no room for
  */
 record PreparedRewrite(
         Commit.Factory commits,
+        int schemaId,
         long snapshotId,
+        List<String> stored,
         List<Upload> uploads,
         List<Manifest> oldManifests,
         List<Manifest> newManifests,
@@ -44,6 +48,12 @@ record PreparedRewrite(
                     .filter(manifest -> !oldPaths.contains(manifest.path()))
                     .toList();
             if (kept.size() != commit.manifests().size() - oldPaths.size()) {
+                if (table.schemaId() != schemaId) {
+                    // The change of schema has listed these files again, so the round starts afresh.
+                    commit.discard(stored);
+                    commit.discard(uploads.stream().map(Upload::key).toList());
+                    return commit.finish(true);
+                }
                 throw new TidewaterException(
                         ErrorCode.INTERNAL, "another rewrite of " + table.name() + " was committed during this one");
             }

@@ -2,18 +2,16 @@ package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.Iterators;
-import io.tidewater.core.Projections;
-import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Rewrite;
+import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.DisputedPartitions;
 import io.tidewater.lake.iceberg.Entries;
+import io.tidewater.lake.iceberg.FileSchemas;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
 import io.tidewater.lake.iceberg.ManifestEntry;
@@ -21,21 +19,18 @@ import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary.Amount;
-import io.tidewater.lake.maintenance.Policy.Plan;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;
-import io.tidewater.lake.parquet.ParquetReader;
 import java.util.ArrayList;
-import java.util.HashMap;
 import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Function;
 import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.PartitionSpec;
 
@@ -56,16 +51,46 @@ public final class Rewriter {
     }
 
     public CompletableFuture<Rewrite> rewrite(
-            TableDefinition table, PartitionSpec spec, Contents base, String keyPrefix) {
+            TableDefinition table, PartitionSpec spec, Contents base, String keyPrefix, long nowMillis, Sink sink) {
         Metadata metadata = base.parseMetadata();
         if (table.schemaId() < metadata.currentSchemaId()) {
             throw new TidewaterException(
                     ErrorCode.SCHEMA_CONFLICT, "rewriting " + table.name() + " in an old schema would lose columns");
         }
+        List<Manifest> relisted = Policy.manifestsToRelist(table, base.manifests());
+        if (!relisted.isEmpty()) {
+            return relist(table, spec, metadata, relisted, keyPrefix, nowMillis, sink);
+        }
         List<Manifest> folded = Policy.manifestsToFold(table, base.manifests());
         int specId = folded.isEmpty() ? spec.specId() : folded.getFirst().partitionSpecId();
-        var round = new Round(table, DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix);
-        return manifests.fetchFiles(round.folded, spec).thenComposeAsync(round::run, executor);
+        var round = new Round(table, DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix, nowMillis);
+        return manifests.fetch(round.folded, spec).thenComposeAsync(round::run, executor);
+    }
+
+    /** A round that only writes these manifests again. It stores them itself, and has no uploads. */
+    public CompletableFuture<Rewrite> relist(
+            TableDefinition table,
+            PartitionSpec spec,
+            Metadata metadata,
+            List<Manifest> old,
+            String keyPrefix,
+            long nowMillis,
+            Sink sink) {
+        return new Relister(manifests, table, spec, keyPrefix, sink, executor)
+                .relist(old)
+                .thenApply(stored -> new PreparedRewrite(
+                        commits,
+                        table.schemaId(),
+                        SnapshotIds.ofRewriteOf(metadata, nowMillis),
+                        keysOfManifests(stored),
+                        List.of(),
+                        old,
+                        stored,
+                        Amount.of(List.of()),
+                        Amount.of(List.of()),
+                        keysOfManifests(old),
+                        History.Change.none(metadata),
+                        true));
     }
 
     private final class Round {
@@ -74,89 +99,78 @@ public final class Rewriter {
         private final Metadata metadata;
         private final List<Manifest> folded;
         private final String keyPrefix;
+        private final long snapshotId;
+        private final List<Manifests.Written> written = new ArrayList<>();
+        private Map<String, Long> addedBy = Map.of();
 
-        Round(TableDefinition table, PartitionSpec spec, Metadata metadata, List<Manifest> folded, String keyPrefix) {
+        Round(
+                TableDefinition table,
+                PartitionSpec spec,
+                Metadata metadata,
+                List<Manifest> folded,
+                String keyPrefix,
+                long nowMillis) {
             this.table = table;
             this.spec = spec;
             this.metadata = metadata;
             this.folded = folded;
             this.keyPrefix = keyPrefix;
+            this.snapshotId = SnapshotIds.ofRewriteOf(metadata, nowMillis);
         }
 
-        CompletableFuture<Rewrite> run(Entries entries) {
+        CompletableFuture<Rewrite> run(Manifests.Fetched fetched) {
+            addedBy = fetched.snapshotIdsByLocation();
+            Entries entries = fetched.files();
             List<DataFile> files = entries.withoutStatistics();
-            Plan plan = Policy.plan(files);
-            return store.fetchAll(keysOf(plan.inputs()))
+            var compaction = new Compaction(store, table, files);
+            return compaction
+                    .fetch()
                     .thenCombineAsync(
                             history.tidy(metadata, keyPrefix),
-                            (contents, tidied) -> {
-                                var encoder = new DataFileEncoder(spec, keyPrefix + "c");
-                                Plan done = compact(plan, contents, encoder);
-                                return fold(entries, files, done, encoder.finish(), tidied);
-                            },
+                            (_, tidied) -> fold(
+                                    entries, files, compaction.run(new DataFileEncoder(spec, keyPrefix + "c")), tidied),
                             executor);
         }
 
-        /** Gives the part of the plan that was carried out. */
-        private Plan compact(Plan plan, List<byte[]> fetched, DataFileEncoder encoder) {
-            var contents = new HashMap<String, byte[]>();
-            plan.inputs().forEach(file -> contents.put(file.location(), fetched.get(contents.size())));
-            Function<DataFile, byte[]> bytesOf = file -> Objects.requireNonNull(contents.get(file.location()));
-            var widths =
-                    new Widths(table, file -> open(file, bytesOf.apply(file)).highestId());
-            var joined = new ArrayList<List<DataFile>>();
-            for (List<DataFile> planned : plan.groups()) {
-                for (Widths.Group group : widths.divide(planned)) {
-                    Iterator<RowBatch> rows = Iterators.flatMap(
-                            group.files().iterator(), file -> rowsOf(file, bytesOf.apply(file), group.schema()));
-                    if (encoder.addPartition(Policy.partitionOf(planned.getFirst()), group.schema(), rows)) {
-                        joined.add(group.files());
-                    }
-                }
-            }
-            return new Plan(joined, plan.more() && !joined.isEmpty());
-        }
-
-        private ParquetReader open(DataFile file, byte[] bytes) {
-            return ParquetReader.ofDataFile(store.keyOf(file.location()), file.recordCount(), bytes);
-        }
-
-        private Iterator<RowBatch> rowsOf(DataFile file, byte[] bytes, Schema schema) {
-            return Iterators.flatMap(
-                    open(file, bytes).batches(schema, bytes), batch -> Projections.inSlices(batch, schema));
-        }
-
         private Rewrite fold(
-                Entries entries, List<DataFile> files, Plan plan, Encoded compacted, History.Change tidied) {
-            List<DataFile> removed = plan.inputs();
-            Entries compactedEntries = manifests.describe(spec, compacted.files());
+                Entries entries, List<DataFile> files, Compaction.Result compacted, History.Change tidied) {
+            List<DataFile> removed = compacted.removed();
+            Entries compactedEntries =
+                    manifests.describe(spec, compacted.added().files());
             List<DataFile> added = compactedEntries.withoutStatistics();
             if (Amount.of(added).rows() != Amount.of(removed).rows()) {
                 throw new IllegalStateException("compacting " + Amount.of(removed) + " gave " + Amount.of(added));
             }
             var working = new ArrayList<>(files);
             working.removeAll(new HashSet<>(removed));
+            working.removeAll(new HashSet<>(compacted.unfit()));
             working.addAll(added);
+            int perManifest = Policy.filesPerManifest(table, folded);
             // Files that are waiting for the next round must not be settled before it.
-            List<DataFile> settled = plan.more() ? List.of() : Policy.filesToSettle(working, folded);
+            List<DataFile> settled = compacted.more() ? List.of() : Policy.filesToSettle(working, perManifest);
             working.removeAll(new HashSet<>(settled));
 
             Entries all = entries.followedBy(compactedEntries);
-            var written = new ArrayList<Manifests.Written>();
-            if (!settled.isEmpty()) {
-                written.add(write(all, settled, List.of(), Kind.SETTLED));
+            for (List<DataFile> part : evenly(settled, perManifest)) {
+                write(all, part, List.of(), Kind.SETTLED, oldestSchemaOf(part));
+            }
+            if (!compacted.unfit().isEmpty()) {
+                // Named as if they were renewed, so that no round tries again before the schema next changes.
+                write(all, compacted.unfit(), List.of(), Kind.SETTLED, table.schemaId());
             }
             if (!working.isEmpty() || !removed.isEmpty()) {
-                written.add(write(all, working, removed, Kind.WORKING));
+                write(all, working, removed, Kind.WORKING, oldestSchemaOf(working));
             }
-            var uploads = new ArrayList<>(compacted.uploads());
+            var uploads = new ArrayList<>(compacted.added().uploads());
             written.forEach(manifest -> uploads.add(manifest.upload()));
             uploads.addAll(tidied.uploads());
             var replaced = new ArrayList<>(keysOf(removed));
-            folded.forEach(manifest -> replaced.add(store.keyOf(manifest.path())));
+            replaced.addAll(keysOfManifests(folded));
             return new PreparedRewrite(
                     commits,
-                    SnapshotIds.ofRewriteOf(metadata),
+                    table.schemaId(),
+                    snapshotId,
+                    List.of(),
                     uploads,
                     folded,
                     written.stream().map(Manifests.Written::manifest).toList(),
@@ -164,20 +178,40 @@ public final class Rewriter {
                     Amount.of(added),
                     replaced,
                     tidied,
-                    plan.more());
+                    compacted.more());
         }
 
-        private Manifests.Written write(Entries all, List<DataFile> live, List<DataFile> removed, Kind kind) {
+        private int oldestSchemaOf(List<DataFile> files) {
+            return FileSchemas.oldestOf(files.stream().map(DataFile::location)).orElse(table.schemaId());
+        }
+
+        private void write(Entries all, List<DataFile> live, List<DataFile> removed, Kind kind, int fileSchemaId) {
             Set<String> kept = locationsOf(live);
             Set<String> gone = locationsOf(removed);
             Entries chosen = all.filter(file -> kept.contains(file.location()) || gone.contains(file.location()));
             Iterator<ManifestEntry> entries = Iterators.map(
                     chosen.iterator(),
                     file -> gone.contains(file.location())
-                            ? ManifestEntry.replaced(file, metadata)
-                            : ManifestEntry.folded(file, metadata));
-            return manifests.write(spec, entries, kind, keyPrefix);
+                            ? ManifestEntry.replaced(file, snapshotId)
+                            : liveEntryOf(file));
+            written.add(manifests.write(spec, entries, kind, fileSchemaId, keyPrefix + written.size()));
         }
+
+        private ManifestEntry liveEntryOf(DataFile file) {
+            Long earlier = addedBy.get(file.location());
+            return earlier == null
+                    ? ManifestEntry.compacted(file, snapshotId, metadata)
+                    : ManifestEntry.kept(file, earlier);
+        }
+    }
+
+    private static List<List<DataFile>> evenly(List<DataFile> files, int most) {
+        int each = files.isEmpty() ? most : Math.ceilDiv(files.size(), Math.ceilDiv(files.size(), most));
+        return files.stream().gather(Gatherers.windowFixed(each)).toList();
+    }
+
+    private List<String> keysOfManifests(List<Manifest> some) {
+        return some.stream().map(manifest -> store.keyOf(manifest.path())).toList();
     }
 
     private static Set<String> locationsOf(List<DataFile> files) {

@@ -1,49 +1,55 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.api.schema.Field;
-import io.tidewater.api.schema.Schema;
-import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.iceberg.DisputedPartitions;
+import io.tidewater.lake.iceberg.FieldChange;
+import io.tidewater.lake.iceberg.FileSchemas;
+import io.tidewater.lake.iceberg.ListedStatistics;
 import io.tidewater.lake.iceberg.Manifest;
 import java.util.List;
 
-/**
- * A manifest lists bounds as the schema that it was written in needs them. After a column is widened, stock readers
- * misread those until maintenance has written the manifest again. Pure.
- */
-final class StaleManifests {
+/** The manifests that stock readers misread, or whose files they do. Pure. */
+public final class StaleManifests {
     private StaleManifests() {}
 
-    static List<Manifest> among(List<Manifest> manifests, TableDefinition table) {
-        int needed = oldestSchemaThatServes(table);
+    /** A manifest lists bounds as the schema that it was written in needs them, which will not do once a column is widened. */
+    public static List<Manifest> among(List<Manifest> manifests, TableDefinition table) {
+        int widened = FieldChange.lastIn(table, FieldChange::isWidening);
+        // A manifest that names no schema may lack a decimal's bounds.
+        int needed = widened > 0 || hasDecimals(table) ? widened : Manifest.UNNAMED_SCHEMA;
         return manifests.stream()
-                .filter(manifest -> manifest.schemaId() < needed)
+                .filter(manifest -> manifest.schemaId() < needed || DisputedPartitions.listsNull(manifest))
                 .toList();
     }
 
-    private static int oldestSchemaThatServes(TableDefinition table) {
-        List<Schema> schemas = table.schemas();
-        for (int id = table.schemaId(); id > 0; id--) {
-            if (isWidened(schemas.get(id - 1).fields(), schemas.get(id).fields())) {
-                return id;
-            }
-        }
-        // A manifest that names no schema may lack a decimal's bounds.
-        boolean hasDecimals = table.schema().fields().stream().anyMatch(field -> field.type() instanceof Type.Decimal);
-        return hasDecimals ? 0 : Manifest.UNNAMED_SCHEMA;
+    static List<Manifest> withOutdatedFiles(List<Manifest> manifests, TableDefinition table) {
+        int needed = FileSchemas.oldestThatServes(table);
+        return manifests.stream()
+                .filter(manifest -> FileSchemas.idIn(manifest.path()) < needed)
+                .toList();
     }
 
-    /** Fields keep their order, and new ones have higher ids. */
-    private static boolean isWidened(List<Field> before, List<Field> after) {
-        int next = 0;
-        for (Field field : after) {
-            if (next < before.size() && before.get(next).id() == field.id()) {
-                Type old = before.get(next++).type();
-                if (old.isNested() ? isWidened(old.children(), field.type().children()) : !old.equals(field.type())) {
-                    return true;
-                }
-            }
+    /** Whether a version from an earlier release may have either kind. It takes one look at each column. */
+    public static boolean mayBeInherited(TableDefinition table) {
+        return table.schemaId() > 0
+                || !table.partitionBy().isEmpty()
+                || hasDecimals(table)
+                || FileSchemas.wereMiswritten(table.schema().fields());
+    }
+
+    /** The most that the manifest gains if it is written again, in bounds for decimals that it has none for. */
+    static long growthOf(Manifest manifest, TableDefinition table) {
+        int own = manifest.schemaId();
+        if (own == table.schemaId()) {
+            return 0;
         }
-        return false;
+        long had = own == Manifest.UNNAMED_SCHEMA
+                ? 0
+                : ListedStatistics.mostAddedBytes(table.schemas().get(own));
+        return manifest.files() * (ListedStatistics.mostAddedBytes(table.schema()) - had);
+    }
+
+    private static boolean hasDecimals(TableDefinition table) {
+        return ListedStatistics.mostAddedBytes(table.schema()) > 0;
     }
 }

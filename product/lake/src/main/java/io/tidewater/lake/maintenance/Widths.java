@@ -1,10 +1,8 @@
 package io.tidewater.lake.maintenance;
 
-import io.tidewater.api.schema.Field;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.iceberg.FileSchemas;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -18,25 +16,34 @@ import org.apache.iceberg.DataFile;
  * and would repeat its path in the footer for every row group, of which a wide file has many.
  */
 final class Widths {
-    /** What a column takes in a footer for each row group, apart from its path. */
-    private static final int CHUNK_BYTES = 64;
-
     /** Rows times width that a round may add besides: some 16 million nulls. */
     private static final long PADDING = 1 << 30;
 
-    /** Files to join, and the narrowest schema that has all their columns. */
-    record Group(List<DataFile> files, Schema schema) {}
+    /** Files to join, and the narrowest schema that has all their columns and that serves stock readers. */
+    record Group(List<DataFile> files, int schemaId) {}
 
-    private record Input(DataFile file, int highestId, long width) {}
+    private record Input(DataFile file, int schemaId, long width) {}
 
-    private final NavigableMap<Integer, Schema> lastWithHighestId = new TreeMap<>();
+    private final TableDefinition table;
+    private final NavigableMap<Integer, Integer> lastWithHighestId = new TreeMap<>();
     private final Map<Integer, Long> widths = new HashMap<>();
     private final ToIntFunction<DataFile> highestIdIn;
+    private final int leastHighestId;
     private long paddingLeft = PADDING;
 
     Widths(TableDefinition table, ToIntFunction<DataFile> highestIdIn) {
-        table.schemas().forEach(schema -> lastWithHighestId.put(schema.highestId(), schema));
+        this.table = table;
+        for (int id = 0; id <= table.schemaId(); id++) {
+            lastWithHighestId.put(table.schemas().get(id).highestId(), id);
+        }
         this.highestIdIn = lastWithHighestId.size() == 1 ? _ -> lastWithHighestId.firstKey() : highestIdIn;
+        this.leastHighestId = table.schemas()
+                .get(Math.max(0, FileSchemas.oldestThatServes(table)))
+                .highestId();
+    }
+
+    Group alone(DataFile file) {
+        return groupOf(List.of(measure(file)));
     }
 
     /** What to join of files that the {@link Policy} would join. */
@@ -68,34 +75,26 @@ final class Widths {
     }
 
     private Input measure(DataFile file) {
-        int highestId = highestIdIn.applyAsInt(file);
+        int schemaId = schemaWith(Math.max(leastHighestId, highestIdIn.applyAsInt(file)));
         return new Input(
                 file,
-                highestId,
-                widths.computeIfAbsent(highestId, id -> widthOf(schemaWith(id).fields(), 0)));
+                schemaId,
+                widths.computeIfAbsent(
+                        schemaId, id -> FileSchemas.widthOf(table.schemas().get(id))));
     }
 
-    private Group groupOf(List<Input> inputs) {
-        Input newest =
-                inputs.stream().max(Comparator.comparingInt(Input::highestId)).orElseThrow();
-        return new Group(inputs.stream().map(Input::file).toList(), schemaWith(newest.highestId));
+    private static Group groupOf(List<Input> inputs) {
+        return new Group(
+                inputs.stream().map(Input::file).toList(),
+                inputs.stream().mapToInt(Input::schemaId).max().orElseThrow());
     }
 
     /** Fields are only added, with rising ids, or widened. So this has every column of such a file, at least as wide. */
-    private Schema schemaWith(int highestId) {
-        Map.Entry<Integer, Schema> found = lastWithHighestId.ceilingEntry(highestId);
+    private int schemaWith(int highestId) {
+        Map.Entry<Integer, Integer> found = lastWithHighestId.ceilingEntry(highestId);
         if (found == null) {
             throw new IllegalStateException("a file has field " + highestId + ", which its table lacks");
         }
         return found.getValue();
-    }
-
-    private static long widthOf(List<Field> fields, int pathLength) {
-        long width = 0;
-        for (Field field : fields) {
-            int path = pathLength + field.name().length();
-            width += field.type().isNested() ? widthOf(field.type().children(), path) : CHUNK_BYTES + path;
-        }
-        return width;
     }
 }

@@ -5,25 +5,30 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.Iterators;
+import io.tidewater.core.Projections;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.iceberg.FileDetails;
+import io.tidewater.lake.iceberg.FileSchemas;
+import io.tidewater.lake.iceberg.ListedStatistics;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.parquet.PageBlocks;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.SequencedMap;
 import java.util.function.Supplier;
 
 /**
- * Makes one piece of a pass into data files, some at a time. A file keeps the schema that its rows were written in, as
- * Iceberg allows, so added columns cost nothing. Memory is bounded however many partitions the rows fall into.
+ * Makes one piece of a pass into data files, some at a time. A file keeps the schema that its rows were written in, unless
+ * {@link FileSchemas} has it padded. Memory is bounded however many partitions the rows fall into.
  */
 public final class BlockJoiner implements Iterator<Encoded> {
     private static final long STEP_BYTES = 8 << 20;
@@ -40,7 +45,7 @@ public final class BlockJoiner implements Iterator<Encoded> {
 
     /**
      * A merge's list of files is held until its commit. It may have a file for each so many bytes of memory.
-     * The rows of further partitions share files that are listed under none.
+     * Many decimals make each take more. The rows of further partitions share files that are listed under none.
      */
     private static final int MEMORY_FOR_A_FILE = 2 << 10;
 
@@ -49,12 +54,16 @@ public final class BlockJoiner implements Iterator<Encoded> {
 
     private record Target(int schemaId, ByteBuffer label) {}
 
+    /** How the rows of one schema are stored. */
+    private record Shape(int schemaId, Schema schema) {}
+
     private final TableDefinition table;
     private final PartitionedBlocks codec;
     private final String stem;
     private final int mostFiles;
     private final Iterator<List<Block>> runs;
     private final SequencedMap<Target, List<Supplier<Iterator<ByteBuffer>>>> sorted = new LinkedHashMap<>();
+    private final Map<Integer, Shape> shapes = new HashMap<>();
     private Iterator<RowBatch> decoding = Collections.emptyIterator();
     private int decodingSchemaId;
     private long detailBytesLeft;
@@ -65,7 +74,8 @@ public final class BlockJoiner implements Iterator<Encoded> {
         this.table = table;
         this.codec = codec;
         this.stem = stem;
-        this.mostFiles = (int) Math.max(1, LIST_MEMORY_BYTES / MEMORY_FOR_A_FILE / pieces);
+        long fileMemory = Math.max(MEMORY_FOR_A_FILE, ListedStatistics.mostAddedBytes(table.schema()));
+        this.mostFiles = (int) Math.max(1, LIST_MEMORY_BYTES / fileMemory / pieces);
         this.detailBytesLeft = LIST_MEMORY_BYTES / DETAILS_IN_MEMORY / pieces;
         this.runs = Block.runs(blocks).iterator();
     }
@@ -84,7 +94,8 @@ public final class BlockJoiner implements Iterator<Encoded> {
         var uploads = new ArrayList<Upload>();
         for (long bytes = 0; !sorted.isEmpty() && bytes < STEP_BYTES && files.size() < STEP_FILES; ) {
             var next = sorted.pollFirstEntry();
-            Schema schema = PartitionedBlocks.writtenSchema(table.schemas().get(next.getKey().schemaId));
+            Shape shape = shapeOf(next.getKey().schemaId);
+            Schema schema = PartitionedBlocks.writtenSchema(shape.schema);
             Iterator<ByteBuffer> blocks = Iterators.flatMap(next.getValue().iterator(), Supplier::get);
             PageBlocks.Joined file = PageBlocks.join(schema, Iterators.map(blocks, PartitionedBlocks::withoutLabel));
             if (blocks.hasNext()) {
@@ -92,7 +103,8 @@ public final class BlockJoiner implements Iterator<Encoded> {
             }
             FileSummary summary =
                     detailBytesLeft > 0 ? file.summary() : file.summary().lean(schema);
-            Upload upload = CheckedKeys.name(stem + written++, ".parquet", file.bytes());
+            Upload upload =
+                    CheckedKeys.name(FileSchemas.named(stem + written++, shape.schemaId), ".parquet", file.bytes());
             byte[] details = FileDetails.encode(next.getKey().label, summary);
             uploads.add(upload);
             files.add(new DataFile(upload.key(), summary.rows(), file.bytes().length, details));
@@ -110,7 +122,13 @@ public final class BlockJoiner implements Iterator<Encoded> {
             }
             List<Block> run = runs.next();
             int schemaId = run.getFirst().schemaId();
-            if (run.getFirst().form() == Block.Form.COLUMNS) {
+            Shape shape = shapeOf(schemaId);
+            if (shape.schemaId != schemaId) {
+                decodingSchemaId = schemaId;
+                decoding = Iterators.flatMap(
+                        codec.decode(table.schemas().get(schemaId), run),
+                        rows -> Projections.inSlices(rows, shape.schema));
+            } else if (run.getFirst().form() == Block.Form.COLUMNS) {
                 run.forEach(
                         block -> add(schemaId, PartitionedBlocks.labelOf(block.bytes()), () -> List.of(block.bytes())));
             } else {
@@ -120,9 +138,22 @@ public final class BlockJoiner implements Iterator<Encoded> {
         }
     }
 
+    private Shape shapeOf(int schemaId) {
+        return shapes.computeIfAbsent(schemaId, _ -> {
+            Schema own = table.schemas().get(schemaId);
+            int stored = FileSchemas.ofMerged(table, schemaId);
+            return new Shape(
+                    stored,
+                    stored == schemaId
+                            ? own
+                            : FileSchemas.padded(List.of(own), table.schemas().get(stored)));
+        });
+    }
+
     /** Gives the bytes that stay in memory until the files are written. */
     private long sortRows(int schemaId, RowBatch rows) {
-        List<Partitioner.Part> parts = codec.partitionerOf(table, schemaId).split(rows, mostFiles);
+        List<Partitioner.Part> parts = codec.partitionerOf(table, shapeOf(schemaId).schemaId, rows.schema())
+                .split(rows, mostFiles);
         boolean now = parts.size() <= MOST_ENCODED_AT_ONCE;
         long held = now ? 0 : rows.sizeBytes() + (long) Integer.BYTES * rows.rowCount() + 256L * parts.size();
         for (Partitioner.Part part : parts) {

@@ -8,6 +8,7 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.iceberg.FileDetails;
+import io.tidewater.lake.iceberg.FileSchemas;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.parquet.ParquetReader;
@@ -42,12 +43,13 @@ public final class DataFileEncoder {
     }
 
     /** Adds rows that are all known to have these partition values, or none of them if they prove too large. */
-    public boolean addPartition(List<@Nullable Object> partition, Schema schema, Iterator<RowBatch> batches) {
+    public boolean addPartition(
+            List<@Nullable Object> partition, int schemaId, Schema schema, Iterator<RowBatch> batches) {
         int before = files.size();
         try {
             while (batches.hasNext()
                     && files.stream().mapToLong(DataFile::sizeBytes).sum() < ROUND_BYTES) {
-                addFile(partition, PartitionedBlocks.writtenSchema(schema), batches);
+                addFile(partition, schemaId, PartitionedBlocks.writtenSchema(schema), batches);
             }
             if (!batches.hasNext()) {
                 return true;
@@ -68,7 +70,7 @@ public final class DataFileEncoder {
         return new Encoded(List.copyOf(files), List.copyOf(uploads));
     }
 
-    private void addFile(List<@Nullable Object> partition, Schema fileSchema, Iterator<RowBatch> batches)
+    private void addFile(List<@Nullable Object> partition, int schemaId, Schema fileSchema, Iterator<RowBatch> batches)
             throws IOException {
         var bytes = new ByteArrayOutputStream(8 << 10);
         var writer = new ParquetWriter(fileSchema, bytes);
@@ -77,7 +79,8 @@ public final class DataFileEncoder {
         }
         FileSummary summary = writer.finish();
         if (summary.rows() > 0) {
-            Upload upload = CheckedKeys.name(stem + files.size(), ".parquet", bytes.toByteArray());
+            Upload upload =
+                    CheckedKeys.name(FileSchemas.named(stem + files.size(), schemaId), ".parquet", bytes.toByteArray());
             // Its inputs will be deleted, so it must be seen to open.
             ParquetReader.ofDataFile(upload.key(), summary.rows(), upload.bytes());
             uploads.add(upload);

@@ -85,14 +85,18 @@ public final class PartitionedBlocks implements BlockCodec {
     }
 
     Partitioner partitionerOf(TableDefinition table, int schemaId) {
-        return new Partitioner(table.schemas().get(schemaId), specs.of(table, schemaId));
+        return partitionerOf(table, schemaId, table.schemas().get(schemaId));
     }
 
-    /** The schema of blocks and files, which differs from the table's only inside nested columns. */
+    /** For rows that have only some of that schema's columns. */
+    Partitioner partitionerOf(TableDefinition table, int schemaId, Schema rows) {
+        return new Partitioner(rows, specs.of(table, schemaId));
+    }
+
+    /** The schema of blocks and files, which differs from the table's only inside nested columns and in its {@link StoredNames}. */
     static Schema writtenSchema(Schema schema) {
-        return schema.fields().stream().anyMatch(field -> field.type().isNested())
-                ? IcebergSchemas.asReadersSee(schema)
-                : schema;
+        boolean nested = schema.fields().stream().anyMatch(field -> field.type().isNested());
+        return StoredNames.of(nested ? IcebergSchemas.asReadersSee(schema) : schema);
     }
 
     static RowBatch asWritten(RowBatch rows) {

@@ -8,6 +8,7 @@ import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /** The store as the lake sees it: read-only, with whole objects checked against their keys. */
@@ -47,10 +48,15 @@ public final class LakeStore {
 
     /** The objects, in the order of their keys, read a few at a time. */
     public CompletableFuture<List<byte[]>> fetchAll(List<String> keys) {
-        var reads = new ArrayList<CompletableFuture<byte[]>>(keys.size());
-        for (String key : keys) {
+        return inTurns(keys, this::fetch);
+    }
+
+    /** The same for any other way of reading. */
+    public static <A, B> CompletableFuture<List<B>> inTurns(List<A> items, Function<A, CompletableFuture<B>> read) {
+        var reads = new ArrayList<CompletableFuture<B>>(items.size());
+        for (A item : items) {
             int ahead = reads.size() - PARALLEL_READS;
-            reads.add(ahead < 0 ? fetch(key) : reads.get(ahead).thenCompose(_ -> fetch(key)));
+            reads.add(ahead < 0 ? read.apply(item) : reads.get(ahead).thenCompose(_ -> read.apply(item)));
         }
         return Futures.all(reads);
     }

@@ -7,6 +7,9 @@ import io.tidewater.api.rows.LittleEndian;
  * would cost a branch for each value, and zstd finds them anyway.
  */
 final class BitPacker {
+    /** Packed values come in groups of this many. */
+    static final int GROUP = 8;
+
     private BitPacker() {}
 
     static int bitsFor(int maxValue) {
@@ -19,19 +22,23 @@ final class BitPacker {
             same++;
         }
         if (same == count) {
-            out.writeVarint(count << 1);
-            for (int shift = 0; shift < bits; shift += Byte.SIZE) {
-                out.write(values[0] >>> shift);
-            }
+            writeRun(values[0], count, bits, out);
         } else {
-            out.writeVarint(Math.ceilDiv(count, 8) << 1 | 1);
+            out.writeVarint(Math.ceilDiv(count, GROUP) << 1 | 1);
             pack(values, count, bits, out);
+        }
+    }
+
+    static void writeRun(int value, int count, int bits, ByteSink out) {
+        out.writeVarint(count << 1);
+        for (int shift = 0; shift < bits; shift += Byte.SIZE) {
+            out.write(value >>> shift);
         }
     }
 
     /** Packs values from the lowest bit up, padded with zeros to a multiple of eight values. */
     static void pack(int[] values, int count, int bits, ByteSink out) {
-        int end = out.size() + Math.ceilDiv(count, 8) * bits;
+        int end = out.size() + Math.ceilDiv(count, GROUP) * bits;
         int at = out.extend(end - out.size());
         byte[] bytes = out.array();
         long pending = 0;

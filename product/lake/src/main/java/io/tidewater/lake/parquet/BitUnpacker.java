@@ -26,6 +26,44 @@ final class BitUnpacker {
         this.bits = bits;
     }
 
+    /** For numbers up to {@code most} that follow their length at the buffer's position, which moves past them. */
+    static BitUnpacker behindLength(ByteBuffer in, int most) {
+        int length = Integer.reverseBytes(in.getInt());
+        int from = in.arrayOffset() + in.position();
+        in.position(in.position() + length);
+        return new BitUnpacker(in.array(), from, from + length, BitPacker.bitsFor(most));
+    }
+
+    /** How many of the next values, up to {@code most}, are in one run. */
+    int nextRun(int most) {
+        while (leftInRun == 0) {
+            startRun();
+        }
+        return (int) Math.min(most, leftInRun);
+    }
+
+    /** Whether that run is of one value. */
+    boolean isRepeating() {
+        return !packed;
+    }
+
+    /** Passes over some of such a run, and gives its value. */
+    int skipRepeats(int count) {
+        leftInRun -= count;
+        return repeated;
+    }
+
+    /** Adds the next values to {@code out}, as a byte each. */
+    void readBytes(int count, Workspace work, ByteSink out) {
+        int[] values = work.integers(count);
+        read(values, count);
+        int start = out.extend(count);
+        byte[] narrow = out.array();
+        for (int i = 0; i < count; i++) {
+            narrow[start + i] = (byte) values[i];
+        }
+    }
+
     void read(int[] out, int count) {
         for (int done = 0; done < count; ) {
             if (leftInRun == 0) {

@@ -62,6 +62,14 @@ final class ByteSink extends OutputStream {
         write(source.bytes, 0, source.size);
     }
 
+    /** Copies some bytes to the start of {@code integers}, and gives that back. */
+    int[] widen(int from, int to, int[] integers) {
+        for (int i = from; i < to; i++) {
+            integers[i - from] = bytes[i];
+        }
+        return integers;
+    }
+
     byte[] toArray() {
         return Arrays.copyOf(bytes, size);
     }

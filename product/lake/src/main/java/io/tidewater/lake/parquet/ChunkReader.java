@@ -16,6 +16,9 @@ import org.apache.parquet.format.SchemaElement;
 final class ChunkReader {
     private static final int MAX_SLOTS = Limits.MAX_FILE_BATCH_BYTES / Integer.BYTES;
 
+    /** Every leaf of a wide list is read side by side, and a page of a few bytes can have a level for each of many rows. */
+    private static final int LIST_LEVELS_AT_ONCE = 1024;
+
     private final SchemaElement element;
     private final int maxDefinition;
     private final int maxRepetition;
@@ -23,7 +26,13 @@ final class ChunkReader {
     private final DenseValues dictionary = new DenseValues();
     private long slotsInLaterPages;
 
+    private BitUnpacker packedRepetitions = new BitUnpacker(new byte[0], 0, 0, 0);
+    private BitUnpacker packedDefinitions = packedRepetitions;
+    private int slotsStillPacked;
+
+    /** The part of the page's levels that has been unpacked. */
     private int[] pageRepetitions = {};
+
     private int[] pageDefinitions = {};
     private int pageSlot;
     private ValueDecoder decoder = (_, _) -> {};
@@ -63,7 +72,7 @@ final class ChunkReader {
     }
 
     boolean isExhausted() {
-        return pageSlot == pageDefinitions.length && slotsInLaterPages == 0;
+        return pageSlot == pageDefinitions.length && slotsStillPacked == 0 && slotsInLaterPages == 0;
     }
 
     /** How many bytes one index may stand for. Call it first. */
@@ -80,10 +89,10 @@ final class ChunkReader {
                 + (ValueDecoder.holdsBytes(element.type) ? values.offsets()[values.size()] : 0);
     }
 
-    /** How many of the next rows decode to about so many bytes: at least one, and only those that start in this page. */
+    /** How many of the next rows decode to about so many bytes: at least one, and only those whose first level is unpacked. */
     int rowsWithin(long bytes) throws IOException {
         while (pageSlot == pageDefinitions.length && !isExhausted()) {
-            nextPage();
+            moreLevels();
         }
         int count = (int) Math.min(pageDefinitions.length - pageSlot, bytes / (Long.BYTES + pageSlotBytes));
         int rows = maxRepetition == 0 ? count : 0;
@@ -109,7 +118,7 @@ final class ChunkReader {
         int rowsStarted = 0;
         while (!isExhausted()) {
             if (pageSlot == pageDefinitions.length) {
-                nextPage();
+                moreLevels();
                 continue;
             }
             int end = pageSlot;
@@ -153,6 +162,25 @@ final class ChunkReader {
         pageSlot += count;
     }
 
+    private void moreLevels() throws IOException {
+        if (slotsStillPacked == 0) {
+            nextPage();
+        }
+        int count = maxRepetition == 0 ? slotsStillPacked : Math.min(slotsStillPacked, LIST_LEVELS_AT_ONCE);
+        slotsStillPacked -= count;
+        pageSlot = 0;
+        if (pageDefinitions.length != count) {
+            pageDefinitions = new int[count];
+            pageRepetitions = new int[maxRepetition == 0 ? 0 : count];
+        }
+        if (maxRepetition > 0) {
+            packedRepetitions.read(pageRepetitions, count);
+        }
+        if (maxDefinition > 0) {
+            packedDefinitions.read(pageDefinitions, count);
+        }
+    }
+
     private void nextPage() throws IOException {
         Page page = pages.next();
         byte[] body = page.body();
@@ -192,16 +220,13 @@ final class ChunkReader {
     private void startPage(byte[] body, int count, Encoding encoding, int lengthBytes, int definitionsAt, int valuesAt)
             throws IOException {
         slotsInLaterPages -= checkSlots(count);
-        pageSlot = 0;
-        pageDefinitions = new int[count];
+        slotsStillPacked = count;
         if (maxRepetition > 0) {
-            pageRepetitions = new int[count];
-            new BitUnpacker(body, lengthBytes, definitionsAt, BitPacker.bitsFor(maxRepetition))
-                    .read(pageRepetitions, count);
+            packedRepetitions = new BitUnpacker(body, lengthBytes, definitionsAt, BitPacker.bitsFor(maxRepetition));
         }
         if (maxDefinition > 0) {
-            new BitUnpacker(body, definitionsAt + lengthBytes, valuesAt, BitPacker.bitsFor(maxDefinition))
-                    .read(pageDefinitions, count);
+            packedDefinitions =
+                    new BitUnpacker(body, definitionsAt + lengthBytes, valuesAt, BitPacker.bitsFor(maxDefinition));
         }
         pageSlotBytes = switch (encoding) {
             case PLAIN_DICTIONARY, RLE_DICTIONARY -> longestEntry;

@@ -79,7 +79,7 @@ final class ChunkWriter {
         }
         LooseValues.readLevels(leaf, ownSlots, segment, work);
         if (leaf.isBoolean()) {
-            LooseValues.readSmall(segment, present, 1, work, page.values);
+            BitUnpacker.behindLength(segment, 1).readBytes(present, work, page.values);
         } else {
             var values = new LooseValues(segment, leaf.width(), present);
             long plainBytes = indexing ? values.addIndexed(work) : -1;

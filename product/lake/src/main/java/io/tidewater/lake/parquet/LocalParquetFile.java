@@ -15,6 +15,7 @@ import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Path;
 import java.util.Iterator;
 import java.util.Map;
+import org.apache.parquet.format.FileMetaData;
 
 /**
  * A user's Parquet file, read in memory that does not depend on its size. Whatever is wrong with its contents fails as
@@ -27,12 +28,20 @@ public final class LocalParquetFile implements Closeable {
     private final SeekableByteChannel channel;
     private final ParquetReader reader;
     private final Schema schema;
+    private final long unlistedBytes;
 
     private LocalParquetFile(String name, SeekableByteChannel channel) {
         this.channel = channel;
         var origin = new Origin(name, ErrorCode.BAD_REQUEST);
-        this.reader = origin.reading(() -> new ParquetReader(
-                origin, Footer.read(tail(Footer.length(tail(Footer.TRAILER_BYTES), channel.size())))));
+        byte[] footer = origin.reading(() -> tail(Footer.length(tail(Footer.TRAILER_BYTES), channel.size())));
+        FileMetaData metadata = origin.reading(() -> Footer.read(footer));
+        this.reader = origin.reading(() -> new ParquetReader(origin, metadata));
+        this.unlistedBytes = origin.reading(() -> channel.size()
+                - footer.length
+                - metadata.row_groups.stream()
+                        .flatMap(group -> group.columns.stream())
+                        .mapToLong(chunk -> chunk.meta_data == null ? 0 : chunk.meta_data.total_compressed_size)
+                        .sum());
         this.schema = origin.reading(reader::inferSchema);
     }
 
@@ -57,6 +66,11 @@ public final class LocalParquetFile implements Closeable {
     /** What the footer says beside the columns. */
     public Map<String, String> properties() {
         return reader.properties();
+    }
+
+    /** How much of the file is neither its footer nor the columns that the footer lists. */
+    public long unlistedBytes() {
+        return unlistedBytes;
     }
 
     public long rowCount() {

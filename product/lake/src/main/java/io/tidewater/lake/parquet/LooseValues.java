@@ -27,7 +27,7 @@ final class LooseValues {
         OpenPage page = work.page;
         PageWriter.writeLevels(leaf, work, out);
         if (leaf.isBoolean()) {
-            PageWriter.writeSmall(page.values, 1, work, out);
+            PageWriter.writeBooleans(page.values, work, out);
         } else if (indexed) {
             out.writeVarint(work.dictionary.size());
             out.writeSized(work.dictionary.entries());
@@ -44,24 +44,10 @@ final class LooseValues {
             throw new IllegalArgumentException("a segment has too many values");
         }
         if (leaf.maxRepetition() > 0) {
-            readSmall(segment, slots, leaf.maxRepetition(), work, work.page.repetitions);
+            work.page.repetitions.read(segment, slots, leaf.maxRepetition(), work);
         }
         if (leaf.maxDefinition() > 0) {
-            readSmall(segment, slots, leaf.maxDefinition(), work, work.page.definitions);
-        }
-    }
-
-    /** Undoes {@link PageWriter#writeSmall}. */
-    static void readSmall(ByteBuffer segment, int count, int most, Workspace work, ByteSink out) {
-        int length = Integer.reverseBytes(segment.getInt());
-        int from = segment.arrayOffset() + segment.position();
-        segment.position(segment.position() + length);
-        int[] values = work.integers(count);
-        new BitUnpacker(segment.array(), from, from + length, BitPacker.bitsFor(most)).read(values, count);
-        int at = out.extend(count);
-        byte[] bytes = out.array();
-        for (int i = 0; i < count; i++) {
-            bytes[at + i] = (byte) values[i];
+            work.page.definitions.read(segment, slots, leaf.maxDefinition(), work);
         }
     }
 

@@ -2,15 +2,15 @@ package io.tidewater.lake.parquet;
 
 import java.util.Arrays;
 
-/** The page being filled: one byte for each level, and the values that are present, plain or as indexes. */
+/** The page being filled: its levels, and the values that are present, plain or as indexes. */
 final class OpenPage {
     /** Small enough that a page stays in the processor's cache from shredding to compression. */
     static final int FULL_BYTES = 256 << 10;
 
     static final int FULL_SLOTS = 1 << 16;
 
-    final ByteSink repetitions = new ByteSink(1024);
-    final ByteSink definitions = new ByteSink(1024);
+    final Levels repetitions = new Levels();
+    final Levels definitions = new Levels();
     final ByteSink values = new ByteSink(16 << 10);
     int slots;
     int present;
@@ -30,8 +30,8 @@ final class OpenPage {
     }
 
     void clear() {
-        repetitions.truncate(0);
-        definitions.truncate(0);
+        repetitions.clear();
+        definitions.clear();
         values.truncate(0);
         slots = 0;
         present = 0;

@@ -52,29 +52,24 @@ final class PageWriter {
     /** The open page's levels, as a page starts with them. */
     static void writeLevels(Leaf leaf, Workspace work, ByteSink out) {
         if (leaf.maxRepetition() > 0) {
-            writeSmall(work.page.repetitions, leaf.maxRepetition(), work, out);
+            work.page.repetitions.write(leaf.maxRepetition(), work, out);
         }
         if (leaf.maxDefinition() > 0) {
-            writeSmall(work.page.definitions, leaf.maxDefinition(), work, out);
+            work.page.definitions.write(leaf.maxDefinition(), work, out);
         }
     }
 
-    /** Packs numbers of a byte each, up to {@code most}, behind their length. */
-    static void writeSmall(ByteSink numbers, int most, Workspace work, ByteSink out) {
+    /** Packs booleans of a byte each, behind their length. */
+    static void writeBooleans(ByteSink numbers, Workspace work, ByteSink out) {
         int lengthAt = out.extend(Integer.BYTES);
         if (numbers.size() > 0) {
-            BitPacker.writeHybrid(widen(numbers, work), numbers.size(), BitPacker.bitsFor(most), out);
+            BitPacker.writeHybrid(widen(numbers, work), numbers.size(), 1, out);
         }
         LittleEndian.putInt(out.array(), lengthAt, out.size() - lengthAt - Integer.BYTES);
     }
 
     private static int[] widen(ByteSink bytes, Workspace work) {
-        int[] integers = work.integers(bytes.size());
-        byte[] source = bytes.array();
-        for (int i = 0, count = bytes.size(); i < count; i++) {
-            integers[i] = source[i];
-        }
-        return integers;
+        return bytes.widen(0, bytes.size(), work.integers(bytes.size()));
     }
 
     private static int writeData(Encoding encoding, Workspace work) {

@@ -128,9 +128,9 @@ public final class ParquetReader {
         return metadata.num_rows;
     }
 
-    /** The highest field id at any depth. */
-    public int highestId() {
-        return new Schema(fieldsOf(fields)).highestId();
+    /** Its fields, with their ids and under the names that they are stored by. */
+    public Schema storedSchema() {
+        return new Schema(fieldsOf(fields));
     }
 
     /** The row groups, each giving those of the wanted columns that the file has, which are found by field id. */

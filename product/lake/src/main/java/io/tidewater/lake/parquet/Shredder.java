@@ -3,6 +3,8 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.RowBatch;
+import java.util.Arrays;
+import org.jspecify.annotations.Nullable;
 
 /** Copies one leaf's part of some rows into the open page: a pair of levels for each slot, and the plain values. */
 final class Shredder {
@@ -42,48 +44,70 @@ final class Shredder {
 
     private void addLevels(int fromRow, int toRow) {
         if (columns.length > 1) {
-            for (int row = fromRow; row < toRow; row++) {
-                addNestedLevels(0, row, 0, 0, 0);
-            }
+            addNestedLevels(0, fromRow, toRow, 0, 0, 0);
             return;
         }
         page.slots += toRow - fromRow;
         boolean[] nulls = columns[0].nulls();
         if (nulls != null) {
-            int at = page.definitions.extend(toRow - fromRow) - fromRow;
-            byte[] levels = page.definitions.array();
-            for (int row = fromRow; row < toRow; row++) {
-                levels[at + row] = (byte) (nulls[row] ? 0 : 1);
-            }
+            page.definitions.addUnless(nulls, fromRow, toRow);
         } else if (leaf.maxDefinition() > 0) {
-            page.definitions.fill(1, toRow - fromRow);
+            page.definitions.add(1, toRow - fromRow);
         }
     }
 
-    private void addNestedLevels(int depth, int slot, int repetition, int parentDefinition, int repeatedParents) {
+    /**
+     * Takes neighbours that are alike together, since every leaf of a wide list passes over all its null and empty slots.
+     *
+     * @param opening the first slot's repetition level
+     * @param lists how many lists lie above, which is the level of the others
+     */
+    private void addNestedLevels(int depth, int from, int to, int opening, int lists, int parentDefinition) {
         Column column = columns[depth];
-        if (column.isNull(slot)) {
-            addSlot(repetition, parentDefinition);
-            return;
-        }
         int definition = parentDefinition + (leaf.fields().get(depth).required() ? 0 : 1);
-        if (column instanceof Column.Structs) {
-            addNestedLevels(depth + 1, slot, repetition, definition, repeatedParents);
-        } else if (column instanceof Column.Repeated list && list.offsets()[slot] < list.offsets()[slot + 1]) {
-            int first = list.offsets()[slot];
-            int level = repeatedParents + 1;
-            for (int element = first; element < list.offsets()[slot + 1]; element++) {
-                addNestedLevels(depth + 1, element, element == first ? repetition : level, definition + 1, level);
+        for (int start = from, end; start < to; start = end) {
+            end = endOfLikeNulls(column.nulls(), start, to);
+            int first = start == from ? opening : lists;
+            if (column.isNull(start)) {
+                addSlots(end - start, first, lists, parentDefinition);
+            } else if (column instanceof Column.Structs) {
+                addNestedLevels(depth + 1, start, end, first, lists, definition);
+            } else if (column instanceof Column.Repeated list) {
+                addLists(depth, list.offsets(), start, end, first, lists, definition);
+            } else {
+                addSlots(end - start, first, lists, definition);
             }
-        } else {
-            addSlot(repetition, definition);
         }
     }
 
-    private void addSlot(int repetition, int definition) {
-        page.repetitions.write(repetition);
-        page.definitions.write(definition);
-        page.slots++;
+    private void addLists(int depth, int[] offsets, int from, int to, int opening, int lists, int definition) {
+        for (int start = from, end; start < to; start = end) {
+            int first = start == from ? opening : lists;
+            if (offsets[start] < offsets[start + 1]) {
+                end = start + 1;
+                addNestedLevels(depth + 1, offsets[start], offsets[end], first, lists + 1, definition + 1);
+            } else {
+                end = offsets[start] == offsets[to]
+                        ? to
+                        : start + Arrays.mismatch(offsets, start, to, offsets, start + 1, to + 1);
+                addSlots(end - start, first, lists, definition);
+            }
+        }
+    }
+
+    /** The first slot that is null where {@code from} is not, or the other way round. */
+    private static int endOfLikeNulls(boolean @Nullable [] nulls, int from, int to) {
+        int alike = nulls == null ? -1 : Arrays.mismatch(nulls, from, to - 1, nulls, from + 1, to);
+        return alike < 0 ? to : from + alike + 1;
+    }
+
+    private void addSlots(int count, int opening, int repetition, int definition) {
+        if (leaf.maxRepetition() > 0) {
+            page.repetitions.add(opening, 1);
+            page.repetitions.add(repetition, count - 1);
+        }
+        page.definitions.add(definition, count);
+        page.slots += count;
     }
 
     /** Whatever lies under a null is null or empty too, so the page's values are simply the leaf's that are present. */

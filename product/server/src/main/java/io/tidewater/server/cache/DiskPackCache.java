@@ -51,7 +51,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
 
     private final Path directory;
     private final long capacity;
-    private final FileChannel lock;
+    private final @Nullable FileChannel lock;
     private final AtomicLong nextFile = new AtomicLong();
     private final Executor flusher = new ThreadPoolExecutor(
             0,
@@ -72,12 +72,16 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     private final SequencedMap<String, Cached> packs = new LinkedHashMap<>();
     private long size;
 
-    /** Takes the directory for this process alone, and removes the packs that an earlier run left there. */
+    /**
+     * Takes the directory for this process alone, and removes the packs that an earlier run left there. If the disk does not
+     * allow that, the cache holds nothing.
+     *
+     * @throws IOException if another node has the directory
+     */
     public DiskPackCache(Path directory, long capacity) throws IOException {
-        this.directory = Files.createDirectories(directory);
-        this.capacity = capacity;
-        this.lock = lock(directory);
-        deletePacks();
+        this.directory = directory;
+        this.lock = take(directory);
+        this.capacity = lock == null ? -1 : capacity;
     }
 
     @Override
@@ -172,7 +176,9 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     public void close() throws IOException {
         try (lock) {
             channels.invalidateAll();
-            deletePacks();
+            if (lock != null) {
+                deletePacks(directory);
+            }
         }
     }
 
@@ -255,7 +261,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         channels.invalidate(cached.file());
     }
 
-    private void deletePacks() throws IOException {
+    private static void deletePacks(Path directory) throws IOException {
         try (var files = Files.newDirectoryStream(directory, "*.pack")) {
             for (Path file : files) {
                 Files.deleteIfExists(file);
@@ -263,16 +269,22 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         }
     }
 
-    private static FileChannel lock(Path directory) throws IOException {
-        var channel = FileChannel.open(directory.resolve("lock"), CREATE, WRITE);
+    private static @Nullable FileChannel take(Path directory) throws IOException {
+        FileChannel channel = null;
         try {
+            channel = FileChannel.open(Files.createDirectories(directory).resolve("lock"), CREATE, WRITE);
             if (channel.tryLock() == null) {
                 throw new OverlappingFileLockException();
             }
+            deletePacks(directory);
             return channel;
         } catch (OverlappingFileLockException e) {
-            channel.close();
+            closeQuietly(channel);
             throw new IOException("another node is using " + directory, e);
+        } catch (IOException e) {
+            closeQuietly(channel);
+            LOG.warn("Running without a cache, so packs will be read from the store: {}", e.toString());
+            return null;
         }
     }
 

@@ -69,6 +69,7 @@ public final class CallRules {
             case Call.Watch watch -> {
                 tableId(watch.tableId());
                 generations(watch.generations());
+                text("origin", watch.origin(), MAX_SHORT_TEXT);
                 within("wait_millis", watch.waitMillis(), 0, Limits.MAX_WAIT_MILLIS);
             }
             case Call.GetRoutes routes -> {

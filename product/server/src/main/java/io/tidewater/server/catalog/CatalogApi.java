@@ -7,17 +7,21 @@ import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Handler;
+import io.tidewater.server.http.HttpListener.Dialect;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.store.ObjectStore;
 import java.net.URI;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
-import org.jspecify.annotations.Nullable;
+import java.util.function.IntFunction;
 
 /** The read-only Iceberg REST catalog, with a default warehouse and one, {@code fresh}, that checkpoints first. */
 public final class CatalogApi {
+    public static final Dialect DIALECT = new Dialect("/iceberg/", CatalogErrors::of);
+
     private static final String ROOT = "/iceberg/v1";
     private static final String DEFAULT_WAREHOUSE = "tidewater";
     private static final String FRESH = "fresh";
@@ -29,15 +33,27 @@ public final class CatalogApi {
     private final LookUps lookUps;
     private final Map<String, String> readerDefaults = new TreeMap<>();
 
-    /** Readers are told the store's endpoint, which is absent for AWS itself, and region. They bring their own keys. */
-    public CatalogApi(ClientLogic client, IcebergLake lake, ObjectStore store, @Nullable URI endpoint, String region) {
+    /** Readers are told the endpoint of each bucket, which is absent for AWS itself, and the region. They bring their own keys. */
+    public CatalogApi(
+            ClientLogic client,
+            IcebergLake lake,
+            ObjectStore store,
+            IntFunction<Optional<URI>> endpoints,
+            String region) {
         this.listings = new Listings(client);
-        this.lookUps = new LookUps(client, lake, store);
+        this.lookUps = new LookUps(client, lake, store, bucket -> configOfTableIn(bucket, endpoints));
         readerDefaults.put("client.region", region);
-        if (endpoint != null) {
-            readerDefaults.put("s3.endpoint", endpoint.toString());
-            readerDefaults.put("s3.path-style-access", "true");
-        }
+        readerDefaults.putAll(settingsFor(endpoints.apply(0)));
+    }
+
+    /** A table's settings override a reader's own, so it has some only if the defaults would lead elsewhere. */
+    private static Map<String, String> configOfTableIn(int bucket, IntFunction<Optional<URI>> endpoints) {
+        return endpoints.apply(bucket).equals(endpoints.apply(0)) ? Map.of() : settingsFor(endpoints.apply(bucket));
+    }
+
+    private static Map<String, String> settingsFor(Optional<URI> endpoint) {
+        return endpoint.map(url -> Map.of("s3.endpoint", url.toString(), "s3.path-style-access", "true"))
+                .orElse(Map.of());
     }
 
     public List<Endpoint> endpoints() {

@@ -2,6 +2,8 @@ package io.tidewater.server.catalog;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.node.TextNode;
 import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
@@ -23,7 +25,9 @@ import io.tidewater.store.ObjectStore;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.function.IntFunction;
 
 /** Finds the version of a base table that a name in the catalog stands for. */
 final class LookUps {
@@ -37,8 +41,10 @@ final class LookUps {
     private final IcebergLake lake;
     private final ObjectStore store;
     private final PinnedVersions pinned;
+    private final IntFunction<Map<String, String>> configByBucket;
 
-    LookUps(ClientLogic client, IcebergLake lake, ObjectStore store) {
+    LookUps(ClientLogic client, IcebergLake lake, ObjectStore store, IntFunction<Map<String, String>> configByBucket) {
+        this.configByBucket = configByBucket;
         this.client = client;
         this.lake = lake;
         this.store = store;
@@ -88,8 +94,11 @@ final class LookUps {
             case "refs" -> true;
             default -> throw new TidewaterException(ErrorCode.BAD_REQUEST, "snapshots must be all or refs");
         };
+        String location = store.locationOf(key);
+        ObjectNode config = JsonNodeFactory.instance.objectNode();
+        configByBucket.apply(store.buckets().numberOf(key).orElseThrow()).forEach(config::put);
         String head =
-                "{\"metadata-location\":" + TextNode.valueOf(store.locationOf(key)) + ",\"config\":{},\"metadata\":";
+                "{\"metadata-location\":" + TextNode.valueOf(location) + ",\"config\":" + config + ",\"metadata\":";
         var parts = new ArrayList<>(List.of(head.getBytes(UTF_8)));
         boolean small = stored.length <= MetadataFiles.SMALL_BYTES;
         Budget.Share sending =

@@ -19,13 +19,18 @@ import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.SocketAddress;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
+import java.util.function.Function;
 import java.util.function.Supplier;
+import javax.net.ssl.SSLException;
 import javax.net.ssl.X509KeyManager;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -46,9 +51,13 @@ public final class HttpListener implements AutoCloseable {
 
     private static final Duration LAST_ANSWERS = Duration.ofSeconds(2);
 
-    /** Made before the port opens, or waiting clients would have every event loop set up the JSON writer at once. */
-    private static final Answer STARTING =
-            Endpoint.plainRefusal(Reply.Failure.of(ErrorCode.UNAVAILABLE, "the node is starting"));
+    private static final Reply.Failure STARTING = Reply.Failure.of(ErrorCode.UNAVAILABLE, "the node is starting");
+
+    /** Paths whose clients expect failures in a form of their own. */
+    public record Dialect(String pathPrefix, Function<Reply.Failure, Answer> refusal) {}
+
+    /** By path prefix. Made before the port opens, or waiting clients would have every event loop set up the JSON writer at once. */
+    private final Map<String, Answer> whileStarting = new LinkedHashMap<>();
 
     private final Vertx vertx;
     private final List<HttpServer> servers = new CopyOnWriteArrayList<>();
@@ -58,7 +67,15 @@ public final class HttpListener implements AutoCloseable {
 
     /** Binds at once, because a node needs its port to know its own name. Until {@link #serve} it refuses plain requests, and keeps TLS clients waiting. */
     public HttpListener(
-            InetSocketAddress address, @Nullable KeyCertOptions tls, int eventLoops, Connections connections) {
+            InetSocketAddress address,
+            @Nullable KeyCertOptions tls,
+            int eventLoops,
+            Connections connections,
+            Dialect... dialects) {
+        for (Dialect dialect : dialects) {
+            whileStarting.put(dialect.pathPrefix(), dialect.refusal().apply(STARTING));
+        }
+        whileStarting.put("", Endpoint.plainRefusal(STARTING));
         vertx = Vertx.builder()
                 .withTransport(new PortTransport(connections, this::equip, this::callsUnderWay))
                 .with(new VertxOptions()
@@ -85,7 +102,7 @@ public final class HttpListener implements AutoCloseable {
                     .toCompletionStage()
                     .toCompletableFuture()
                     .join();
-        } catch (Exception e) {
+        } catch (Exception | LinkageError e) {
             vertx.close();
             Throwable cause = Objects.requireNonNullElse(e.getCause(), e);
             throw new TidewaterException(
@@ -97,6 +114,22 @@ public final class HttpListener implements AutoCloseable {
 
     public int port() {
         return servers.getFirst().actualPort();
+    }
+
+    /** Refuses a certificate with which nobody could reach this port at that URL. */
+    public void requireCertifiedFor(String url) {
+        URI address = URI.create(url);
+        if (encryption == null || !"https".equals(address.getScheme()) || address.getHost() == null) {
+            return;
+        }
+        try {
+            // A certificate has neither an IPv6 address's brackets nor an absolute name's last dot.
+            encryption.requireNamed(address.getHost().replaceAll("[\\[\\]]|\\.$", ""));
+        } catch (SSLException e) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "tls-cert is not for this node's address, so change it or set --advertise: " + e.getMessage());
+        }
     }
 
     public void serve(Dispatch ready) {
@@ -160,8 +193,13 @@ public final class HttpListener implements AutoCloseable {
             ready.accept(request, connections);
             return;
         }
-        ResponseHeaders.describe(request.response(), STARTING.contentType());
-        request.response().setStatusCode(STARTING.status()).end(Buffer.buffer(STARTING.body()));
+        Answer refusal = whileStarting.entrySet().stream()
+                .filter(form -> String.valueOf(request.path()).startsWith(form.getKey()))
+                .findFirst()
+                .orElseThrow()
+                .getValue();
+        ResponseHeaders.describe(request.response(), refusal.contentType());
+        request.response().setStatusCode(refusal.status()).end(Buffer.buffer(refusal.body()));
     }
 
     /** Nothing shows where the next request would start, so the connection ends. */

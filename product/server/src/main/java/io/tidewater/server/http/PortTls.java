@@ -1,7 +1,5 @@
 package io.tidewater.server.http;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -11,7 +9,6 @@ import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslSessionContext;
-import io.netty.handler.ssl.OpenSslSessionTicketKey;
 import io.netty.handler.ssl.SslContext;
 import io.netty.handler.ssl.SslContextBuilder;
 import io.netty.handler.ssl.SslHandler;
@@ -19,9 +16,8 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
-import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
-import java.util.Arrays;
+import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -30,11 +26,10 @@ import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.stream.Stream;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 import javax.net.ssl.SSLEngine;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509KeyManager;
+import org.apache.hc.client5.http.ssl.DefaultHostnameVerifier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
 
@@ -47,6 +42,7 @@ final class PortTls implements AutoCloseable {
     private static final int RECORD_HEADER_BYTES = 5;
     private static final int HANDSHAKE_RECORD = 22;
 
+    private final X509Certificate certificate;
     private final SslContext current;
     private final SslContext older;
     private final ExecutorService signers;
@@ -55,20 +51,22 @@ final class PortTls implements AutoCloseable {
     /** A handshake that is under way, and what to send for it. */
     private record Begun(SslHandler handler, byte[] answer) {}
 
-    PortTls(X509KeyManager keys, int threads) throws SSLException, GeneralSecurityException {
+    PortTls(X509KeyManager keys, int threads) throws SSLException {
         String alias = Stream.of("RSA", "EC")
                 .map(kind -> keys.chooseServerAlias(kind, null, null))
                 .filter(Objects::nonNull)
                 .findFirst()
                 .orElseThrow(() -> new SSLException("tls-key must be an RSA or an EC key"));
         PrivateKey key = keys.getPrivateKey(alias);
+        certificate = keys.getCertificateChain(alias)[0];
         var builder = SslContextBuilder.forServer(key, keys.getCertificateChain(alias))
                 .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK);
         current = builder.protocols("TLSv1.3").build();
         older = builder.protocols("TLSv1.2").build();
-        // Only in TLS 1.3 does a resumed session get fresh keys, so only there may a ticket's key be a lasting one.
+        // Only in TLS 1.3 does a resumed session get fresh keys. Given no key for tickets, BoringSSL makes and rotates
+        // its own.
         if (current.sessionContext() instanceof OpenSslSessionContext sessions) {
-            sessions.setTicketKeys(ticketKeyFrom(key));
+            sessions.setTicketKeys();
         }
         signers = Executors.newFixedThreadPool(
                 threads, Thread.ofPlatform().name("handshake-", 0).daemon().factory());
@@ -88,6 +86,11 @@ final class PortTls implements AutoCloseable {
         return signers;
     }
 
+    /** Fails as every client's and peer's handshake would. */
+    void requireNamed(String host) throws SSLException {
+        new DefaultHostnameVerifier().verify(host, certificate);
+    }
+
     /** The first handler of an accepted connection. */
     ChannelHandler newHandler() {
         return new FirstMessage();
@@ -98,17 +101,6 @@ final class PortTls implements AutoCloseable {
         signers.shutdownNow();
         ReferenceCountUtil.release(current);
         ReferenceCountUtil.release(older);
-    }
-
-    /** Nodes that share a private key resume each other's sessions, and a node resumes its own after a restart. */
-    private static OpenSslSessionTicketKey ticketKeyFrom(PrivateKey key) throws GeneralSecurityException {
-        var mac = Mac.getInstance("HmacSHA384");
-        mac.init(new SecretKeySpec(key.getEncoded(), mac.getAlgorithm()));
-        byte[] secret = mac.doFinal("Tidewater session tickets".getBytes(UTF_8));
-        return new OpenSslSessionTicketKey(
-                Arrays.copyOfRange(secret, 0, 16),
-                Arrays.copyOfRange(secret, 16, 32),
-                Arrays.copyOfRange(secret, 32, 48));
     }
 
     private @Nullable Begun begin(byte[] hello, ByteBufAllocator allocator) {

@@ -5,26 +5,33 @@ import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.api.wire.Reply;
 import java.util.Optional;
 import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.stream.Collectors;
 
 /** Whether a load balancer should send requests to this node. */
 final class Health {
     private final String address;
+    private final BooleanSupplier hasMetPeers;
 
     /** Stays set through later takeovers, or one dead node would take every other out of the load balancer. */
     private volatile boolean sawAllServed;
 
-    Health(String address) {
+    Health(String address, BooleanSupplier hasMetPeers) {
+        this.hasMetPeers = hasMetPeers;
         this.address = address;
     }
 
     Optional<String> whyNotReady(Reply.Status status) {
         for (NodeStatus node : status.nodes()) {
             if (node.address().equals(address) && node.draining()) {
-                return Optional.of("the node is stopping");
+                return Optional.of("the node is stopping, or is cut off from the others");
             } else if (node.address().equals(address) && !node.storeReachable()) {
                 return Optional.of("the node cannot reach the store");
             }
+        }
+        // It learns from heartbeats that the others serve every shard, even if they refuse its token.
+        if (!hasMetPeers.getAsBoolean()) {
+            return Optional.of("the node has not reached the other nodes yet");
         }
         if (!status.routes().isEmpty() && unservedShards(status) == 0) {
             sawAllServed = true;

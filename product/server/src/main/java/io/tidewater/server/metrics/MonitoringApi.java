@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** The routes for supervisors, Prometheus and the console's plots. */
@@ -31,12 +32,13 @@ public final class MonitoringApi {
     /** Starts sampling the status on the scheduler. */
     public MonitoringApi(
             String address,
+            BooleanSupplier hasMetPeers,
             Function<Grant, CompletableFuture<Reply.Status>> status,
             Metrics metrics,
             Scheduler scheduler) {
         this.status = status;
         this.metrics = metrics;
-        this.health = new Health(address);
+        this.health = new Health(address, hasMetPeers);
         this.history = new History(() -> status.apply(Grant.EVERYTHING), metrics.latencies(), scheduler);
         history.keepSampling();
     }

@@ -98,7 +98,7 @@ final class ProtocolOptions {
                     Kind.SIZE,
                     Settings::backlogBytes,
                     Settings.Builder::backlogBytes,
-                    "A node's unmerged rows, past which all its appends get `busy`."),
+                    "A node's unmerged rows. Past half of it, a table gets `busy` if its passes fail or it holds more than is left."),
             tunable(
                     "retention",
                     Kind.DURATION,

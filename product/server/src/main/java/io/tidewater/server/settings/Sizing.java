@@ -22,7 +22,7 @@ final class Sizing {
                     case "row-memory" ->
                         Math.max(heapBytes / 5, Math.min(REFERENCE_ROW_BYTES, heapBytes - BESIDE_ROWS_BYTES));
                     case "request-memory", "metadata-memory" -> heapBytes / 32;
-                    case "cache-size" -> freeBytesAt(cacheDirectory.get()) / 2;
+                    case "cache-size" -> Math.max(1, freeBytesAt(cacheDirectory.get()) / 2);
                     default -> null;
                 });
     }

@@ -13,6 +13,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.TableFolders;
 import io.tidewater.lake.IcebergLake;
+import io.tidewater.lake.iceberg.IcebergSchemas;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.object.CheckedKeys;
@@ -111,9 +112,7 @@ public final class PinnedVersions {
         String list = version.base().manifestListKey();
         if (list == null) {
             Metadata metadata = Metadata.parse(version.base().metadataKey(), version.metadataJson());
-            Metadata own = Metadata.blank(metadata.tableUuid(), metadata.parseSpec())
-                    .next(version.definition(), List.of(), List.of(), 0);
-            return own.schemas().equals(metadata.schemas());
+            return IcebergSchemas.areListedIn(metadata, version.definition().schemas());
         }
         // A copy, because other readers may share a cached future, and this one's leaving cancels it.
         return list.equals(current.manifestListKey())

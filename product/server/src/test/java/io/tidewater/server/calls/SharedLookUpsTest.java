@@ -19,6 +19,20 @@ class SharedLookUpsTest {
     }
 
     @Test
+    void aReaderNeverGetsAnAnswerThatWasAskedForBeforeItCame() {
+        var first = lookUp("a.b");
+        var later = List.of(lookUp("a.b"), lookUp("a.b"));
+
+        fetches.getFirst().complete(1L);
+        assertThat(first).isCompletedWithValue(1L);
+        assertThat(later).noneMatch(CompletableFuture::isDone);
+
+        fetches.getLast().complete(2L);
+        assertThat(later).extracting(CompletableFuture::join).containsExactly(2L, 2L);
+        assertThat(fetches).hasSize(2);
+    }
+
+    @Test
     void aStuckLookUpHoldsNoOtherAndEndsWhenItsCallersLeave() {
         var stuck = lookUp("a.stuck");
         var other = lookUp("a.b");

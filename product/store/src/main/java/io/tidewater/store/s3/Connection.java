@@ -5,6 +5,8 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.channel.SimpleChannelInboundHandler;
+import io.netty.channel.epoll.EpollSocketChannel;
+import io.netty.channel.epoll.EpollTcpInfo;
 import io.netty.handler.codec.http.DefaultHttpContent;
 import io.netty.handler.codec.http.DefaultLastHttpContent;
 import io.netty.handler.codec.http.HttpContent;
@@ -20,6 +22,7 @@ import java.io.IOException;
 import java.net.InetAddress;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -29,7 +32,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     static final int SLICE_BYTES = 256 << 10;
 
     /** A request, and where its answer goes. Cancelling the answer abandons the request. */
-    record Exchange(HttpRequest request, byte[] body, CompletableFuture<Answer> answer) {}
+    record Exchange(HttpRequest request, byte[] body, CompletableFuture<Answer> answer, Meter meter) {}
+
+    private static final long WORTH_ASKING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
     private final Channel channel;
     private final InetAddress address;
@@ -57,6 +62,31 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
         return System.nanoTime() - activeNanos;
     }
 
+    /** The kernel takes megabytes of a body at once, so on a slow link only it knows that they are still going out. */
+    void askKernel() {
+        if (exchange != null
+                && exchange.body().length > 0
+                && quietNanos() > WORTH_ASKING_NANOS
+                && channel instanceof EpollSocketChannel socket
+                && socket.isActive()) {
+            EpollTcpInfo tcp = socket.tcpInfo();
+            // Data alone may be sent again into a cut link, and acknowledgements alone come from a peer that reads
+            // nothing.
+            long quiet = TimeUnit.MILLISECONDS.toNanos(Math.max(tcp.lastDataSent(), tcp.lastAckRecv()));
+            // Some sandboxes give zero for every figure.
+            if (quiet > 0 && quiet < quietNanos()) {
+                movedAt(System.nanoTime() - quiet);
+            }
+        }
+    }
+
+    private void movedAt(long nanos) {
+        activeNanos = nanos;
+        if (exchange != null) {
+            exchange.meter().movedAt(nanos);
+        }
+    }
+
     boolean carries(Exchange some) {
         return exchange != null && exchange.equals(some);
     }
@@ -73,7 +103,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     }
 
     private void write(Exchange sending, int from) {
-        activeNanos = System.nanoTime();
+        movedAt(System.nanoTime());
         int length = Math.min(SLICE_BYTES, sending.body().length - from);
         ByteBuf slice = Unpooled.wrappedBuffer(sending.body(), from, length);
         if (from + length == sending.body().length) {
@@ -92,7 +122,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     @Override
     protected void channelRead0(ChannelHandlerContext context, HttpObject part) {
-        activeNanos = System.nanoTime();
+        movedAt(System.nanoTime());
         if (exchange == null || part.decoderResult().isFailure()) {
             fail(new IOException(
                     "the store's reply cannot be read", part.decoderResult().cause()));
@@ -103,6 +133,7 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             boolean bodiless = exchange.request().method().equals(HttpMethod.HEAD);
             received = new byte[bodiless ? 0 : Math.toIntExact(HttpUtil.getContentLength(response, 0L))];
             receivedBytes = 0;
+            exchange.meter().announce(received.length);
         }
         if (head != null && part instanceof HttpContent content) {
             receive(content.content());

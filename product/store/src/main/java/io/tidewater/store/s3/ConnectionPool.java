@@ -21,7 +21,10 @@ import java.util.function.IntSupplier;
 import javax.net.ssl.SSLException;
 import org.jspecify.annotations.Nullable;
 
-/** One loop's connections to one host, spread over its addresses. The queues in front bound their number. */
+/**
+ * One loop's connections to one host, spread over its addresses. The queues in front bound those that carry a request, and
+ * this bounds those that are being made, which outlive a request that is abandoned.
+ */
 final class ConnectionPool {
     private static final long SWEEP_MILLIS = 250;
 
@@ -32,6 +35,9 @@ final class ConnectionPool {
 
     /** The default merge age: a pool that has had no request for so long has no burst to expect. */
     private static final long WARM_NANOS = Duration.ofMinutes(10).toNanos();
+
+    /** A store that is slow to take connections is made slower by each further one. */
+    static final int MOST_OPENING = 64;
 
     private static final int MOST_OPENED_A_SWEEP = 4;
     private static final int MOST_ADDRESSES_TRIED = 8;
@@ -47,6 +53,9 @@ final class ConnectionPool {
 
     /** Where each request under way went, so that its hedge goes elsewhere. */
     private final Map<String, InetAddress> underWay = new HashMap<>();
+
+    /** These take the next connection that is free, or the next turn to make one. */
+    private final ArrayDeque<Exchange> waiting = new ArrayDeque<>();
 
     private int opening;
     private long usedNanos = System.nanoTime() - WARM_NANOS;
@@ -77,12 +86,42 @@ final class ConnectionPool {
                 return;
             }
         }
-        connect(exchange, avoided, 1);
+        if (opening < MOST_OPENING) {
+            connect(exchange, avoided, 1);
+        } else {
+            waiting.add(exchange);
+        }
+    }
+
+    private void free(Connection connection) {
+        idle.addFirst(connection);
+        sendWaitingSoon();
+    }
+
+    /** Not at once, since a connection is in the middle of ending its last exchange. */
+    private void sendWaitingSoon() {
+        if (!waiting.isEmpty() && !loop.isShuttingDown()) {
+            loop.execute(this::sendWaiting);
+        }
+    }
+
+    private void sendWaiting() {
+        for (int left = waiting.size(); left > 0 && (opening < MOST_OPENING || !idle.isEmpty()); left--) {
+            Exchange next = waiting.remove();
+            if (!next.answer().isDone()) {
+                send(next);
+            }
+        }
+    }
+
+    private void endOpening() {
+        opening--;
+        sendWaitingSoon();
     }
 
     private void carry(Connection connection, Exchange exchange) {
         if (exchange.answer().isDone()) {
-            idle.addFirst(connection);
+            free(connection);
             return;
         }
         String target = exchange.request().uri();
@@ -108,12 +147,12 @@ final class ConnectionPool {
                 .next(avoided)
                 .whenComplete((address, unknown) -> onLoop(() -> {
                     if (unknown != null) {
-                        opening--;
+                        endOpening();
                         exchange.answer().completeExceptionally(unknown);
                         return;
                     }
                     origin.connect(loop, address).whenComplete((channel, failure) -> {
-                        opening--;
+                        endOpening();
                         if (failure == null) {
                             carry(adopt(channel, address), exchange);
                             return;
@@ -130,7 +169,7 @@ final class ConnectionPool {
     }
 
     private Connection adopt(Channel channel, InetAddress address) {
-        var connection = new Connection(channel, address, idle::addFirst);
+        var connection = new Connection(channel, address, this::free);
         channel.pipeline().addLast(connection);
         open.add(connection);
         channel.closeFuture().addListener(_ -> {
@@ -145,7 +184,9 @@ final class ConnectionPool {
         if (!open.isEmpty()) {
             addresses.refresh();
         }
+        waiting.removeIf(exchange -> exchange.answer().isDone());
         for (Connection connection : List.copyOf(open)) {
+            connection.askKernel();
             if (connection.quietNanos() > SILENCE_NANOS) {
                 connection.close();
             }
@@ -170,7 +211,7 @@ final class ConnectionPool {
         request.headers().set(HttpHeaderNames.HOST, origin.authority());
         var answer = new CompletableFuture<Answer>();
         loop.schedule(() -> answer.cancel(false), IDLE_NANOS, TimeUnit.NANOSECONDS);
-        return new Exchange(request, Answer.NO_BODY, answer);
+        return new Exchange(request, Answer.NO_BODY, answer, new Meter());
     }
 
     private void onLoop(Runnable task) {

@@ -23,6 +23,7 @@ import io.netty.resolver.dns.SingletonDnsServerAddressStreamProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.store.Transfer;
 import java.io.IOException;
 import java.io.InputStream;
 import java.net.InetSocketAddress;
@@ -36,7 +37,6 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -85,12 +85,12 @@ final class ObjectTransport implements AutoCloseable {
         }
 
         /** For what a log or a heartbeat waits on. */
-        CompletableFuture<Answer> sendPromptly(Supplier<HttpRequest> request, byte[] body) {
+        Transfer<Answer> sendPromptly(Supplier<HttpRequest> request, byte[] body) {
             return send(prompt, request, body);
         }
 
         /** A request and its hedge have the same key, and so meet in one pool. */
-        CompletableFuture<Answer> sendInBulk(String key, Supplier<HttpRequest> request, byte[] body) {
+        Transfer<Answer> sendInBulk(String key, Supplier<HttpRequest> request, byte[] body) {
             return send(bulk.get(Math.floorMod(key.hashCode(), bulk.size())), request, body);
         }
     }
@@ -138,12 +138,13 @@ final class ObjectTransport implements AutoCloseable {
     }
 
     /** The request is made on the loop, since its checksum and signature are most of its cost to the caller. */
-    private static CompletableFuture<Answer> send(ConnectionPool pool, Supplier<HttpRequest> request, byte[] body) {
-        var answer = new CompletableFuture<Answer>();
+    private static Transfer<Answer> send(ConnectionPool pool, Supplier<HttpRequest> request, byte[] body) {
+        var meter = new Meter();
+        var answer = new Transfer<Answer>(meter);
         try {
             pool.loop().execute(() -> {
                 try {
-                    pool.send(new Connection.Exchange(request.get(), body, answer));
+                    pool.send(new Connection.Exchange(request.get(), body, answer, meter));
                 } catch (RuntimeException e) {
                     answer.completeExceptionally(e);
                 }

@@ -10,14 +10,15 @@ import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
 import io.tidewater.store.Bucket;
+import io.tidewater.store.StoreTime;
 import io.tidewater.store.ThrottledException;
+import io.tidewater.store.Transfer;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import java.util.zip.CRC32C;
@@ -44,7 +45,7 @@ final class S3Bucket implements Bucket {
     /** A request for the bucket itself. Its path ends with a slash. */
     private final SdkHttpRequest root;
 
-    private volatile OptionalLong listedAt = OptionalLong.empty();
+    private volatile Optional<DatedAnswer> lastListing = Optional.empty();
 
     private interface Reading<T> {
         T read(Answer answer) throws IOException;
@@ -106,6 +107,7 @@ final class S3Bucket implements Bucket {
     }
 
     private CompletableFuture<Page> list(String prefix, String parameter, String position) {
+        long askedNanos = System.nanoTime();
         Supplier<HttpRequest> request = () -> {
             var listing = bucket().putRawQueryParameter("list-type", "2")
                     .putRawQueryParameter("prefix", url.prefix() + prefix);
@@ -113,8 +115,8 @@ final class S3Bucket implements Bucket {
         };
         return read(host.sendInBulk(prefix, request, NO_BODY), answer -> {
             XmlElement page = answer.expectXml("ListBucketResult");
-            Long date = answer.headers().getTimeMillis("date");
-            listedAt = date == null ? OptionalLong.empty() : OptionalLong.of(date);
+            lastListing = Optional.ofNullable(answer.headers().getTimeMillis("date"))
+                    .map(date -> new DatedAnswer(date, askedNanos, System.nanoTime()));
             String truncated = text(page, "IsTruncated");
             String token = text(page, "NextContinuationToken");
             // A taker that took such a page for the last would miss a newer snapshot (rule R4).
@@ -164,8 +166,8 @@ final class S3Bucket implements Bucket {
     }
 
     @Override
-    public OptionalLong listedAtMillis(String prefix) {
-        return listedAt;
+    public Optional<StoreTime> storeTime(String prefix) {
+        return lastListing.map(listing -> listing.at(System.nanoTime()));
     }
 
     @Override
@@ -221,8 +223,8 @@ final class S3Bucket implements Bucket {
         return null;
     }
 
-    private static <T> CompletableFuture<T> read(CompletableFuture<Answer> sent, Reading<T> reading) {
-        var outcome = new CompletableFuture<T>();
+    private static <T> CompletableFuture<T> read(Transfer<Answer> sent, Reading<T> reading) {
+        var outcome = new Transfer<T>(sent.progress());
         sent.whenComplete((answer, failure) -> {
             try {
                 if (failure == null) {

@@ -110,9 +110,9 @@ public final class S3Store implements AutoCloseable {
         return List.copyOf(stripes);
     }
 
-    /** The first bucket's endpoint, unless it is AWS's own. Outside readers need it, and the region. */
-    public Optional<URI> endpoint() {
-        return services.getFirst().url();
+    /** The endpoint of the bucket with this number, unless it is AWS's own. Outside readers need it, and the region. */
+    public Optional<URI> endpoint(int bucket) {
+        return services.get(bucket < services.size() ? bucket : 0).url();
     }
 
     public String region() {

@@ -79,16 +79,26 @@ class FrozenOwnerTest {
 
     @Test
     void frozenWithItsCommitOnTheWire() {
-        freezeAndWakeAt(request -> request.puts("/log/")
-                && logObjectIn(request).records().stream().anyMatch(LogRecord.Merged.class::isInstance));
+        freezeAndWakeAt(FrozenOwnerTest::commitsAMerge, false);
     }
 
     @Test
     void frozenWithItsFilesOnTheWire() {
-        freezeAndWakeAt(request -> request.puts(".parquet"));
+        freezeAndWakeAt(request -> request.puts(".parquet"), false);
     }
 
-    private void freezeAndWakeAt(Predicate<Request> step) {
+    /** Its peers' pings would tell it of the new claim before the store did, so here only the log can. */
+    @Test
+    void wokenWithNobodyToTellIt() {
+        freezeAndWakeAt(FrozenOwnerTest::commitsAMerge, true);
+    }
+
+    private static boolean commitsAMerge(Request request) {
+        return request.puts("/log/")
+                && logObjectIn(request).records().stream().anyMatch(LogRecord.Merged.class::isInstance);
+    }
+
+    private void freezeAndWakeAt(Predicate<Request> step, boolean unaware) {
         Tidewater client = rig.client();
         var feed = new Feed(client, TABLE.toString(), 1);
         feed.append(ROWS);
@@ -101,7 +111,7 @@ class FrozenOwnerTest {
         String tableId = client.describeTable(feed.table()).id();
         feed.append(ROWS);
 
-        // From the chosen step on, nothing that the owner sends reaches the store until it wakes.
+        // From the chosen step on, no write of the owner reaches the store until it wakes.
         Manifest before = manifest();
         Member owner = nodeAt(before.claim().address());
         var reached = new AtomicBoolean();
@@ -109,7 +119,8 @@ class FrozenOwnerTest {
         rig.gate().hold(request -> {
             boolean fromOwner = request.sender().equals(owner.name());
             reached.compareAndSet(false, fromOwner && step.test(request));
-            boolean held = fromOwner && reached.get();
+            // A log write that has just passed ends only with its reads of the log, and the next is sent only after it.
+            boolean held = fromOwner && reached.get() && !request.gets(Keys.logOf(before.shard()));
             if (held && request.puts(Keys.logOf(before.shard()))) {
                 heldPosition.accumulateAndGet(logObjectIn(request).position(), Math::max);
             }
@@ -129,7 +140,13 @@ class FrozenOwnerTest {
                                                 Keys.log(before.shard(), heldPosition.get() - 1),
                                                 1))
                                 .isEmpty());
+        List<Member> strangers = rig.cluster().nodes().stream()
+                .filter(node -> unaware && !node.equals(owner))
+                .toList();
+        // A new process has no connection to the frozen one, so none of its pings waits in that one's sockets.
+        strangers.forEach(Member::kill);
         owner.pause();
+        strangers.forEach(Member::start);
         lateAppends.add(send(owner, append));
 
         join(checkpoint);
@@ -144,10 +161,13 @@ class FrozenOwnerTest {
         awaitCleanUpOf(before);
         List<Long> published = manifest().named(TABLE, 0).home().published();
 
+        strangers.forEach(Member::kill);
         List<Write> writesBeforeWaking = rig.gate().writes();
-        rig.gate().open();
+        rig.gate().hold(request -> unaware && request.gets(Keys.NODES));
         owner.resume();
         until("the woken node finds that it has lost its claim", () -> Rig.counter(owner, "claims_lost") > 0);
+        rig.gate().open();
+        strangers.forEach(Member::start);
         lateAppends.forEach(reply -> assertThat(join(reply)).isInstanceOf(Reply.Failure.class));
         rig.cluster().awaitSettled();
 

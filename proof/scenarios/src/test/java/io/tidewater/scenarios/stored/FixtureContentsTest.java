@@ -9,7 +9,10 @@ import io.tidewater.api.wire.Wire;
 import io.tidewater.core.claim.StoredCluster;
 import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
@@ -92,7 +95,7 @@ class FixtureContentsTest {
                                 : Arrays.stream(Wire.recordsIn(LogRecord.class))
                                         // A ration takes 8 MB of streams, which is too much for a fixture.
                                         .filter(kind -> kind != LogRecord.Ration.class)
-                                        // The release that wrote the fixture has no such record.
+                                        // It is newer than the folder, and has a fixture of its own.
                                         .filter(kind -> kind != LogRecord.Reinstall.class)
                                         .map(kind -> kind.getSimpleName().toLowerCase(Locale.ROOT))
                                         .toList());
@@ -100,6 +103,17 @@ class FixtureContentsTest {
         if (!Files.exists(CURRENT)) {
             assertEachIsFilled(records, "replaces");
         }
+    }
+
+    @Test
+    void aStoredReinstallMakesATabletBesideATombstoneWithItsId() throws IOException {
+        ShardId shard = ShardId.root(0, 1);
+        var manifest = new Manifest(Snapshot.empty(shard));
+
+        manifest.apply(LogObject.decode(shard, 1, Files.readAllBytes(CURRENT.resolveSibling("records/reinstall"))));
+
+        assertThat(manifest.hasTombstone("id")).isTrue();
+        assertThat(manifest.tablets()).singleElement().hasToString("web.clicks tablet 1");
     }
 
     @Test

@@ -32,6 +32,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import java.util.stream.StreamSupport;
 import org.apache.iceberg.BaseTable;
 import org.apache.iceberg.Snapshot;
 import org.apache.iceberg.StaticTableOperations;
@@ -88,6 +89,9 @@ class FixtureTest {
             assertThat(client.listTables())
                     .map(TableName::toString)
                     .isEqualTo(Sample.TABLES.stream().map(Sample.Table::name).toList());
+            until(
+                    "the files that stock readers misread are written again, with no commit to start it",
+                    () -> hasOnlyNewFiles(rig));
             for (Sample.Table table : Sample.TABLES) {
                 assertRows(
                         client.scan(table.name(), ScanRequest.all()).readAll().rows(), table, table.rows());
@@ -101,6 +105,19 @@ class FixtureTest {
             assertMaintenanceGoesOn(rig);
             rig.killAndVerify();
         }
+    }
+
+    private static boolean hasOnlyNewFiles(Rig rig) {
+        Table base = baseOf(rig, Sample.TYPES);
+        return StreamSupport.stream(base.newScan().planFiles().spliterator(), false)
+                .allMatch(task -> task.file().location().matches(".*-s\\d+-.*"));
+    }
+
+    private static Table baseOf(Rig rig, String table) {
+        Tidewater client = rig.client();
+        Reply.Table described =
+                client.await(client.async().router().call(new Call.DescribeTable(TableName.parse(table))));
+        return openWithIceberg(rig.store(), described.receipt().metadataLocation());
     }
 
     private static void assertEverySnapshotReads(Table base) throws IOException {
@@ -117,13 +134,16 @@ class FixtureTest {
     private static void assertMaintenanceGoesOn(Rig rig) {
         Tidewater client = rig.client();
         long rows = client.count(Sample.COMPACTED, ScanRequest.all());
+        long before = baseOf(rig, Sample.COMPACTED).currentSnapshot().sequenceNumber();
         try (TableWriter writer = client.stream(Sample.COMPACTED, "later")) {
             for (int commit = 0; commit < COMMITS_FOR_A_ROUND; commit++) {
                 writer.append(List.of(Map.of("id", -1))).join();
                 client.checkpoint(Sample.COMPACTED);
             }
         }
-        until("maintenance has run", () -> rig.counter("rewrites") > 0);
+        until(
+                "maintenance has run",
+                () -> baseOf(rig, Sample.COMPACTED).currentSnapshot().sequenceNumber() > before + COMMITS_FOR_A_ROUND);
         assertThat(client.scan(Sample.COMPACTED, ScanRequest.all()).readAll().rows())
                 .hasSize((int) rows + COMMITS_FOR_A_ROUND);
     }

@@ -1,5 +1,7 @@
 package io.tidewater.scenarios.stored;
 
+import static io.tidewater.api.time.Futures.await;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.checkpoint.PinnedName;
@@ -10,6 +12,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
 import io.tidewater.core.claim.StoredCluster;
+import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.scenarios.rig.Rig;
 import java.io.IOException;
 import java.net.URI;
@@ -56,6 +59,35 @@ class OldReceiptTest {
             assertThat(load(rig, twin + pinned.substring(Sample.COMPACTED.length())))
                     .isEqualTo(404);
         }
+    }
+
+    @Test
+    void opensAnEmptyTableWhoseOptionalStructWasListedWithARequiredField(@TempDir Path dir)
+            throws IOException, InterruptedException {
+        try (var rig = new Rig(Rig.brief(dir).withNodes(1))) {
+            rig.cluster().startStore();
+            rig.cluster().startNodes();
+            rig.client().createTable("old.empty", "s struct<n int not null>");
+            byte[] current = await(
+                            rig.store().find(PinnedName.metadataKey(rig.client().checkpoint("old.empty"))))
+                    .orElseThrow();
+            String optional = "\"name\":\"n\",\"required\":false";
+            String json = new String(current, UTF_8);
+            assertThat(json).contains(optional);
+            String required = json.replace(optional, optional.replace("false", "true"));
+
+            assertThat(load(rig, storeAsFormat1(rig, required))).isEqualTo(200);
+            assertThat(load(rig, storeAsFormat1(rig, required.replace("\"n\"", "\"secret\""))))
+                    .isEqualTo(404);
+        }
+    }
+
+    /** Gives the version's pinned name. */
+    private static String storeAsFormat1(Rig rig, String json) {
+        var file = CheckedKeys.name("objects/000/0/000000000000-v", ".metadata.json", json.getBytes(UTF_8));
+        await(rig.store().upload(file.key(), file.bytes()));
+        return "old.empty@"
+                + file.key().replaceAll("^objects/|\\.metadata\\.json$", "").replace('/', '~');
     }
 
     private static int load(Rig rig, String name) throws IOException, InterruptedException {

@@ -129,6 +129,12 @@ public final class Machine {
         node.watchForLag(relief::thenRun);
     }
 
+    /** Gives the node a socket thread on which every task waits this long. */
+    public void lagBy(Duration delay) {
+        tell("lags by " + delay);
+        node.watchForLag(task -> world.after(delay, task));
+    }
+
     public void pause() {
         tell("is paused");
         host.pause();

@@ -113,12 +113,14 @@ public final class ToyLake implements Lake {
     }
 
     @Override
-    public CompletableFuture<Version> alter(TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis) {
+    public CompletableFuture<Version> alter(
+            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis, Sink sink) {
         return append(table, parent, List.of(), keyPrefix, nowMillis);
     }
 
     @Override
-    public CompletableFuture<Rewrite> rewrite(TableDefinition table, BaseTable base, String keyPrefix) {
+    public CompletableFuture<Rewrite> rewrite(
+            TableDefinition table, BaseTable base, String keyPrefix, long nowMillis, Sink sink) {
         return load(base)
                 .thenCompose(before -> read(store, before.files())
                         .thenApplyAsync(

@@ -1,7 +1,6 @@
 package io.tidewater.simulator.run;
 
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.Settings;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.core.layout.TableFolders;
@@ -41,10 +40,7 @@ final class LastingDamage {
     }
 
     void inflictByChance() {
-        Settings settings = cluster.settings();
-        // A node's own limits are shared by design, and a few stuck batches fill those of some runs.
-        boolean roomy = Math.min(settings.memoryBytes(), settings.backlogBytes()) > 1 << 20;
-        if (!roomy || workload.tables().size() < 2 || !dice.chance(0.3)) {
+        if (workload.tables().size() < 2 || !dice.chance(0.3)) {
             return;
         }
         if (dice.chance(0.5)) {

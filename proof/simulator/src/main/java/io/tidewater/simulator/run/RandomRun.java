@@ -15,6 +15,13 @@ import org.jspecify.annotations.Nullable;
 
 /** The history of one seed: random work under random faults, then a healed cluster that must finish it and clean up. */
 public final class RandomRun {
+    private static final List<Integer> SIZES = List.of(1, 2, 2, 3, 3, 3, 4);
+
+    /** Past six nodes new routes are not pushed to every client, and past thirteen no node watches all the others. */
+    private static final List<Integer> LARGE_SIZES = List.of(7, 8, 10, 15);
+
+    private static final int SEEDS_FOR_ONE_LARGE_CLUSTER = 20;
+
     private RandomRun() {}
 
     /**
@@ -39,21 +46,21 @@ public final class RandomRun {
         var world = new World(seed, trace);
         Throwable failure = null;
         try {
-            live(world);
+            live(world, seed % SEEDS_FOR_ONE_LARGE_CLUSTER == 0 ? LARGE_SIZES : SIZES);
         } catch (AssertionError | RuntimeException thrown) {
             failure = thrown;
         }
         return new Result(seed, world.steps(), world.lived(), world.digest(), world.coverage(), failure);
     }
 
-    private static void live(World world) {
+    private static void live(World world, List<Integer> sizes) {
         Dice dice = world.dice();
         var cluster = new Cluster(world, drawSettings(dice));
         world.note(() -> cluster.settings().toString());
         if (dice.chance(0.3)) {
             cluster.setBudget(dice.pick(List.of(100, 2_000)), dice.pick(List.of(0, 100)));
         }
-        for (int machines = dice.pick(List.of(1, 2, 2, 3, 3, 3, 4)); machines > 0; machines--) {
+        for (int machines = dice.pick(sizes); machines > 0; machines--) {
             cluster.addMachine();
         }
         var workload = new Workload(cluster);

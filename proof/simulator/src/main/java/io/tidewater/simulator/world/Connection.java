@@ -71,6 +71,13 @@ final class Connection {
         }
     }
 
+    /** If that process opened it, nothing more arrives at either end, and neither is told. */
+    void dieIfOpenedBy(Host host) {
+        if (host.equals(sender)) {
+            List.of(up, down).forEach(way -> way.packets.add(new Packet(Long.MAX_VALUE, () -> {})));
+        }
+    }
+
     void resume() {
         up.deliver();
         down.deliver();

@@ -182,6 +182,11 @@ public final class Network {
         List.copyOf(connections).forEach(Connection::resume);
     }
 
+    /** The process's open connections go dead, as when a firewall forgets them. New ones work. */
+    public void forgetConnectionsOf(Host sender) {
+        connections.forEach(connection -> connection.dieIfOpenedBy(sender));
+    }
+
     /** Keeps calls from leaving their sender. */
     public Rule<Request, Boolean> hold(Predicate<Request> matches) {
         var rule = new Rule<>(matches, true);

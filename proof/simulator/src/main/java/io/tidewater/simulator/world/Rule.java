@@ -34,6 +34,15 @@ public final class Rule<R, T> {
         held.clear();
     }
 
+    /** Releases up to this many of those that it has held longest, and gives the number that it still holds. */
+    public int release(int count) {
+        List<Runnable> oldest = held.subList(0, Math.min(count, held.size()));
+        List<Runnable> released = List.copyOf(oldest);
+        oldest.clear();
+        released.forEach(Runnable::run);
+        return held.size();
+    }
+
     boolean takes(R request) {
         if (lifted || !matches.test(request)) {
             return false;

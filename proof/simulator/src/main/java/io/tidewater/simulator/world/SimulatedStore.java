@@ -7,6 +7,7 @@ import io.tidewater.simulator.world.StoreRequest.Verb;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.Buckets;
 import io.tidewater.store.MemoryBucket;
+import io.tidewater.store.StoreTime;
 import io.tidewater.store.ThrottledException;
 import java.io.IOException;
 import java.time.Duration;
@@ -16,7 +17,6 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -301,8 +301,9 @@ public final class SimulatedStore {
         }
 
         @Override
-        public OptionalLong listedAtMillis(String prefix) {
-            return OptionalLong.of(Host.FIRST_WALL_MILLIS + world.nowNanos() / 1_000_000);
+        public Optional<StoreTime> storeTime(String prefix) {
+            long now = Host.FIRST_WALL_MILLIS + world.nowNanos() / 1_000_000;
+            return Optional.of(new StoreTime(now, now));
         }
 
         @Override

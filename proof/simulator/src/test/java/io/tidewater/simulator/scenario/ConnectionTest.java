@@ -73,6 +73,19 @@ class ConnectionTest {
     }
 
     @Test
+    void aRequestThatALiveOwnerNeverAnswersIsSentAgain() {
+        Client.Writer writer = story.open("job");
+        story.await(writer.append(1));
+        story.cluster.network().forgetConnectionsOf(story.client.host());
+
+        var checkpoint = story.client.checkpoint(ORDERS);
+
+        assertThat(story.world.runUntil(checkpoint::isDone, Duration.ofSeconds(11)))
+                .isTrue();
+        assertThat(story.rowsInBase()).isOne();
+    }
+
+    @Test
     void aCallThatIsStuckGetsARetrySignalAtItsDeadline() {
         story.hold(request -> request.puts() && request.key().contains("/log/"));
 

@@ -171,7 +171,9 @@ class FencingTest {
         var log = story.hold(sentBy(old).and(request -> request.verb() == StoreRequest.Verb.PUT_IF_ABSENT));
         story.estrange(old);
         List<CompletableFuture<Reply>> waiting = List.of(
-                story.ask(old, new Call.Watch(ORDERS, ticket.tableId(), 0, ticket.generations(), 30_000)),
+                story.ask(
+                        old,
+                        new Call.Watch(ORDERS, ticket.tableId(), 0, ticket.generations(), 30_000, ticket.origin())),
                 story.ask(old, new Call.OpenStream(ORDERS, ticket.tableId(), 0, "job", "writer", 0)),
                 story.ask(old, new Call.Seal(ORDERS, null, 0, true)),
                 story.ask(old, new Call.ReadTablet(ORDERS, null, 0, true)));

@@ -9,6 +9,7 @@ import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.manifest.Tokens;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The last release's nodes take only bare counters for tokens. */
 class GoingBackTest {
@@ -30,6 +31,17 @@ class GoingBackTest {
 
         story.world.runFor(timing.oblivion().multipliedBy(3));
         assertThat(getsABareToken("after")).isFalse();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "going back after a finished roll fences the writers that have opened since",
+            withExceptions = AssertionError.class)
+    void aWriterThatOpensAmongNewNodesGetsATokenThatOldOnesTake() {
+        story.write(5);
+        story.pass(5);
+
+        assertThat(getsABareToken("job")).isTrue();
     }
 
     private boolean getsABareToken(String stream) {

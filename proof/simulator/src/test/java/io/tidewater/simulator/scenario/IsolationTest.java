@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
 import io.tidewater.simulator.cluster.Machine;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -30,6 +31,22 @@ class IsolationTest {
             assertThat(story.count(Counters.Count.CLAIMS_LOST))
                     .as("once nothing but a cut explains it")
                     .isEqualTo(6);
+        }
+    }
+
+    @Test
+    void aCutBetweenSurvivorsThatBothLagIsActedOnOnceItHasLasted() {
+        try (var story = new Story(Settings.builder(), 1)) {
+            story.pass(10);
+            story.cluster.machines().getFirst().kill();
+            story.cluster.machines().stream().skip(1).forEach(survivor -> survivor.lagBy(Duration.ofSeconds(1)));
+            story.pass(1);
+            cutOff(story, story.cluster.machines().getLast());
+            story.pass(15);
+            assertThat(story.count(Counters.Count.CLAIMS_LOST)).isZero();
+
+            story.pass(20);
+            assertThat(story.count(Counters.Count.CLAIMS_LOST)).isEqualTo(6);
         }
     }
 

@@ -57,6 +57,26 @@ class LargeBatchTest {
     }
 
     @Test
+    void oneThatIsSentAgainJoinsTheCopyThatIsStillGoingUp() {
+        Client.Writer writer = story.open("backfill");
+        var upload = story.hold(uploading(".pack"));
+        var large = writer.append(LARGE);
+        story.untilHit(upload);
+
+        story.cluster.network().cut(story.client.host().name(), story.owner().address());
+        story.pass(20);
+        story.cluster.network().heal();
+        story.pass(5);
+        upload.lift();
+        story.await(large);
+        story.pass(5);
+
+        assertThat(story.count(Count.APPENDS)).as("copies that were answered").isGreaterThan(1);
+        assertThat(story.count(Count.LARGE_BATCHES)).as("copies that went up").isEqualTo(1);
+        assertThat(story.rows()).isEqualTo(LARGE);
+    }
+
+    @Test
     void oneWhoseOwnerIsReplacedBeforeItIsNamedIsStoredOnceAndLeavesNoOrphan() {
         Client.Writer writer = story.open("backfill");
         var naming = story.hold(story.logging(LogRecord.Uploaded.class));

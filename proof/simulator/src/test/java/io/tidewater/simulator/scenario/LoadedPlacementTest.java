@@ -22,13 +22,18 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.MethodSource;
 
 /**
  * The placement in a closed loop: real nodes are offered an uneven load, and one that has more than it can carry finds
  * its log writes queueing. The appends name tables that do not exist, so that gigabytes cost the simulator nothing.
- * {@code -Dnodes=300} takes minutes.
+ * {@code -Dnodes=300} takes minutes, and {@code -Dseed=100 -Dseeds=50} tries other seeds.
  */
+@ParameterizedClass(name = "seed {0}")
+@MethodSource("seeds")
 class LoadedPlacementTest {
     private static final int NODES = Integer.getInteger("nodes", 8);
     private static final byte[] BATCH = new byte[8 << 20];
@@ -36,15 +41,18 @@ class LoadedPlacementTest {
     /** What a simulated node is rated at, in batches a second. */
     private static final double CAPACITY = 240e6 / BATCH.length;
 
-    private final Story story = new Story(Settings.builder(), 1);
-    private final Transport writers = story.cluster.network().seenFrom(new Host(story.world, "writers"), true);
-    private final SplittableRandom random = new SplittableRandom(Long.getLong("seed", 1));
+    private final Story story;
+    private final Transport writers;
+    private final SplittableRandom random;
     private final Map<TableName, Double> shares = new LinkedHashMap<>();
     private final Map<Machine, Double> trueCapacities = new HashMap<>();
     private Set<String> overloaded = Set.of();
     private Map<Machine, Double> loads = new LinkedHashMap<>();
 
-    LoadedPlacementTest() {
+    LoadedPlacementTest(long seed) {
+        story = new Story(Settings.builder(), 1, seed);
+        writers = story.cluster.network().seenFrom(new Host(story.world, "writers"), true);
+        random = new SplittableRandom(seed);
         while (story.cluster.machines().size() < NODES) {
             story.cluster.addMachine();
         }
@@ -55,6 +63,10 @@ class LoadedPlacementTest {
                 .sum();
         IntStream.range(0, tables).forEach(i -> shares.put(new TableName("load", "t" + i), weightOf(i) / sum));
         story.pass(10 + NODES / 10);
+    }
+
+    static LongStream seeds() {
+        return LongStream.iterate(Long.getLong("seed", 1), seed -> seed + 1).limit(Long.getLong("seeds", 2));
     }
 
     private static double weightOf(int table) {

@@ -98,6 +98,30 @@ class LostBucketTest {
 
     @ParameterizedTest
     @EnumSource(names = {"VANISHES", "FAILS"})
+    void aNodeThatCannotReadStaysOutOfTheWayWhenItsPeersRestart(Fate fate) {
+        Machine blind = story.owner();
+        story.cluster.store().when(Story.sentBy(blind).and(request -> !request.puts()), fate);
+        story.write(1);
+        story.until(() -> statusOf(blind).shards().isEmpty());
+
+        for (Machine peer : story.peersOf(blind)) {
+            peer.kill();
+            peer.start();
+            story.pass(20);
+        }
+
+        assertThat(statusOf(blind).storeReachable()).isFalse();
+        assertThat(story.await(story.ask(blind, new Call.GetRoutes(List.of(), 0))))
+                .as("routes that would leave its peers out")
+                .isInstanceOf(Reply.Failure.class);
+        Machine survivor = story.peersOf(blind).getFirst();
+        story.peersOf(blind).getLast().kill();
+        story.pass(10);
+        assertThat(statusOf(survivor).shards()).hasSize(12).allMatch(NodeStatus.ShardStatus::serving);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
     void theOneNodeThatCanWriteTakesEveryShard(Fate fate) {
         Machine able = story.peersOf(story.owner()).getFirst();
         story.cluster

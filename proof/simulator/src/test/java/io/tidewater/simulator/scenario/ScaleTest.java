@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -40,8 +41,15 @@ class ScaleTest {
         }
         List<Machine> machines = story.cluster.machines();
         during("growing", status -> status.nodes().size() == NODES && status.settled());
-        assertThat(status().nodes())
-                .allSatisfy(node -> assertThat(node.shards()).hasSizeBetween(2, 7));
+        // Shards differ in width, so what is shared evenly is the hash space and not their number.
+        Reply.Status grown = status();
+        assertThat(grown.routes().size()).isLessThanOrEqualTo(NODES * 9 / 2);
+        assertThat(grown.nodes())
+                .allSatisfy(node -> assertThat(grown.routes().stream()
+                                .filter(route -> node.address().equals(route.address()))
+                                .mapToDouble(route -> (double) (route.end() - route.start()) / HashSpace.SIZE * NODES)
+                                .sum())
+                        .isBetween(0.75, 1.2));
         during("at rest", _ -> true);
 
         for (int i = 1; i + 1 < NODES; i += 2) {

@@ -16,7 +16,6 @@ import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.SimulatedStore.Cut;
-import io.tidewater.store.Striping;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -45,7 +44,7 @@ class SpareEvidenceTest {
         story.write(5);
         story.until(() -> !story.manifest().holdings().packs().isEmpty());
         String shard = story.manifest().shard().name();
-        assertRefusedWithout(key -> key.startsWith(Keys.SHARDS + shard) || key.startsWith(Striping.PROBES));
+        assertRefusedWithout(key -> key.startsWith(Keys.SHARDS + shard) || key.startsWith(Keys.MIRRORS));
     }
 
     @Test

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.wire.Call;
+import io.tidewater.core.Counters;
+import io.tidewater.core.layout.Keys;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.world.Fate;
 import java.util.List;
@@ -49,6 +51,39 @@ class StallTest {
             story.write(3);
             story.pass(120);
             assertThat(stalls(story)).anyMatch(stall -> stall.cause().contains("500 from the store"));
+        }
+    }
+
+    @Test
+    void aLogThatCannotBeTrimmed() {
+        try (var story = new Story()) {
+            String snapshots = Keys.snapshotsOf(story.manifest().shard());
+            var refusal = story.when(request -> request.puts() && request.key().startsWith(snapshots), Fate.FAILS);
+            story.write(3);
+            story.pass(120);
+            assertThat(stalls(story)).anyMatch(stall -> stall.what().startsWith("trimming the log of shard"));
+
+            refusal.lift();
+            story.pass(5);
+            assertThat(stalls(story)).isEmpty();
+        }
+    }
+
+    @Test
+    void maintenanceThatKeepsFailing() {
+        try (var story = new Story()) {
+            var refusal = story.when(request -> request.puts() && request.key().contains("all."), Fate.FAILS);
+            while (refusal.hits() == 0) {
+                story.write(1);
+                story.checkpoint();
+            }
+            story.pass(120);
+            assertThat(stalls(story)).anyMatch(stall -> stall.what().equals("maintaining shop.orders"));
+
+            refusal.lift();
+            story.until(() -> story.count(Counters.Count.REWRITES) > 0);
+            story.pass(5);
+            assertThat(stalls(story)).isEmpty();
         }
     }
 

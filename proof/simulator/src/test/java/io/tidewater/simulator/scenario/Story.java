@@ -35,7 +35,7 @@ import java.util.stream.IntStream;
 final class Story implements AutoCloseable {
     static final TableName ORDERS = new TableName("shop", "orders");
 
-    final World world = new World(1, Boolean.getBoolean("trace") ? System.out::println : null);
+    final World world;
     final Cluster cluster;
     final Client client;
     private final Ending ending;
@@ -47,6 +47,11 @@ final class Story implements AutoCloseable {
     }
 
     Story(Settings.Builder settings, int tablets) {
+        this(settings, tablets, 1);
+    }
+
+    Story(Settings.Builder settings, int tablets, long seed) {
+        world = new World(seed, Boolean.getBoolean("trace") ? System.out::println : null);
         cluster = new Cluster(world, settings.build());
         ending = new Ending(cluster);
         for (int i = 0; i < 3; i++) {

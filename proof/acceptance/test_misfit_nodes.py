@@ -1,26 +1,23 @@
-"""Open bugs of nodes with certificates and tokens."""
+"""Nodes whose certificate, token or disk is not as it should be."""
 
+import itertools
 import json
+import re
 import socket
 import ssl
 import subprocess
-import time
 import urllib.error
 import urllib.request
+from functools import partial
 from pathlib import Path
 from urllib.parse import urlsplit
 
-import pytest
 import trustme
 
 from frail import SETTINGS, FrailCluster
-from harness import LAUNCHER, PATIENCE_S, answers, free_port, wait_until
+from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, answers, free_port, wait_until
 
 TOKEN = "admin-0123456789abcdef"
-
-
-def known(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
 
 
 def certify(frail: FrailCluster, host: str) -> tuple[list[str], ssl.SSLContext]:
@@ -40,7 +37,6 @@ def is_ready(frail: FrailCluster, trust: ssl.SSLContext) -> bool:
     return answers(f"{frail.urls[0].replace('http', 'https')}/readyz", trust)
 
 
-@known("K28: the key of session tickets follows from the private key alone")
 def test_the_private_key_alone_does_not_open_an_earlier_session_ticket(frail: FrailCluster):
     flags, trust = certify(frail, "127.0.0.1")
     session = None
@@ -57,14 +53,12 @@ def test_the_private_key_alone_does_not_open_an_earlier_session_ticket(frail: Fr
         frail.kill_nodes()
 
 
-@known("K28: a command maps its start-up cache at a fixed address")
 def test_commands_leave_address_randomisation_on():
     options = Path(LAUNCHER).parent / "product/cli/src/main/client.options"
 
     assert "-XX:ArchiveRelocationMode=0" not in options.read_text()
 
 
-@known("a node does not check its certificate against its own address")
 def test_a_node_whose_certificate_names_another_host_does_not_become_ready(frail: FrailCluster):
     flags, trust = certify(frail, "elsewhere.example")
 
@@ -72,6 +66,19 @@ def test_a_node_whose_certificate_names_another_host_does_not_become_ready(frail
 
     wait_until(lambda: not frail.nodes_are_alive() or is_ready(frail, trust), "a verdict")
     assert not frail.nodes_are_alive(), "it is ready"
+    assert "tls-cert is not for this node's address" in frail.log()
+
+
+def test_a_certificate_for_a_name_serves_for_its_absolute_form(frail: FrailCluster):
+    flags, trust = certify(frail, "node.example")
+    hosts = frail.directory / "hosts"
+    hosts.write_text("127.0.0.1 localhost node.example.\n")
+    frail.env["JAVA_TOOL_OPTIONS"] = f"-Djdk.net.hosts.file={hosts}"
+
+    frail.launch_nodes(*flags, "--advertise", f"node.example.:{urlsplit(frail.urls[0]).port}")
+
+    wait_until(lambda: not frail.nodes_are_alive() or is_ready(frail, trust), "a verdict")
+    assert frail.nodes_are_alive(), frail.log()
 
 
 def start_one_of_three_with_another_token(frail: FrailCluster) -> None:
@@ -82,28 +89,28 @@ def start_one_of_three_with_another_token(frail: FrailCluster) -> None:
         tokens.write_text(f"node * node-{number // 2}-0123456789abcdef\nadmin * {TOKEN}\n")
         flags = ["--listen", url.removeprefix("http://"), "--dir", frail.directory / str(number)]
         frail.nodes.append(frail.launch("node", *flags, "--tokens-file", tokens, *SETTINGS))
-    wait_until(lambda: all(answers(f"{url}/healthz") for url in frail.urls), "the nodes")
+        wait_until(partial(answers, f"{url}/{'readyz' if number < 2 else 'healthz'}"), "a node")
 
 
-@known("a node that is cut from its peers is reported as one that is stopping")
-def test_status_is_not_healthy_while_a_node_is_cut_from_its_peers(frail: FrailCluster):
+def test_a_node_that_its_peers_refuse_is_neither_ready_nor_healthy(frail: FrailCluster):
     start_one_of_three_with_another_token(frail)
 
-    end = time.monotonic() + PATIENCE_S
-    while time.monotonic() < end:
-        with frail.spawn("status", stdout=subprocess.PIPE) as status:
-            told = status.communicate()[0].decode()
-        assert "is handing its shards over" not in told, told
+    def is_reported() -> bool:
+        assert not answers(f"{frail.urls[2]}/readyz")
+        told = frail.status()
+        assert "is handing its shards over" not in told
+        return bool(
+            re.search(f"(?s)^unhealthy.*other nodes has made no progress on {frail.urls[2]}.*`node` token", told)
+        )
+
+    wait_until(is_reported, "the status to name the node")
 
 
-@known("a peer's refusal of a node is passed on to the node's client")
 def test_a_good_token_is_never_called_unknown(frail: FrailCluster):
     start_one_of_three_with_another_token(frail)
 
-    end = time.monotonic() + PATIENCE_S
-    number = 0
-    while time.monotonic() < end:
-        number += 1
+    def is_refused_for_now(number: int) -> bool:
+        """Some tables' homes are at the other nodes, for which the call waits."""
         body = json.dumps({"table": f"shop.t{number}", "columns": "id long"}).encode()
         headers = {"Authorization": f"Bearer {TOKEN}", "Content-Type": "application/json"}
         try:
@@ -112,5 +119,35 @@ def test_a_good_token_is_never_called_unknown(frail: FrailCluster):
             ).close()
         except urllib.error.HTTPError as error:
             assert error.code != 401, error.read()
-        except OSError:
-            continue
+        except TimeoutError:
+            return True
+        return False
+
+    numbers = itertools.count()
+    for _ in range(2):
+        wait_until(lambda: is_refused_for_now(next(numbers)), "a call for another node")
+
+
+def test_a_node_starts_though_it_cannot_write_to_its_disk(frail: FrailCluster):
+    """A file in the folder's place refuses every write, as a full or read-only disk does."""
+    for node in range(len(frail.urls)):
+        (frail.directory / str(node)).touch()
+
+    frail.start_nodes()
+
+
+def test_a_node_that_cannot_unpack_its_libraries_exits_and_says_why(frail: FrailCluster):
+    (frail.directory / "full").touch()
+    options = {"TIDEWATER_JAVA_OPTS": f"-Xmx256m -Djava.io.tmpdir={frail.directory / 'full'}"}
+    flags = ["--listen", frail.urls[0].removeprefix("http://"), "--dir", str(frail.directory / "0")]
+
+    node = subprocess.run(
+        [LAUNCHER, "node", *flags],
+        env={**CLEAN_ENV, **frail.env, **options},
+        capture_output=True,
+        timeout=PATIENCE_S,
+        check=False,
+    )
+
+    assert node.returncode == 1
+    assert re.search(b"error: .*zstd", node.stderr), node.stderr

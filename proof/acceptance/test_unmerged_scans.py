@@ -1,7 +1,6 @@
-"""An open bug: a client holds only 64 MiB of a scan's unmerged rows, and cannot carry on among more."""
+"""Unmerged rows have no position to go on from, so a client must hold them all, however many they are."""
 
 import pyarrow as pa
-import pytest
 import tidewater
 
 from frail import FrailCluster
@@ -9,7 +8,6 @@ from frail import FrailCluster
 ROWS = 200_000
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K24: unmerged rows have no position to go on from")
 def test_a_scan_of_many_unmerged_rows_carries_on_when_its_node_dies(frail: FrailCluster):
     frail.heap_mib = 1024
     flags = ["--merge-size=1GiB"]
@@ -24,8 +22,5 @@ def test_a_scan_of_many_unmerged_rows_carries_on_when_its_node_dies(frail: Frail
         frail.kill_nodes()
         frail.start_nodes(*flags)
 
-        try:
-            rows += sum(batch.num_rows for batch in scan)
-        except tidewater.TidewaterError as error:
-            raise AssertionError(f"the scan ended after {rows} rows") from error
+        rows += sum(batch.num_rows for batch in scan)
     assert rows == ROWS

@@ -16,10 +16,9 @@ import java.util.Deque;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
-/** An open bug on an uplink of 600 KB a second, over which a batch of 9 MiB needs 16 s. */
-class KnownLinksTest {
+/** An uplink of 600 KB a second, over which a batch of 9 MiB needs 16 s. */
+class SlowUplinkTest {
     private static final Duration STEP = Duration.ofMillis(100);
     private static final int BYTES_PER_STEP = 60_000;
     private static final int ALLOWANCE = 1 << 20;
@@ -35,9 +34,6 @@ class KnownLinksTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "N50: another stream's answer resets the time allowed",
-            withExceptions = AssertionError.class)
     void aLargeBatchGetsThroughBesideSmallOnesAndCancelledCalls() {
         assertThat(isAcknowledged(() -> {
                     append("small", SMALL);

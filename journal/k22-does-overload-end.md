@@ -1,0 +1,14 @@
+# K17 and K22: does trouble end when its cause does?
+
+**Found by** the history check (K17) and the bench on thirty machines (K22). Neither was run again for this entry, so **neither is shown to be fixed.**
+
+**Loops that were closed.** [One survivor taking every shard](k16-one-survivor-takes-every-shard.md), [a slow node being given shards again](k19-a-node-that-the-store-serves-worse.md),
+and [shards moving in a cluster that is too small](k21-placement-does-not-rest.md).
+
+**Test.** `OverloadTest` puts all requests in one queue at a store with a fixed rate, which serves even those that were given up. It has 15 nodes, and passed with 30 too. Four jobs a node write and checkpoint throughout. After
+40 s at a tenth of the rate that they need, the death of a third of the nodes, or of all, every waiting call must end within 10 s. Then nothing may wait 2 s or move, and no claim may have been lost.
+
+**What it showed.** No loop. With 30 nodes at a fifth of the needed rate, nodes sent fewer requests than when healthy, and no shard moved. The first version counted the 10 s from the moment that the rate came back, and
+missed by a second: the store spent about 5 s on its own queue of 13,000 requests. The test now counts from when that is served, under twice the overload.
+
+**What it cannot show.** Simulated nodes have no limit of cores, handshakes or descriptors, which is where the real runs spent their time.

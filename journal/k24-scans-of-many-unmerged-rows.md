@@ -1,0 +1,14 @@
+# K24: a scan with over 64 MiB of unmerged rows could not carry on
+
+**Found by** a reading of the manual against the code.
+
+**How it showed.** A node's death among those rows ended the scan with an error.
+
+**Cause.** Unmerged rows have no lasting order, so a client holds them back until it has them all. Past 64 MiB it gave them out, and could then not start afresh.
+
+**Fix.** Both clients hold the rest in a temporary file. If that cannot be written they give rows out as before, so a job without a disk still reads.
+A reader that a node cuts off for pausing is thereby always in the base table, where it can resume.
+
+**Tests.** `aScanCarriesOnAmongMoreUnmergedRowsThanItKeepsInMemory` failed before the fix. `test_unmerged_scans.py`, on real nodes, was expected to fail.
+
+**Cost and limits.** The first row waits for all the unmerged ones, which take disk. A node that is short of memory still cuts off paused readers, and plain HTTP must then resume by itself.

@@ -1,0 +1,18 @@
+# A Java job that timed out and resumed was told that its rows might be lost
+
+**Found by** an independent model-run test of the check of open writers, against the released build.
+
+**How it showed.** While its node restarted, a job gave `flush` two seconds, opened the stream again and resumed from the cursor. Every row was stored once, and then
+`Tidewater.close()` threw, in three runs of three. It takes batches large enough for the open to overtake them.
+
+**Cause.** Asking where to resume excused only the writers that had failed before the open. This one was fenced by that open.
+
+**Fix.** It also excuses the batches so far of a writer on which a wait has timed out. Excusing every earlier writer was rejected: a second task that used the same
+stream by mistake would then hide the first one's loss.
+
+**Tests.** `ShutdownHooksTest.aJobThatGaveUpWaitingAndAskedWhereToResumeIsNotToldAgain` failed before the fix. `butOneThatNeverLookedAtItsBatchesIs` holds the other side.
+The finder's script now exits 0.
+
+**What is left.** A deadline on another future, such as `allOf`'s, cannot be seen. Such a job calls `abandon()`.
+
+**Cost.** None known.

@@ -1,0 +1,94 @@
+package io.tidewater.core.sweep;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.layout.Envelope;
+import io.tidewater.core.layout.Filing;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.Trash;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.log.Tenure;
+import io.tidewater.store.ObjectStore;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Stores and removes trash lists, each with its {@link Filing#permitFor permit}. Runs on the loop. */
+final class TrashLists {
+    private static final Duration LEAST_WAIT_FOR_LIST = Duration.ofMinutes(1);
+
+    private final Tenure tenure;
+    private final ObjectStore store;
+
+    /** Deletes what a list names. */
+    private final Function<List<String>, CompletableFuture<Void>> delete;
+
+    TrashLists(Tenure tenure, Function<List<String>, CompletableFuture<Void>> delete) {
+        this.tenure = tenure;
+        this.store = tenure.env().store();
+        this.delete = delete;
+    }
+
+    /** Whether every list still has its permit. One that was very slow to land may not, and must be filed again. */
+    CompletableFuture<Boolean> file(Map<String, List<String>> listsByKey) {
+        List<String> permits = listsByKey.keySet().stream()
+                .map(key -> Filing.permitFor(key).orElseThrow())
+                .toList();
+        return forEach(permits, permit -> upload(permit, List.of()))
+                .thenCompose(_ -> tenure.log().barrier(ShardLog.Pace.GATHER))
+                .thenCompose(_ -> forEach(listsByKey.entrySet(), list -> upload(list.getKey(), list.getValue())))
+                .thenCompose(_ -> tenure.resume(
+                        Futures.all(permits.stream().map(store::find).toList())))
+                .thenApply(found -> found.stream().allMatch(Optional::isPresent));
+    }
+
+    /** Takes the keys of lists and of permits, as a listing gives them. */
+    CompletableFuture<Void> empty(List<String> due, long nowMillis) {
+        return forEach(
+                due,
+                key -> Filing.permittedBy(key)
+                        .map(list -> due.contains(list) ? Futures.done() : dropUnused(key, list, nowMillis))
+                        .orElseGet(() -> emptyIfPermitted(key)));
+    }
+
+    /** A permit is given time, since its list may be on its way. */
+    private CompletableFuture<Void> dropUnused(String permit, String list, long nowMillis) {
+        return nowMillis - Keys.numberIn(permit)
+                        < Math.max(tenure.settings().retention().toMillis(), LEAST_WAIT_FOR_LIST.toMillis())
+                ? Futures.done()
+                : store.find(list)
+                        .thenCompose(found -> found.isEmpty() ? store.delete(List.of(permit)) : Futures.done());
+    }
+
+    private CompletableFuture<Void> emptyIfPermitted(String list) {
+        return Filing.permitFor(list)
+                .map(permit -> store.find(permit)
+                        .thenCompose(found -> found.isPresent() ? deleteListed(list) : Futures.done())
+                        .thenCompose(_ -> store.delete(List.of(list, permit))))
+                .orElseGet(() -> deleteListed(list).thenCompose(_ -> store.delete(List.of(list))));
+    }
+
+    private CompletableFuture<Void> deleteListed(String list) {
+        return store.find(list)
+                .thenApplyAsync(
+                        found -> found.map(bytes -> Envelope.TRASH
+                                        .read(list, bytes, Trash.class)
+                                        .keys())
+                                .orElse(List.of()),
+                        tenure.env().background())
+                .thenCompose(delete);
+    }
+
+    private CompletableFuture<Void> upload(String key, List<String> keys) {
+        return tenure.env()
+                .offload(() -> Envelope.TRASH.write(new Trash(keys)))
+                .thenCompose(bytes -> store.upload(key, bytes));
+    }
+
+    private <T> CompletableFuture<Void> forEach(Collection<T> items, Function<T, CompletableFuture<Void>> request) {
+        return tenure.resume(CompletableFuture.allOf(items.stream().map(request).toArray(CompletableFuture[]::new)));
+    }
+}

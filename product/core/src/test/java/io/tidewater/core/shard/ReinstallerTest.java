@@ -1,0 +1,91 @@
+package io.tidewater.core.shard;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.ThreadScheduler;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.client.routing.Caller;
+import io.tidewater.core.Counters;
+import io.tidewater.core.Environment;
+import io.tidewater.core.Settings;
+import io.tidewater.core.Stalls;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.log.Tenure;
+import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.manifest.Views;
+import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
+import io.tidewater.store.MemoryBucket;
+import io.tidewater.store.ObjectStore;
+import io.tidewater.store.RetryingStore;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
+
+/** A table's second tablet has been kept from its shard by the tombstone of another table with its id. */
+class ReinstallerTest {
+    private static final TableName NAME = TableName.parse("web.clicks");
+    private static final TableDefinition TABLE =
+            new TableDefinition(NAME, "id", 2, List.of(Schema.parse("id long")), List.of());
+    private static final ShardId SHARD = ShardId.root(0, 1);
+
+    @AutoClose
+    private final ThreadScheduler loop = new ThreadScheduler("test", Throwable::printStackTrace);
+
+    private final MemoryBucket bucket = new MemoryBucket();
+    private final ObjectStore store = new RetryingStore(bucket, loop);
+    private final Manifest manifest = new Manifest(Snapshot.empty(SHARD));
+
+    @Test
+    void noRecordIsLoggedThatARunningNodeOfTheLastReleaseCouldNotRead() {
+        log(0, new LogRecord.Create(TABLE, new BaseTable("v0", null, null, false), 0));
+        log(0, new LogRecord.Remove(TableName.parse("web.other"), TABLE.id(), 1, List.of()));
+        log(1, new LogRecord.Claim("http://node", "run"));
+        var env = new Environment(loop, loop, loop, loop, 1, store, null, null, null, null);
+        var tenure = new Tenure(
+                manifest, env, Settings.defaults(), new Counters(), home(), new Stalls(loop), () -> Duration.ZERO);
+
+        assertThatThrownBy(() -> use(new Reinstaller(tenure, () -> true))).hasMessageContaining("upgrade");
+        assertThat(bucket.objects()).hasSize(3);
+
+        use(new Reinstaller(tenure, () -> false));
+        assertThat(manifest.named(NAME, 1)).isNotNull();
+    }
+
+    private void use(Reinstaller reinstaller) {
+        Futures.await(Futures.done()
+                .thenComposeAsync(
+                        _ -> reinstaller.before(
+                                new Call.Compact(NAME, TABLE.id(), 1),
+                                () -> CompletableFuture.completedFuture(new Reply.Done())),
+                        loop));
+    }
+
+    private Caller home() {
+        Reply view = new Views(manifest, store, Duration.ZERO).tablet(manifest.named(NAME, 0), false, false, null);
+        return new Caller() {
+            @Override
+            @SuppressWarnings("unchecked") // It is only asked to read the home.
+            public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
+                return CompletableFuture.completedFuture((R) view);
+            }
+        };
+    }
+
+    private void log(long epoch, LogRecord record) {
+        var object = new LogObject(SHARD.name(), manifest.position() + 1, epoch, 0, List.of(record));
+        bucket.put(Keys.log(SHARD, object.position()), object.encode());
+        manifest.apply(object);
+    }
+}

@@ -1,0 +1,142 @@
+package io.tidewater.lake.iceberg;
+
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
+import io.tidewater.api.table.TableDefinition;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.OptionalInt;
+import java.util.Set;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/**
+ * Which schemas a table's data files should have. Iceberg allows any, but PyIceberg and Polars misread a file that lacks
+ * a column, or has a decimal narrower. A file's name says which it has, so that nobody need open it to know. Pure.
+ */
+public final class FileSchemas {
+    /** The schema id of a file from a release that did not name it. */
+    public static final int UNNAMED = -1;
+
+    /** What a column takes in a footer for each row group, apart from its path. */
+    private static final int CHUNK_BYTES = 64;
+
+    /** Some 200 columns. Old rows are given nulls until the table has twice its first width and this besides. */
+    private static final int TABLE_PADDING = 16 << 10;
+
+    /** Some 15 columns. Checkpoints wait for a merge, so it leaves more than that to maintenance. */
+    private static final int MERGE_PADDING = 1 << 10;
+
+    private static final Pattern IN_NAME = Pattern.compile("-s(\\d{1,9})-\\p{XDigit}{8}\\.[a-z.]+$");
+
+    private FileSchemas() {}
+
+    /** The stem of a data file in this schema, or of a manifest that lists none in an older one. */
+    public static String named(String stem, int schemaId) {
+        return schemaId == UNNAMED ? stem : stem + "-s" + schemaId;
+    }
+
+    public static int idIn(String location) {
+        Matcher named = IN_NAME.matcher(location).region(location.lastIndexOf('/') + 1, location.length());
+        return named.find() ? Integer.parseInt(named.group(1)) : UNNAMED;
+    }
+
+    public static OptionalInt oldestOf(Stream<String> locations) {
+        return locations.mapToInt(FileSchemas::idIn).min();
+    }
+
+    /** Maintenance writes again each file whose schema id is below this. */
+    public static int oldestThatServes(TableDefinition table) {
+        int changed = table.schemaId() > 0 && canPad(table.schemas().getFirst(), table.schema(), TABLE_PADDING)
+                ? FieldChange.lastIn(table, FileSchemas::isMisread)
+                : 0;
+        return changed > 0 || wereMiswritten(table.schema().fields()) ? changed : UNNAMED;
+    }
+
+    /** The id of the schema that a merge pads rows to if they were appended in {@code schemaId}. */
+    public static int ofMerged(TableDefinition table, int schemaId) {
+        int needed = schemaId == table.schemaId() ? schemaId : oldestThatServes(table);
+        return needed > schemaId
+                        && canPad(table.schemas().get(schemaId), table.schemas().get(needed), MERGE_PADDING)
+                ? needed
+                : schemaId;
+    }
+
+    /**
+     * The {@code later} schema without the lists and maps, and the fields inside them, that none of the {@code held} has.
+     * PyIceberg reads a list of structs that a file lacks as null, and one that is stored as null as empty. A required field
+     * stays whole, since readers refuse a struct without it if release 0.1 listed the schema.
+     */
+    public static Schema padded(List<Schema> held, Schema later) {
+        var ids = new HashSet<Integer>();
+        held.forEach(schema -> addIds(schema.fields(), ids));
+        return new Schema(padded(later.fields(), ids, false));
+    }
+
+    private static List<Field> padded(List<Field> fields, Set<Integer> held, boolean repeated) {
+        var kept = new ArrayList<Field>();
+        for (Field field : fields) {
+            Type type = field.type();
+            boolean repeats = repeated || isRepeated(type);
+            if (field.required() && !held.contains(field.id())) {
+                kept.add(field);
+            } else if (held.contains(field.id()) || !repeats) {
+                List<Field> children = padded(type.children(), held, repeats);
+                if (!type.isNested() || !children.isEmpty()) {
+                    kept.add(type.isNested() ? field.withType(type.withChildren(children)) : field);
+                }
+            }
+        }
+        return kept;
+    }
+
+    private static void addIds(List<Field> fields, Set<Integer> ids) {
+        for (Field field : fields) {
+            ids.add(field.id());
+            addIds(field.type().children(), ids);
+        }
+    }
+
+    static boolean isRepeated(Type type) {
+        return type instanceof Type.ListOf || type instanceof Type.MapOf;
+    }
+
+    /** What the columns take in a footer for each row group. */
+    public static long widthOf(Schema schema) {
+        return widthOf(schema.fields(), 0);
+    }
+
+    private static long widthOf(List<Field> fields, int pathLength) {
+        long width = 0;
+        for (Field field : fields) {
+            int path = pathLength + field.name().length();
+            width += field.type().isNested() ? widthOf(field.type().children(), path) : CHUNK_BYTES + path;
+        }
+        return width;
+    }
+
+    private static boolean canPad(Schema narrow, Schema wide, int allowance) {
+        return widthOf(wide) <= 2 * widthOf(narrow) + allowance;
+    }
+
+    /** No filter reaches into a list or map. */
+    private static boolean isMisread(FieldChange change) {
+        return change.isWidening()
+                ? change.to() instanceof Type.Decimal
+                : !change.repeated() && !isRepeated(change.to());
+    }
+
+    /** Unnamed files let Spark prune these types by their dictionaries, which it does wrongly, and have dots unescaped. */
+    public static boolean wereMiswritten(List<Field> fields) {
+        return fields.stream()
+                .anyMatch(field -> field.name().contains(".")
+                        || switch (field.type().kind()) {
+                            case FLOAT, DOUBLE, UUID -> true;
+                            case STRUCT -> wereMiswritten(field.type().children());
+                            default -> false;
+                        });
+    }
+}

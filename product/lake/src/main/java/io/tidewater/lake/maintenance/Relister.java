@@ -1,0 +1,105 @@
+package io.tidewater.lake.maintenance;
+
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.Iterators;
+import io.tidewater.core.port.Lake.Sink;
+import io.tidewater.lake.iceberg.DisputedPartitions;
+import io.tidewater.lake.iceberg.FileSchemas;
+import io.tidewater.lake.iceberg.Manifest;
+import io.tidewater.lake.iceberg.Manifest.Kind;
+import io.tidewater.lake.iceberg.ManifestEntry;
+import io.tidewater.lake.iceberg.Manifests;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionSpec;
+
+/**
+ * Lists the files of some manifests again, in the table's current schema. Each new manifest is stored before the next is
+ * made, so memory is bounded however many files there are and however much their entries grow. Used once.
+ */
+final class Relister {
+    private record Sort(int specId, Kind kind) {}
+
+    private final Manifests manifests;
+    private final TableDefinition table;
+    private final PartitionSpec spec;
+    private final String keyPrefix;
+    private final Sink sink;
+    private final Executor executor;
+    private final List<Manifest> stored = new ArrayList<>();
+
+    Relister(
+            Manifests manifests,
+            TableDefinition table,
+            PartitionSpec spec,
+            String keyPrefix,
+            Sink sink,
+            Executor executor) {
+        this.manifests = manifests;
+        this.table = table;
+        this.spec = spec;
+        this.keyPrefix = keyPrefix;
+        this.sink = sink;
+        this.executor = executor;
+    }
+
+    /** Gives the new manifests, once they are stored. */
+    CompletableFuture<List<Manifest>> relist(List<Manifest> old) {
+        CompletableFuture<Void> done = Futures.done();
+        for (List<Manifest> alike : old.stream()
+                .collect(Collectors.groupingBy(Relister::sortOf, LinkedHashMap::new, Collectors.toList()))
+                .values()) {
+            for (int from = 0; from < alike.size(); ) {
+                List<Manifest> some =
+                        alike.subList(from, from + Policy.countToRead(table, alike.subList(from, alike.size())));
+                done = done.thenCompose(_ -> manifests.fetch(some, spec)).thenComposeAsync(this::store, executor);
+                from += some.size();
+            }
+        }
+        return done.thenApply(_ -> List.copyOf(stored));
+    }
+
+    /** A round takes every working manifest whatever their size, and only as many fresh ones as fit. */
+    private static Sort sortOf(Manifest manifest) {
+        return new Sort(manifest.partitionSpecId(), manifest.is(Kind.SETTLED) ? Kind.SETTLED : Kind.FRESH);
+    }
+
+    private CompletableFuture<Void> store(Manifests.Fetched fetched) {
+        List<Manifest> sources = fetched.manifests();
+        Map<String, Long> addedBy = fetched.snapshotIdsByLocation();
+        Function<Boolean, Iterator<ManifestEntry>> entries = withNull -> Iterators.map(
+                fetched.files()
+                        .filter(file -> DisputedPartitions.hasNull(file.partition()) == withNull)
+                        .iterator(),
+                file -> ManifestEntry.kept(file, Objects.requireNonNull(addedBy.get(file.location()))));
+        CompletableFuture<Void> others =
+                store(entries.apply(false), sources.getFirst().partitionSpecId(), sources);
+        return sources.stream().anyMatch(DisputedPartitions::listsNull)
+                ? others.thenComposeAsync(
+                        _ -> store(entries.apply(true), DisputedPartitions.SPEC_ID, sources), executor)
+                : others;
+    }
+
+    private CompletableFuture<Void> store(Iterator<ManifestEntry> entries, int specId, List<Manifest> sources) {
+        if (!entries.hasNext()) {
+            return Futures.done();
+        }
+        Manifests.Written part = manifests.write(
+                DisputedPartitions.specOf(spec, specId),
+                Iterators.limit(entries, Policy.filesPerManifest(table, sources)),
+                sortOf(sources.getFirst()).kind,
+                FileSchemas.oldestOf(sources.stream().map(Manifest::path)).orElseThrow(),
+                keyPrefix + stored.size());
+        stored.add(part.manifest());
+        return sink.store(List.of(part.upload())).thenComposeAsync(_ -> store(entries, specId, sources), executor);
+    }
+}

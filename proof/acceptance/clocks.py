@@ -1,0 +1,1 @@
+../history/history_check/clocks.py

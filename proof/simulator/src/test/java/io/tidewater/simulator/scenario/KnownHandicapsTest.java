@@ -1,0 +1,71 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.sentBy;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.Counters;
+import io.tidewater.core.Settings;
+import io.tidewater.core.layout.Keys;
+import io.tidewater.core.record.LogRecord;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Fate;
+import java.time.Duration;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** Open bugs in which one node's trouble is of a kind that it cannot prove to be its own. */
+class KnownHandicapsTest {
+    @Test
+    @ExpectedToFail(value = "K19: no trial is written into a log's folder", withExceptions = AssertionError.class)
+    void aNodeThatIsRefusedOneShardsLogGivesThatShardUp() {
+        var story = new Story(Settings.builder(), 1);
+        Client.Writer writer = story.open("job");
+        String log = Keys.logOf(story.manifest().shard());
+        story.when(
+                sentBy(story.owner())
+                        .and(request -> request.puts() && request.key().startsWith(log)),
+                Fate.FAILS);
+
+        var appended = writer.append(1);
+        story.pass(60);
+
+        assertThat(appended).as("an append that either peer could store").isCompleted();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K19: most nodes' lag excuses any silence", withExceptions = AssertionError.class)
+    void aCutInALargerClusterThatLagsIsActedOn() {
+        var story = new Story(Settings.builder(), 1);
+        Machine cut = story.cluster.addMachine();
+        story.pass(15);
+        story.cluster.machines().forEach(machine -> machine.lagBy(Duration.ofSeconds(1)));
+        for (Machine peer : story.peersOf(cut)) {
+            story.cluster.network().cut(peer.address(), cut.address());
+            story.cluster.network().cut(cut.address(), peer.address());
+        }
+        story.pass(60);
+
+        assertThat(cut.count(Counters.Count.CLAIMS_LOST)).as("shards given up").isPositive();
+    }
+
+    @Test
+    @ExpectedToFail(value = "K21: only real shards can show it", withExceptions = AssertionError.class)
+    void aSlowNodeThatPassesEveryTrialIsNotGivenShardsAgain() {
+        var story = new Story(Settings.builder().shards(6).shardsPerNode(0), 32);
+        List<Client.Writer> writers =
+                IntStream.range(0, 24).mapToObj(i -> story.open("job-" + i)).toList();
+        story.hold(sentBy(story.owner()).and(story.logging(LogRecord.Append.class)));
+        writers.forEach(writer -> writer.append(1));
+        story.pass(18);
+        long takeovers = story.count(Counters.Count.TAKEOVERS);
+
+        story.pass(40);
+
+        assertThat(story.count(Counters.Count.TAKEOVERS))
+                .as("moves once it is relieved")
+                .isEqualTo(takeovers);
+    }
+}
