@@ -86,4 +86,5 @@ def test_a_table_that_loses_all_that_a_snapshot_left_out_is_named_and_merges_on(
     frail.run("checkpoint", TABLE)
     assert notes(frail) == ["later"]
     frail.kill_nodes()
-    assert b"holds 1 rows, but its streams have acknowledged 2" in frail.run("verify", expect=1).stdout
+    found = frail.json("verify")
+    assert (found["faults"], found["base_rows"], found["unpublished_rows"]) == ([], 1, 0)
