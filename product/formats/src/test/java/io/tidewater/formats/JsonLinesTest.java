@@ -5,9 +5,12 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.sun.management.ThreadMXBean;
+import io.tidewater.api.Limits;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
 import java.io.IOException;
+import java.lang.management.ManagementFactory;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -28,6 +31,28 @@ class JsonLinesTest {
     void aFileSavedAnotherWayGivesTheSameRows(String text) throws IOException {
         assertThat(Inputs.read(JSONL, text, SCHEMA).rows())
                 .hasToString("[{id=1, name=Ann, seen=null}, {id=2, name=null, seen=null}]");
+    }
+
+    @Test
+    void moreRowsThanFitInABatchAreRefusedBeforeAnyIsBuilt() {
+        Schema wide = Schema.parse(
+                IntStream.range(0, 1000).mapToObj(n -> "c" + n + " long").collect(Collectors.joining(", ")));
+        byte[] rows = "{}\n".repeat(15_000).getBytes(UTF_8);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        long before = threads.getCurrentThreadAllocatedBytes();
+        assertThatThrownBy(() -> RowFormats.decode(RowFormat.JSONL, rows, wide))
+                .hasMessageContaining("write fewer rows in each");
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(Limits.MAX_DECOMPRESSED_BYTES / 4);
+    }
+
+    @Test
+    void bracesInsideRowsAreNotTakenForRows() {
+        byte[] row = ("{\"id\": 1, \"name\": \"" + "{".repeat(1000) + "\", \"seen\": {}}").getBytes(UTF_8);
+
+        assertThat(RowFormats.decode(RowFormat.JSONL, row, SCHEMA, 2000).rowCount())
+                .isEqualTo(1);
     }
 
     @ParameterizedTest

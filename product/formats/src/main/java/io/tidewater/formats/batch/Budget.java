@@ -41,6 +41,10 @@ public final class Budget {
         spent += bytes;
     }
 
+    public boolean hasSlots(long slots) {
+        return slots <= (limit - spent) / SLOT_BYTES;
+    }
+
     public void spendSlots(long slots) {
         spendBytes(slots * SLOT_BYTES);
     }

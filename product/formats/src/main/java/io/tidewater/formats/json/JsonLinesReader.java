@@ -1,6 +1,7 @@
 package io.tidewater.formats.json;
 
 import com.fasterxml.jackson.core.JsonParser;
+import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.batch.Budget;
@@ -26,9 +27,33 @@ public final class JsonLinesReader extends TextBatchReader {
     /** All the lines as one valid batch. */
     public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
         try (JsonParser parser = JsonInput.parserOf(new ByteArrayInputStream(bytes))) {
+            refuseTooManyRows(bytes, target, limitBytes);
             return new JsonLinesReader(parser, target, new Budget(limitBytes)).readUpTo(Long.MAX_VALUE);
         } catch (IOException e) {
             throw JsonInput.invalid(e);
+        }
+    }
+
+    /** Even an empty row takes a slot in every column, so a count can show what building the rows would take long to. */
+    private static void refuseTooManyRows(byte[] bytes, Schema target, int limitBytes) throws IOException {
+        long slotsPerRow = target.fields().stream()
+                .mapToLong(field -> Budget.slotsPerNull(field.type()))
+                .sum();
+        long braces = 0;
+        for (byte each : bytes) {
+            braces += each == '{' ? 1 : 0;
+        }
+        var least = new Budget(limitBytes);
+        if (least.hasSlots(braces * slotsPerRow)) {
+            return;
+        }
+        try (JsonParser parser = JsonInput.parserOf(new ByteArrayInputStream(bytes))) {
+            var input = new JsonInput(parser);
+            while (input.nextRow(JsonParser::skipChildren)) {
+                least.spendSlots(slotsPerRow);
+            }
+        } catch (BadRowException _) {
+            // Reading the rows meets this fault or an earlier one, and names its line.
         }
     }
 
