@@ -52,9 +52,14 @@ class Faults:
     """One fault at a time, every kind in turn. A fault ends when every process answers again."""
 
     def __init__(
-        self, client: Client, cluster: Cluster, longest_freeze: float, upgrade_after: float | None, one_round: bool
+        self,
+        client: Client,
+        cluster: Cluster,
+        longest_freeze: float,
+        upgrade_after: float | None,
+        one_round: slice | None,
     ) -> None:
-        """With `one_round`, the load ends when it has met every kind."""
+        """With `one_round`, the load ends when it has met that part of the kinds."""
         self._one_round = one_round
         self._longest_freeze = longest_freeze
         self._upgrade_after = upgrade_after
@@ -88,7 +93,7 @@ class Faults:
         recorder = self._client.recorder
         upgrade_at = recorder.now() + (self._upgrade_after or inf)
         kinds = [(each, 0) for each in QUICK] + [(each, CALM_SECONDS) for each in AFTER_A_CALM]
-        for fault, calm in kinds if self._one_round else cycle(kinds):
+        for fault, calm in kinds[self._one_round] if self._one_round else cycle(kinds):
             # It waits until all serve, or a slow machine would see faults and no work.
             self.await_service(RECOVERY_SECONDS)
             if self._client.stopping.wait(1 + calm) or not self._client.pause(4):

@@ -7,12 +7,13 @@ import shutil
 import signal
 import sys
 import tempfile
-from contextlib import closing
+from contextlib import closing, nullcontext
 from dataclasses import replace
 from pathlib import Path
 
 from history_check.cli import add_load_options, load_in
 from history_check.cluster import ADDED_BUCKET, Cluster, Shape
+from history_check.crowding import recording_crowds
 from history_check.faults import Faults
 from history_check.judge.report import report
 from history_check.load.client import Client
@@ -64,9 +65,10 @@ def main() -> int:
         terms = Terms(
             0.1, SNAPSHOT_TIME_ERROR_SECONDS, history_seconds, options.most_wait, upgraded=bool(options.upgrade_from)
         )
-        load = replace(load_in(options, merges_soon=quick), until_stopped=options.every_fault)
+        load = replace(load_in(options, merges_soon=quick), until_stopped=bool(options.every_fault))
         try:
-            Workload(client, load, store).run(SETTLE_SECONDS, terms, faults.start)
+            with recording_crowds(recorder) if options.busy_machine else nullcontext():
+                Workload(client, load, store).run(SETTLE_SECONDS, terms, faults.start)
         finally:
             faults.stop()
     passed = report(read_record(record))
@@ -77,10 +79,25 @@ def main() -> int:
     return 0 if passed else 1
 
 
+def _part(text: str) -> slice:
+    part, parts = map(int, text.split("/"))
+    if not 1 <= part <= parts:
+        raise ValueError(text)
+    return slice(part - 1, None, parts)
+
+
 def _options() -> argparse.Namespace:
     parser = argparse.ArgumentParser(prog="proof/history/check-local", description=__doc__)
     add_load_options(parser)
-    parser.add_argument("--every-fault", action="store_true", help="the load lasts until it has met each kind of fault")
+    parser.add_argument(
+        "--every-fault",
+        nargs="?",
+        const="1/1",
+        type=_part,
+        metavar="PART/PARTS",
+        help="the load lasts until it has met each kind of fault, or each in one part of the list",
+    )
+    parser.add_argument("--busy-machine", action="store_true", help="time with no core to spare is no part of a wait")
     parser.add_argument("--nodes", type=int, default=3, help="default: %(default)s")
     parser.add_argument("--heap", default="2g", help="each process's largest (2g)")
     parser.add_argument(

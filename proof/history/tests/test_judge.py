@@ -184,6 +184,14 @@ def test_only_a_fault_excuses_a_wait(began: int, ended: int, passes: bool) -> No
     assert (failed(story) == []) == passes
 
 
+@pytest.mark.parametrize(("crowded_seconds", "passes"), [(25, True), (5, False)])
+def test_a_crowded_machine_excuses_only_its_own_part_of_a_wait(crowded_seconds: int, passes: bool) -> None:
+    story = Story()
+    story["retried"] = replace(story["retried"], sent=0, done=30)
+    story["crowded"] = Event("crowded", 5, 5 + crowded_seconds, {})
+    assert (failed(story) == []) == passes
+
+
 @pytest.mark.parametrize(("rival_sent", "passes"), [(1, False), (6, True), (10, False)])
 def test_an_open_by_route_is_fenced_only_by_a_rival_that_it_overlaps(rival_sent: int, passes: bool) -> None:
     story, stream = Story(), {"table": "web.clicks", "stream": "s"}

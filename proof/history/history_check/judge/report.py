@@ -125,6 +125,7 @@ def _coverage(facts: Facts) -> list[str]:
         schemas[event.reply["definition"]["id"]].append(len(event.reply["definition"]["schemas"]))
     counts = {
         "seconds": round(facts.events[-1].done),
+        "of them crowded": round(sum(event.done - event.sent for event in facts.of("crowded"))),
         "calls": sum(1 for event in facts.events if event.node),
         "batches acknowledged": len(acknowledged),
         "of them beside other calls": len({each["batch"] for each in gathered}),

@@ -25,8 +25,13 @@ def describe_waits(facts: Facts) -> str:
 
 
 def _calm_waits(facts: Facts) -> Iterator[tuple[str, Event, float]]:
-    """For each piece of work that a client saw through, its longest stretch with no fault on."""
+    """For each piece of work that a client saw through, its longest stretch with no fault on, less its crowded time."""
     faults = sorted((fault.sent, fault.done) for fault in facts.of("fault"))
+    crowds = facts.of("crowded")
+
+    def roomy_seconds(began: float, ended: float) -> float:
+        return ended - began - sum(max(0, min(ended, each.done) - max(began, each.sent)) for each in crowds)
+
     work = {
         "calls sent again": facts.of("retried"),
         "the Python client's appends": [each for each in facts.of("append", "appended") if each.node == PYTHON_CLIENT],
@@ -38,5 +43,5 @@ def _calm_waits(facts: Facts) -> Iterator[tuple[str, Event, float]]:
             longest, calm_since = 0.0, event.sent
             for began, ended in faults:
                 if began < event.done and ended > calm_since:
-                    longest, calm_since = max(longest, began - calm_since), ended
-            yield kind, event, max(longest, event.done - calm_since)
+                    longest, calm_since = max(longest, roomy_seconds(calm_since, began)), ended
+            yield kind, event, max(longest, roomy_seconds(calm_since, event.done))
