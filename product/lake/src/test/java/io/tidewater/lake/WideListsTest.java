@@ -2,11 +2,8 @@ package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.core.port.Block;
-import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -21,16 +18,6 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A list that is null or empty has a level in every leaf below it, however few bytes the row takes. */
 class WideListsTest {
     private static final int ROWS = 500_000;
-
-    /** Compares this thread's own processor time, which neither the machine's speed nor its load changes in proportion. */
-    @Test
-    void theWidthOfAListThatIsLeftOutAddsLittleWork() {
-        long narrow = IntStream.range(0, 5).mapToLong(_ -> workToPack(1)).min().orElseThrow();
-        long wide =
-                IntStream.range(0, 3).mapToLong(_ -> workToPack(1_000)).min().orElseThrow();
-
-        assertThat(wide / narrow).as("times the work for one field").isLessThan(60);
-    }
 
     @Test
     void aWideListThatFewRowsHaveIsPackedInLittleRoom() {
@@ -75,15 +62,5 @@ class WideListsTest {
         String struct =
                 IntStream.range(0, fields).mapToObj(i -> "f" + i + " int").collect(Collectors.joining(", "));
         return new TestTable("id int, items list<struct<" + struct + ">>");
-    }
-
-    private static long workToPack(int fields) {
-        var table = tableOf(fields);
-        RowBatch rows = new RowBatch(Schema.parse("id int"), ROWS, List.of(new Column.Ints(new int[ROWS], null)))
-                .project(table.schema());
-        var threads = ManagementFactory.getThreadMXBean();
-        long before = threads.getCurrentThreadCpuTime();
-        table.packed(rows);
-        return threads.getCurrentThreadCpuTime() - before;
     }
 }

@@ -94,6 +94,11 @@ final class Levels {
         LittleEndian.putInt(out.array(), lengthAt, out.size() - lengthAt - Integer.BYTES);
     }
 
+    /** How many single levels and runs it holds. Adding, writing and reading take a step for each. */
+    int entries() {
+        return singles.size() + runs.size();
+    }
+
     void clear() {
         singles.truncate(0);
         runs.clear();
