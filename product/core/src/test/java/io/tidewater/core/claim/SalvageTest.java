@@ -155,12 +155,33 @@ class SalvageTest {
                 () -> accept(beforeEachWrite(() -> assertThat(bucket.objects()).doesNotContainKey(bar))));
 
         assertThatThrownBy(() -> stored(AWAY)).hasMessageContaining("accept-loss");
+        // An earlier release knows nothing of bars, and stops only at an object that does not follow on.
+        assertThat(away.isContinuedBy(LogObject.decode(
+                        away.shard(), away.position() + 1, bucket.objects().get(bar))))
+                .isFalse();
+    }
+
+    @Test
+    void aKilledRunIsFinishedThoughTheLostObjectHasComeBack() {
+        log(home, new LogRecord.Seal(HOME));
+        String lost = Keys.log(home.shard(), home.position());
+        byte[] backup = bucket.objects().get(lost);
+        log(home, new LogRecord.Seal(HOME));
+        bucket.delete(List.of(lost));
+        var bars = new AtomicInteger();
+        assertThatThrownBy(() ->
+                accept(beforeEachWrite(() -> assertThat(bars.getAndIncrement()).isLessThan(2))));
+        bucket.put(lost, backup);
+
+        accept(store);
+
+        assertThat(rowsAway()).isEqualTo(1);
     }
 
     @Test
     void trashIsSetAsideIfTheLostPartFiledIt() {
         String sound = trash(home.shard(), home.position(), "old");
-        String unsound = trash(home.shard(), home.position() + 1, "metadata");
+        String unsound = trash(home.shard(), home.position() + 1, "a file that only the metadata names");
 
         accept(store);
 

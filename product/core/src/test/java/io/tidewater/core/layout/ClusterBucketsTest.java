@@ -183,6 +183,19 @@ class ClusterBucketsTest {
     }
 
     @Test
+    void norIsOneThatComesBackWithoutItsClustersObject() {
+        run(first, second);
+        var fault = new AtomicReference<@Nullable IOException>(new IOException("HTTP 500"));
+        second.put(SpareRecords.CLUSTER, first.objects().get(Keys.CLUSTER)).join();
+        Bucket store = buckets(failing(first, fault::get), second).openOrCreate(2);
+        first.delete(List.of(Keys.CLUSTER)).join();
+
+        fault.set(null);
+
+        assertThatThrownBy(() -> store.get(IN_FIRST).join()).hasMessageContaining("s3://one/cluster is missing");
+    }
+
+    @Test
     void aSecondBucketStandsInOnlyForAWholeClusterOfThisName() {
         run(first, second);
         Bucket down = failing(first, () -> new IOException("HTTP 500"));
