@@ -4,6 +4,8 @@ import base64
 import http.client
 import json
 import re
+import select
+import socket
 import subprocess
 import threading
 import urllib.error
@@ -64,7 +66,34 @@ class StoreProxy(ThreadingHTTPServer):
         super().__init__(("127.0.0.1", 0), _Relay)
         self.store_port = store_port
         self.mischief: Mischief = behave
+        self._connections: set[Any] = set()
         threading.Thread(target=self.serve_forever, daemon=True).start()
+
+    def get_request(self) -> tuple[socket.socket, Any]:
+        connection, sender = super().get_request()
+        self._connections.add(connection)
+        return connection, sender
+
+    def close_request(self, request: Any) -> None:
+        self._connections.discard(request)
+        super().close_request(request)
+
+    def refusal_of(self, request: StoreRequest, connection: socket.socket) -> int | None:
+        """Nobody waits for a request while mischief holds it."""
+        if (mischief := self.mischief) is behave:
+            return None
+        self._connections.discard(connection)
+        refusal = mischief(request)
+        self._connections.add(connection)
+        return refusal
+
+    def has_served_the_dead(self) -> bool:
+        """A connection whose sender has ended is readable until its last request is answered, and it is closed here."""
+        readable = select.poll()
+        for connection in (self.socket, *self._connections.copy()):
+            with suppress(ValueError):  # it has just been closed
+                readable.register(connection, select.POLLIN)
+        return not readable.poll(0)
 
     def ask_store(self, request: StoreRequest) -> tuple[int, dict[str, str], bytes]:
         with closing(http.client.HTTPConnection("127.0.0.1", self.store_port, PATIENCE_S)) as store:
@@ -89,7 +118,7 @@ class _Relay(BaseHTTPRequestHandler):
         request = StoreRequest(self.command, self.path, headers, self.rfile.read(length))
         if len(request.body) < length:
             raise ConnectionResetError
-        refusal = self.server.mischief(request)
+        refusal = self.server.refusal_of(request, self.connection)
         status, headers, body = (refusal, {}, b"") if refusal else self.server.ask_store(request)
         self.send_response_only(status)
         headers.pop("transfer-encoding", None)
@@ -144,14 +173,19 @@ class FrailCluster(Cluster):
     def kill_nodes(self) -> None:
         for node in self.nodes:
             node.kill()
+        self.await_end_of_nodes()
+
+    def await_end_of_nodes(self) -> None:
+        """Their last writes are still on their way, and would change the store under a test that damages or copies it."""
+        for node in self.nodes:
             node.wait()
+        wait_until(self.proxy.has_served_the_dead, "the nodes' last requests")
 
     def stop(self) -> None:
         self.proxy.mischief = behave
-        self.kill_nodes()
-        if hasattr(self, "store"):
-            self.store.kill()
-            self.store.wait()
+        for process in [*self.nodes, *([self.store] if hasattr(self, "store") else [])]:
+            process.kill()
+            process.wait()
         self.proxy.shutdown()
         self.proxy.server_close()
 

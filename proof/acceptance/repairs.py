@@ -63,8 +63,7 @@ def signal_nodes(cluster: FrailCluster, how: signal.Signals) -> None:
 
 def stop_nodes(cluster: FrailCluster) -> None:
     signal_nodes(cluster, signal.SIGTERM)
-    for node in cluster.nodes:
-        node.wait()
+    cluster.await_end_of_nodes()
 
 
 def delete(cluster: FrailCluster, keys: set[str] | list[str]) -> None:

@@ -1,6 +1,7 @@
 """What shows how far a log had come: when a stranger has left some, and when the shard's own folder is gone."""
 
 from frail import FrailCluster
+from repairs import stop_nodes
 
 TABLE = "kept.notes"
 
@@ -38,9 +39,7 @@ def test_a_lost_shard_folder_is_refused_until_its_loss_is_accepted(frail: FrailC
     shard = create(frail)
     append(frail, "lost")
     frail.run("checkpoint", TABLE)
-    for node in frail.nodes:
-        node.terminate()
-        node.wait()
+    stop_nodes(frail)
     for key in frail.keys(f"^shards/{shard}/"):
         frail.on_object("DELETE", key)
 
