@@ -25,8 +25,6 @@ CHECKOUT = Path(__file__).resolve().parents[3]
 SETTLE_SECONDS = 120
 QUICK_CLEAN_UP = ["pack-interval=1s", "pack-retention=2s", "merge-age=4s", "sweep-interval=1s"]
 QUICK_HISTORY_SECONDS = 20
-# A node with a wrong clock knows the time to within a second and the delay of one listing.
-SNAPSHOT_TIME_ERROR_SECONDS = 5
 
 
 def main() -> int:
@@ -62,9 +60,7 @@ def main() -> int:
         print(f"The cluster is at {','.join(cluster.urls)}, its store at {cluster.endpoint}.", file=sys.stderr)
         can_empty = quick and not options.skip_deletion and importlib.util.find_spec("pyiceberg")
         store = OwnStore(f"{cluster.store},{ADDED_BUCKET}", options.retention) if can_empty else None
-        terms = Terms(
-            0.1, SNAPSHOT_TIME_ERROR_SECONDS, history_seconds, options.most_wait, upgraded=bool(options.upgrade_from)
-        )
+        terms = Terms(0.1, 0.1, history_seconds, options.most_wait, upgraded=bool(options.upgrade_from))
         load = replace(load_in(options, merges_soon=quick), until_stopped=bool(options.every_fault))
         try:
             with recording_crowds(recorder) if options.busy_machine else nullcontext():

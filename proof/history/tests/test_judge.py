@@ -200,6 +200,25 @@ def test_an_open_by_route_is_fenced_only_by_a_rival_that_it_overlaps(rival_sent:
     assert (failed(story) == []) == passes
 
 
+@pytest.mark.parametrize(("seconds", "passes"), [(1, False), (4, True)])
+def test_before_the_last_roll_only_a_slow_look_up_may_miss_a_merge(seconds: int, passes: bool) -> None:
+    story = Story()
+    look_up = story["merged look-up"]
+    story["merged look-up"] = replace(look_up, done=look_up.sent + seconds, reply=version("v1", 1))
+    story["fault"] = Event("fault", look_up.sent + 5, look_up.sent + 6, {"fault": "roll"})
+    assert ("LookUpsShowEveryMerge" not in failed(story)) == passes
+
+
+@pytest.mark.parametrize(("fault", "passes"), [("freeze", False), ("clock ahead", True)])
+def test_only_a_wrong_clock_excuses_a_snapshot_that_goes_a_little_early(fault: str, passes: bool) -> None:
+    story = Story()
+    del story["old look-up"].reply["snapshots"][0]
+    old_snapshot(0, operation="overwrite")(story)
+    story["start"].request["history_seconds"] = story["old look-up"].done + 2
+    story["fault"] = Event("fault", 0, 0.1, {"fault": fault})
+    assert ("HistoryIsKeptByTime" not in failed(story)) == passes
+
+
 def test_a_saved_record_gets_its_verdict(tmp_path: Path, capsys: pytest.CaptureFixture[str]) -> None:
     with closing(Recorder(tmp_path / "record.gz")) as recorder:
         recorder.note("start", **Story()["start"].request)

@@ -8,6 +8,9 @@ from history_check.judge.checkpoints import totals_of
 from history_check.judge.facts import Facts
 from history_check.record import Event, Json
 
+# A node with a wrong clock knows the time to within a second and the delay of one listing.
+WRONG_CLOCKS_ERROR_SECONDS = 5
+
 
 def history_is_whole(facts: Facts) -> Cases:
     """Holds older snapshots, whose summaries are short, to the same account as those with whole ones."""
@@ -40,12 +43,14 @@ def _breaks(snapshots: list[Json]) -> Iterator[tuple[Json, Json]]:
 def history_is_kept_by_time(facts: Facts) -> Cases:
     """No snapshot goes before its time, and a consumer that has missed one is told so by an `overwrite`."""
     start = facts.of("start")[0].request
+    wrong_clocks = [fault.sent for fault in facts.of("fault") if fault.request["fault"].startswith("clock ")]
     for event in facts.of("lookup", "version"):
         if event.request["whole"] and event.reply["snapshots"] and start["history_seconds"]:
             oldest = event.reply["snapshots"][0]
-            age = (
-                event.done + start["snapshot_time_error_seconds"] - (oldest["made_millis"] - start["at_millis"]) / 1000
-            )
+            error = start["snapshot_time_error_seconds"]
+            if any(began < event.done for began in wrong_clocks):
+                error = max(error, WRONG_CLOCKS_ERROR_SECONDS)
+            age = event.done + error - (oldest["made_millis"] - start["at_millis"]) / 1000
             if oldest["sequence"] > 1 and age < start["history_seconds"]:
                 yield f"{event} lacks a snapshot that was replaced {age:.1f} s before"
             else:
@@ -54,10 +59,11 @@ def history_is_kept_by_time(facts: Facts) -> Cases:
 
 
 def look_ups_show_every_merge(facts: Facts) -> Cases:
-    """A table of one tablet may put its versions off, but a look-up waits for one. The last release did not."""
+    """A table of one tablet may put its versions off, but a look-up waits for one. The last release waited 3 s."""
     since = max((event.done for event in facts.of("fault") if event.request["fault"] == "roll"), default=0)
     for event in facts.of("merged_lookup", "version"):
         snapshots, merged = event.reply["snapshots"], event.request["merged"]
         shown = totals_of(snapshots[-1]).get(0, 0) if snapshots else 0
-        if event.sent >= since and event.reply["table_id"] == event.request["table_id"]:
+        waited = event.sent >= since or event.done - event.sent < 3
+        if waited and event.reply["table_id"] == event.request["table_id"]:
             yield f"{event} shows {shown} generations, after {merged} were merged" if shown < merged else None
