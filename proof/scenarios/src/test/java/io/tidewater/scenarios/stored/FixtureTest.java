@@ -84,17 +84,21 @@ class FixtureTest {
                 assertEverySnapshotReads(base);
             }
 
+            // Maintenance would replace the stored data files before a scan had read them.
+            rig.gated().gate().hold(request -> request.puts(".parquet"));
             rig.cluster().startNodes();
             Tidewater client = rig.client();
             assertThat(client.listTables())
                     .map(TableName::toString)
                     .isEqualTo(Sample.TABLES.stream().map(Sample.Table::name).toList());
+            Sample.TABLES.forEach(table -> assertScans(client, table));
+            rig.gate().open();
+
             until(
                     "the files that stock readers misread are written again, with no commit to start it",
                     () -> hasOnlyNewFiles(rig));
             for (Sample.Table table : Sample.TABLES) {
-                assertRows(
-                        client.scan(table.name(), ScanRequest.all()).readAll().rows(), table, table.rows());
+                assertScans(client, table);
                 assertRows(
                         rowsOf(IcebergGenerics.read(openWithIceberg(
                                 store, client.checkpoint(table.name()).metadataLocation()))),
@@ -105,6 +109,10 @@ class FixtureTest {
             assertMaintenanceGoesOn(rig);
             rig.killAndVerify();
         }
+    }
+
+    private static void assertScans(Tidewater client, Sample.Table table) {
+        assertRows(client.scan(table.name(), ScanRequest.all()).readAll().rows(), table, table.rows());
     }
 
     private static boolean hasOnlyNewFiles(Rig rig) {
