@@ -16,6 +16,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Trouble that could feed itself. The store serves one queue at a fixed rate, and spends it even on requests whose senders
@@ -62,6 +63,15 @@ class OverloadTest {
         run(40, AMPLE / 40);
         // The cause lasts until the store has worked off what it was sent meanwhile.
         run(Math.ceilDiv(queue.release(0), AMPLE), AMPLE);
+        assertRecovers();
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K17: takeovers fill the store's queue, and every shard is then replayed",
+            withExceptions = AssertionError.class)
+    void fiveTimesWhatTheStoreCanServeEndsInTimeThoughTheStoreHasItsQueueToWorkOff() {
+        run(40, AMPLE / 20);
         assertRecovers();
     }
 
