@@ -7,7 +7,7 @@ import urllib.request
 from typing import Any
 
 from frail import FrailCluster
-from harness import PATIENCE_S
+from harness import PATIENCE_S, wait_until
 
 TABLE = "kept.notes"
 NO_PACKS = ("--pack-interval", "1000d")
@@ -73,6 +73,18 @@ def delete(cluster: FrailCluster, keys: set[str] | list[str]) -> None:
 
 def copy(cluster: FrailCluster, pattern: str = "") -> dict[str, bytes]:
     return {key: cluster.on_object("GET", key) for key in cluster.keys(pattern)}
+
+
+def await_heartbeats(cluster: FrailCluster) -> None:
+    """Until each node has stored one that it began after this call. The next to land may be older."""
+    seen = {key: {heartbeat} for key, heartbeat in copy(cluster, "^nodes/").items()}
+
+    def have_changed_twice() -> bool:
+        for key, heartbeats in seen.items():
+            heartbeats.add(cluster.on_object("GET", key))
+        return all(len(heartbeats) > 2 for heartbeats in seen.values())
+
+    wait_until(have_changed_twice, "heartbeats")
 
 
 def put_back(cluster: FrailCluster, objects: dict[str, bytes]) -> None:

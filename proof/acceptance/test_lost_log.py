@@ -4,6 +4,7 @@ import time
 
 from frail import FrailCluster
 from harness import wait_until
+from repairs import await_heartbeats
 
 TABLE = "kept.notes"
 
@@ -23,7 +24,7 @@ def test_a_short_log_is_refused_until_its_loss_is_accepted(frail: FrailCluster) 
     log = f"shards/{frail.json('status', TABLE)['tablets'][0]['shard']}/log/"
     kept = set(frail.keys(log))
     append(frail, "lost")
-    time.sleep(4)  # For a heartbeat.
+    await_heartbeats(frail)
     frail.kill_nodes()
     for key in set(frail.keys(log)) - kept:
         frail.on_object("DELETE", key)
@@ -54,7 +55,7 @@ def test_files_that_the_base_table_took_from_a_lost_log_are_not_swept(frail: Fra
     for stream in streams:
         append(frail, stream)
     frail.run("checkpoint", TABLE)
-    time.sleep(4)  # For a heartbeat.
+    await_heartbeats(frail)
     frail.kill_nodes()
     for key in set(frail.keys(logs)) - kept:
         frail.on_object("DELETE", key)

@@ -111,12 +111,17 @@ def test_trash_that_a_lost_part_filed_deletes_nothing(frail: FrailCluster) -> No
     writer.append("kept")
     frail.run("checkpoint", TABLE)
     wait_until(lambda: frail.keys(TRASH_LISTS), "trash")
-    kept, trash = set(frail.keys(log)), set(frail.keys("^trash/"))
+    kept = set(frail.keys(log))
     writer.append("lost")
     frail.run("checkpoint", TABLE)
-    wait_until(lambda: set(frail.keys(TRASH_LISTS)) - trash, "more trash")
+
+    def is_late(trash_list: str) -> bool:
+        """Its name ends with the position at which it was filed."""
+        return int(trash_list.rpartition("-")[2]) > int(max(kept).rpartition("/")[2])
+
+    wait_until(lambda: any(map(is_late, frail.keys(TRASH_LISTS))), "more trash")
     frail.kill_nodes()
-    late = {key: content for key, content in copy(frail, TRASH_LISTS).items() if key not in trash}
+    late = {key: content for key, content in copy(frail, TRASH_LISTS).items() if is_late(key)}
     delete(frail, set(frail.keys(log)) - kept)
     # As if no heartbeat had been due since.
     delete(frail, frail.keys("nodes/"))
