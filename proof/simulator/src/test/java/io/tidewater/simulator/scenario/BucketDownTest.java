@@ -50,6 +50,11 @@ class BucketDownTest {
 
         assertThat(finished).isCompleted();
         assertThat(story.await(story.newClient().scan(table, true))).isEqualTo(2);
+        // One node can serve a table by itself, but its peers trust none that has no heartbeat.
+        story.pass(10);
+        assertThat(story.cluster.addresses())
+                .map(address -> Keys.heartbeat(Keys.SPARE_NODES, address))
+                .allMatch(story.cluster.store().objects()::containsKey);
     }
 
     @Test
