@@ -24,3 +24,49 @@ and under overload each copy adds to the queue. The node's deadline of 30 s cove
 it never ended. Those reads now pass.
 
 **Cost.** Up to an eighth more shards in a large cluster. A client whose first handshake takes over 700 ms opens a second connection. In a cluster of four or more, a cut still waits while most nodes lag.
+
+## A second reading
+
+A model that wrote none of these tests read every test, harness, checker and judge that has lost or changed a line since 81eacd9e. *Sound* means weaker or different because the product changed on purpose, or because the old test was wrong.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `WideListsTest` | A ratio of processor times went from 20 to 60 | **Weaker, and timed.** `LevelsTest` counts steps instead |
+| simulator's `OverloadTest` | Its 10 s began later | **Weaker.** The first form is back. It takes 13 s, so it is an expected failure of [K17](k22-does-overload-end.md) |
+| `FixtureTest` | It waited for the old files to be rewritten before its first scan | **Weaker:** no node read them for a scan. It now holds maintenance back and scans both before and after. Waiting for the table's own round is stricter |
+| history judge, look-ups | None was judged before the last node had rolled | **Weaker.** Those under 3 s are judged again, and after the roll all are |
+| history judge, snapshot times | 5 s of slack in every run | **Weaker.** It is 0.1 s again until a clock has been set wrong |
+| history judge, stand-in snapshot | Its id is compared with one bit flipped | As strict |
+| history judge, `--busy-machine` | Seconds with no core to spare are no part of a wait | Off unless asked for. The cluster's own work counts as a crowd too, and a run that is crowded throughout judges no wait |
+| both checkers, fenced opens | Unchanged | Sound. The simulator wants an overlapping rival. The judge also takes an earlier one of unknown outcome, since a late HTTP open [can still fence](k12-stale-open-fences-live-writer.md) |
+| `routing-lost-request` | 30 s on a sound connection | Sound: see above. A lost connection is held to 11 s, but a live owner that sits on a call is not |
+| `test_a_slow_store` | No retry signal | Sound: writers wait for credit. It checks the bound, progress and every row, and the dead and full stores still need the signal |
+| `FollowingTest`, `LostLogTest`, `FrozenOwnerTest` | The owner's reads of its own log are left out | Sound: each write now reads earlier ones back. An heir's reads still count, and every write is still held |
+| `test_damage.py` | The status may be degraded | Sound: only if it names the missing object. The scan must fail as before |
+| `test_lost_log.py` | `verify` passes after an accepted loss | Sound: a stopped stream vouches for no rows. It checks exact counts, and `acknowledgedRowsThatAreNowhere` still covers the fault |
+| `PlacementTest` | In a burst, one of two survivors inherits though it is full | Sound: [K16](k16-one-survivor-takes-every-shard.md). The other limits are stricter |
+| `ScaleTest` | It counts hash space, not shards | Sound: shards differ in width. It bounds their number too |
+| `PartitionTest`, lake's `HistoryTest` | Partitions are counted, not files; a sequence number, not a parent | Sound: a null partition has two specs, and the stand-in has no parent |
+| `TokensAndTlsTest`, `MendingTest`, `LazyPublishingTest`, `BrokenScansTest`, `ShutdownHooksTest`, the value cases, `test_batches.py`, `test_http.py`, `test_stock_readers.py` | They expect the fixed behaviour | Sound. Each still demands one exact outcome |
+| `test_known_readers.py` | Two cases first add 300 fields | Sound: smaller tables are mended, and `test_stock_readers.py` checks those |
+| `test_misfit_nodes.py` | Two watchers of a fixed time wait for a condition | Sound: one needs the right status, the other two calls that wait 5 s without a 401 |
+| `SlowStoreTest`, `FakeNetwork` | The network shows progress | Stricter: 31 and 51 s for ten minutes, and a case without progress remains |
+| `ReplyAuditor`, `LastingDamage`, `RandomRun`, `LoadedPlacementTest`, `routing-frozen-seed`, `StuckRequestTest` | Allowances are gone | Stricter |
+| `Ledger`, `Session` | Tokens are ordered by their counter | As strict: the rest of a token is a hash |
+| `FixtureContentsTest`, `StoreProbeTest` | A record and two cases left | As strict: the record has its own fixture, and the cases are in `ClusterBucketsTest` |
+| `harness.py`, `frail.py`, `Browser`, `MovingScanTest`, `MinioContractTest`, `test_history.py`, `HealthyBucketsTest` and the rest | Ports, names, messages, new cases | As strict |
+
+**Chance failures that were closed.** All three were found by reading. A killed node's last write could still be in the tests' proxy, and land after a test had listed or damaged the bucket, so stopping nodes now waits for it.
+`test_lost_log.py` slept 4 s for a heartbeat. `test_restore.py` took any new trash list for one of the lost part.
+
+**Tests that nobody had seen fail.** Fixes were taken out one piece at a time, under `SalvageTest`, `ClusterBucketsTest`, `BucketDownTest`, `HandicapTest`, `IsolationTest`, `routing-frozen-seed`, `FrozenOwnerTest`, and seven acceptance tests of
+endpoints, widening, restores and a refused node. Five pieces were not missed, and now are:
+
+- the leap in a bar's epoch, which is all that stops an earlier release;
+- finishing a killed `accept-loss` after the lost object has come back;
+- setting trash aside by its position alone, since the test's list also named a file in use;
+- the check of `cluster` in a first bucket that comes back;
+- a heartbeat after a clean stop while the first bucket is down, since one node could serve the test's table alone.
+
+`FrozenOwnerTest` fails for an owner that ignores a rival's claim because the cluster never settles, before it gets to its checks of the log. `test_filters_on_columns_widened_after_a_merge` races maintenance and could pass by luck,
+so `WidenedBoundsTest` is the evidence for that fix.

@@ -16,7 +16,7 @@ workers' threads. That outlasted the call, and each copy that the writer sent ag
 - A large batch that is sent again waits for the copy that is under way, and shares its acknowledgement. That also serves a slow upload.
 
 **Tests.** `WideListsTest` and `LargeBatchTest.oneThatIsSentAgainJoinsTheCopyThatIsStillGoingUp` fail without the fix. A thousand fields took 124 times the work of one, and now take 8.
-The test allows 60, where its expected failure said 20, since it compares processor times.
+A test compared those times, and its limit was raised from 20 to 60 after it failed. `LevelsTest` has replaced it, and counts steps: all thousand fields together may take fewer than one for each row.
 
 **What failed.** At first the second copy was answered at once. Seed 545 of the simulator showed that this gave an answer without proof of the claim, so it waits for one more log write.
 

@@ -68,7 +68,7 @@ class OverloadTest {
 
     @Test
     @ExpectedToFail(
-            value = "K17: takeovers fill the store's queue, and every shard is then replayed",
+            value = "K17: takeovers that come to nothing fill the store's queue",
             withExceptions = AssertionError.class)
     void fiveTimesWhatTheStoreCanServeEndsInTimeThoughTheStoreHasItsQueueToWorkOff() {
         run(40, AMPLE / 20);
