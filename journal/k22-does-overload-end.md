@@ -12,7 +12,7 @@ and [shards moving in a cluster that is too small](k21-placement-does-not-rest.m
 missed by a second: the store spent about 5 s on its own queue of 13,000 requests. The test now counts from when that is served, under twice the overload.
 
 **The first form is back, and fails.** A second reader restored it, since most of that queue is the nodes' own doing. With 15 nodes at a fifth of the needed rate, the last call ends 13 s after the rate
-returns. The store's queue of 9,600 requests takes 7 s. Over half of it is the first reads of takeovers, none of which wins a shard. They go on to replay the logs, 3,500 reads in two seconds, and the waiting
+returns. The store's queue of 9,600 requests takes 7 s. About half of it is the first reads of takeovers, none of which wins a shard. They go on to replay the logs, 3,500 reads in two seconds, and the waiting
 appends queue behind those. One cure was tried: a node that does not reach the store itself begins no takeover. It changed nothing, so the takeovers begin while their nodes still count as reaching it. Not tried: ending
 a takeover when its shard's owner reaches the store again. The case is an expected failure in `OverloadTest`.
 
