@@ -25,4 +25,14 @@
 
 **Tests.** `test_so_are_those_in_other_containers` and the two tests of handlers after it failed before the fix.
 
-**Cost.** A generator's rows are held twice until `append` returns. An iterable of the job's own class that has no `copy` is still read late.
+**Cost.** A generator's rows are held twice until `append` returns.
+
+## Classes of the job's own
+
+**Cause.** The copy still went by a list of containers, and left any other iterable to its own `copy`, which may be missing or shallow. So a Series that held a refilled list was read late too.
+
+**Fix.** Whatever would later be read as a list is read at once. The handler's row is chosen by copying the job's own again and comparing the copies, so it need not equal a list.
+
+**Tests.** The last three cases of `test_so_are_those_in_other_containers` failed before the fix.
+
+**Cost.** A rejected row's iterables are read twice.

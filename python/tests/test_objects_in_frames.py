@@ -145,6 +145,19 @@ class Pair(NamedTuple):
     items: Any
 
 
+class View:
+    def __init__(self, items: list[int]) -> None:
+        self.items = items
+
+    def __iter__(self) -> Iterator[int]:
+        return iter(self.items)
+
+
+class SharingView(View):
+    def copy(self) -> "SharingView":
+        return SharingView(self.items)
+
+
 @pytest.mark.parametrize(
     "row_of",
     [
@@ -153,8 +166,20 @@ class Pair(NamedTuple):
         lambda state: MappingProxyType({"id": 0, "items": state.items}),
         lambda state: {"id": 0, "items": state.counts.keys()},
         lambda state: {"id": 0, "items": state.array},
+        lambda state: {"id": 0, "items": View(state.items)},
+        lambda state: {"id": 0, "items": SharingView(state.items)},
+        lambda state: pandas.Series({"id": 0, "items": state.items}),
     ],
-    ids=["named tuple", "its iterator", "read-only mapping", "view of a dict", "array"],
+    ids=[
+        "named tuple",
+        "its iterator",
+        "read-only mapping",
+        "view of a dict",
+        "array",
+        "own class",
+        "its copy",
+        "series",
+    ],
 )
 def test_so_are_those_in_other_containers(tw: Client, row_of: Callable[[SimpleNamespace], Any]) -> None:
     table = tw.create_table(f"objects.t{uuid4().hex}", {"id": "int64", "items": pa.list_(pa.int64())}).name
@@ -188,6 +213,16 @@ def test_a_handler_gets_a_generators_own_row_unless_that_has_changed(tw: Client)
 
     assert rejected == [kept, {"id": "refilled"}]
     assert rejected[0] is kept
+
+
+def test_so_does_it_one_of_the_jobs_own_class(tw: Client) -> None:
+    table = tw.create_table(f"objects.t{uuid4().hex}", {"id": "int64"}).name
+    rows, rejected = [View([1]), {"id": View([1])}], []
+
+    with tw.stream(table, "job", on_rejected=lambda row, _: rejected.append(row)) as stream:
+        stream.append(row for row in rows)  # type: ignore
+
+    assert rejected == rows
 
 
 def test_a_handler_may_take_its_row_out_of_the_list(tw: Client) -> None:

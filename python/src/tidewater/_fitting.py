@@ -175,10 +175,12 @@ class Fitter:
 
     def _check_columns(self, names: list[str], samples: list[pa.Array | pa.ChunkedArray]) -> None:
         """What is wrong with a whole column must refuse a frame, even one that then travels row by row."""
-        with_maps = {field.name.lower() for field in self.schema if _holds(field.type, pa.types.is_map)}
+        with_maps = {field.name.lower() for field in self.schema if _frames.holds(field.type, pa.types.is_map)}
         # In a row a struct is a dict, which a map takes.
         samples = [
-            pa.nulls(1) if name.strip().lower() in with_maps and _holds(sample.type, pa.types.is_struct) else sample
+            pa.nulls(1)
+            if name.strip().lower() in with_maps and _frames.holds(sample.type, pa.types.is_struct)
+            else sample
             for name, sample in zip(names, samples, strict=True)
         ]
         self._convert({"rows": stream_of(pa.Table.from_arrays(samples, names)), "set_aside": True})()
@@ -241,10 +243,6 @@ def _merged(packed: pa.Table, converted: pa.Table, stand_ins: list[int], accepte
 
 def _refusal(number: int, message: str) -> TidewaterError:
     return TidewaterError(ErrorCode.BAD_ROWS, f"row {number + 1}, {message}")
-
-
-def _holds(arrow: pa.DataType, is_kind: Callable[[pa.DataType], bool]) -> bool:
-    return is_kind(arrow) or any(_holds(arrow.field(at).type, is_kind) for at in range(arrow.num_fields))
 
 
 def _first_value(column: pa.Array | pa.ChunkedArray) -> pa.Array | pa.ChunkedArray:

@@ -12,6 +12,7 @@ from tidewater._optional import if_imported
 
 _TEXT = (pa.string(), pa.large_string())
 _BYTES = (pa.binary(), pa.large_binary())
+_LARGE = {pa.string(): pa.large_string(), pa.binary(): pa.large_binary()}
 _WITHOUT_VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 _FIRST_DAY, _LAST_DAY = ((day - date(1970, 1, 1)).days for day in (date.min, date.max))
 _MICROS_A_DAY = 86_400_000_000
@@ -120,12 +121,17 @@ def sliceable(table: pa.Table) -> pa.Table | None:
 def _relaid(array: pa.Array, arrow: pa.DataType) -> pa.Array:
     if pa.types.is_dictionary(array.type):
         return _relaid(array.dictionary, arrow).take(array.indices)
-    return array if array.type == arrow else array.cast(arrow)
+    if array.type == arrow:
+        return array
+    # Past 2 GiB, Arrow decodes a dictionary of ordinary strings into a corrupt array, and does not say so.
+    return array.cast(_sliceable_type(array.type, keep_dictionaries=True)).cast(arrow)
 
 
 def with_nanoseconds_as_text(table: pa.Table) -> pa.Table:
     """A node would drop them from Arrow, and refuses the row that has them in text. The table must be sliceable."""
     for at, column in enumerate(table.columns):
+        if holds(column.type, _is_refused):
+            continue
         coarse = _with_nanosecond_times_as(column.type, lambda time: pa.timestamp("us", time.tz))
         try:
             column.cast(coarse, safe=True)
@@ -137,20 +143,35 @@ def with_nanoseconds_as_text(table: pa.Table) -> pa.Table:
 
 
 def _with_nanosecond_times_as(arrow: pa.DataType, replace: Callable[[pa.DataType], pa.DataType]) -> pa.DataType:
-    return _sliceable_type(
-        arrow, lambda leaf: replace(leaf) if pa.types.is_timestamp(leaf) and leaf.unit == "ns" else leaf
-    )
+    return _sliceable_type(arrow, lambda leaf: replace(leaf) if _is_nanosecond_time(leaf) else leaf)
+
+
+def _is_nanosecond_time(arrow: pa.DataType) -> bool:
+    return bool(pa.types.is_timestamp(arrow) and arrow.unit == "ns")
+
+
+def _is_refused(arrow: pa.DataType) -> bool:
+    """A node refuses such a column whatever it holds."""
+    return bool(pa.types.is_run_end_encoded(arrow) or pa.types.is_union(arrow))
+
+
+def holds(arrow: pa.DataType, is_kind: Callable[[pa.DataType], bool]) -> bool:
+    return is_kind(arrow) or any(holds(arrow.field(at).type, is_kind) for at in range(arrow.num_fields))
 
 
 def _without_view(arrow: pa.DataType) -> pa.DataType:
     return _WITHOUT_VIEWS.get(arrow, arrow)
 
 
-def _sliceable_type(arrow: pa.DataType, of_leaf: Callable[[pa.DataType], pa.DataType] = _without_view) -> pa.DataType:
+def _sliceable_type(
+    arrow: pa.DataType, of_leaf: Callable[[pa.DataType], pa.DataType] = _without_view, keep_dictionaries: bool = False
+) -> pa.DataType:
     if isinstance(arrow, pa.BaseExtensionType):
-        return arrow
+        is_plain = holds(arrow.storage_type, _is_nanosecond_time)
+        return _sliceable_type(arrow.storage_type, of_leaf, keep_dictionaries) if is_plain else arrow
     if pa.types.is_dictionary(arrow):
-        return _sliceable_type(arrow.value_type, of_leaf)
+        values = _sliceable_type(arrow.value_type, lambda leaf: _LARGE.get(leaf, of_leaf(leaf)), keep_dictionaries)
+        return pa.dictionary(arrow.index_type, values) if keep_dictionaries else values
     if isinstance(arrow, pa.ListViewType | pa.LargeListViewType) or (
         pa.types.is_decimal(arrow) and not 0 <= arrow.scale <= arrow.precision <= 38
     ):
@@ -158,7 +179,7 @@ def _sliceable_type(arrow: pa.DataType, of_leaf: Callable[[pa.DataType], pa.Data
     if not arrow.num_fields:
         return of_leaf(arrow)
     given = [arrow.field(at) for at in range(arrow.num_fields)]
-    fields = [field.with_type(_sliceable_type(field.type, of_leaf)) for field in given]
+    fields = [field.with_type(_sliceable_type(field.type, of_leaf, keep_dictionaries)) for field in given]
     if fields == given:
         return arrow
     if pa.types.is_map(arrow):

@@ -1,14 +1,16 @@
 """Packs the dicts whose values are already exactly their columns' types. It converts nothing and refuses nothing."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, MappingView, MutableSequence, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date, datetime, timezone
 from decimal import Decimal
-from typing import Any, cast
+from typing import Any
 from uuid import UUID
 from zoneinfo import ZoneInfo
 
 import pyarrow as pa
+
+from tidewater._optional import if_imported
 
 _Test = Callable[[Any], bool]
 
@@ -117,25 +119,40 @@ def pack(rows: Sequence[Any], packers: list[Packer], schema: pa.Schema) -> tuple
 
 def as_it_is_now(value: Any, depth: int = 0) -> Any:
     """A copy for a row from a generator, which may go on to refill its containers or advance its iterators."""
-    if type(value) in _UNCHANGING or depth > _DEEPEST or isinstance(value, pa.Scalar):
+    if type(value) in _UNCHANGING or depth > _DEEPEST or isinstance(value, str | bytes):
         return value
+    if isinstance(value, pa.Scalar):
+        return value.as_py() if value.type.num_fields else value
     if isinstance(value, Mapping):
         return {key: as_it_is_now(item, depth + 1) for key, item in value.items()}
     if isinstance(value, bytearray | memoryview):
         return bytes(value)
-    if isinstance(value, MutableSequence | MappingView | Iterator):
-        return [as_it_is_now(item, depth + 1) for item in cast(Iterable[Any], value)]
-    if isinstance(value, tuple) and (make := tuple if type(value) is tuple else getattr(value, "_make", None)):
-        return make(as_it_is_now(item, depth + 1) for item in value)
-    # Such as a set or an array of NumPy's.
-    return value.copy() if isinstance(value, Iterable) and hasattr(value, "copy") else value
+    if isinstance(value, tuple) and hasattr(value, "_asdict"):
+        make = getattr(value, "_make", None)
+        return make(as_it_is_now(item, depth + 1) for item in value) if make else as_it_is_now(value._asdict(), depth)
+    # A frame is refused as a value, and a set of flags is a number.
+    if not isinstance(value, Iterable) or hasattr(value, "columns") or isinstance(value, int | float):
+        return value
+    numpy, pandas = if_imported("numpy"), if_imported("pandas")
+    if numpy and isinstance(value, numpy.ndarray | numpy.generic) and (value.dtype != object or not value.ndim):
+        return value.copy()
+    if pandas and isinstance(value, pandas.Series) and value.index.inferred_type == "string":
+        return _labelled(pandas, value, depth)
+    items = [as_it_is_now(item, depth + 1) for item in value]
+    return tuple(items) if isinstance(value, tuple) else items
+
+
+def _labelled(pandas: Any, series: Any, depth: int) -> Any:
+    if series.dtype != object:
+        return series.copy()
+    return pandas.Series([as_it_is_now(item, depth + 1) for item in series], series.index, object)
 
 
 def own_unless_changed(own: Any, copy: Any) -> Any:
     """The job's own object may carry more than its values, such as the line that it came from."""
-    # Arrays and pandas' NA raise where others would be true or false.
-    with suppress(TypeError, ValueError):
-        if own == copy:
+    # Arrays and pandas' NA raise where others would be true or false, and the job's iterables may be closed by now.
+    with suppress(Exception):
+        if as_it_is_now(own) == copy:
             return own
     return copy
 
