@@ -13,6 +13,8 @@ stream by mistake would then hide the first one's loss.
 **Tests.** `ShutdownHooksTest.aJobThatGaveUpWaitingAndAskedWhereToResumeIsNotToldAgain` failed before the fix. `butOneThatNeverLookedAtItsBatchesIs` holds the other side.
 The finder's script now exits 0.
 
-**What is left.** A deadline on another future, such as `allOf`'s, cannot be seen. Such a job calls `abandon()`.
+**A deadline on `allOf`'s future** cannot be seen, but that something waits can: a future counts its dependents, and ours know which are their own stages. A writer
+with any other is now excused too, once the job has opened the stream again and asked where to resume. The count alone had been rejected, since nobody need ever join that future.
+Both cases of `norIsOneWhoseDeadlineWasOnAllOf` failed before that. A `thenAccept` that nobody waits for still excuses nothing.
 
-**Cost.** None known.
+**Cost.** A writer keeps the futures of its batches under way. A job that makes an `allOf`, never looks at it, and resumes the stream from its cursor, is not told of the old writer's end.

@@ -146,11 +146,30 @@ class ShutdownHooksTest {
         assertThatCode(client::close).doesNotThrowAnyException();
     }
 
-    @Test
-    void butOneThatNeverLookedAtItsBatchesIs() {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsOneWhoseDeadlineWasOnAllOf(boolean throughAStage) {
         var answer = new CompletableFuture<Reply>();
         Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
-        client.stream("web.clicks", "job").append(ROW);
+        CompletableFuture<Long> slow = client.stream("web.clicks", "job").append(ROW);
+        var all = CompletableFuture.allOf(throughAStage ? slow.thenApply(offset -> offset) : slow);
+        assertThatThrownBy(() -> all.get(1, TimeUnit.MILLISECONDS)).isInstanceOf(TimeoutException.class);
+
+        assertThat(client.stream("web.clicks", "job").cursor()).isNull();
+        answer.complete(fenced().join());
+
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void butOneThatNeverLookedAtItsBatchesIs(boolean withAStage) {
+        var answer = new CompletableFuture<Reply>();
+        Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
+        CompletableFuture<Long> ignored = client.stream("web.clicks", "job").append(ROW);
+        if (withAStage) {
+            ignored.thenAccept(offset -> {});
+        }
 
         assertThat(client.stream("web.clicks", "job").cursor()).isNull();
         answer.complete(fenced().join());

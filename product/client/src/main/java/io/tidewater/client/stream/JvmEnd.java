@@ -18,7 +18,7 @@ final class JvmEnd {
     private static final long POLL_MILLIS = 20;
 
     /** A file is best added when nothing is left to check, but a thread that never stops appending must not prevent it. */
-    private static final int CHECKS_BEFORE_A_FILE = 10;
+    static final int CHECKS_BEFORE_A_FILE = 10;
 
     private final BooleanSupplier needsCheck;
     private final Runnable check;
@@ -34,9 +34,12 @@ final class JvmEnd {
     /** Completes once the present keeper holds the gate. */
     private @Nullable CompletableFuture<Boolean> kept;
 
+    /** Incomplete from the last check before the gate opens for a hook, until the gate is held again. */
+    private volatile CompletableFuture<Boolean> passage = CompletableFuture.completedFuture(true);
+
     private enum Waiter {
         NOBODY,
-        /** A hook, say, that is calling {@code deleteOnExit}, and may go on appending. */
+        /** Somebody who waits while hooks may go on appending, such as a hook that is calling {@code deleteOnExit}. */
         FILE,
         JVM
     }
@@ -68,8 +71,19 @@ final class JvmEnd {
         holdIfNeeded();
     }
 
-    /** To be called whenever a check may have become necessary. Once it returns, the JVM cannot end without one. */
-    void holdIfNeeded() {
+    /**
+     * To be called whenever a check may have become necessary. Once it returns, the JVM cannot end without one. So it waits
+     * out the check before the gate opens for a file, unless that check may itself be waiting for this thread.
+     */
+    void noteChange(BooleanSupplier checkNeedsThisThread) {
+        holdIfNeeded();
+        CompletableFuture<Boolean> present = passage;
+        if (!present.isDone() && !checkNeedsThisThread.getAsBoolean()) {
+            present.join();
+        }
+    }
+
+    private void holdIfNeeded() {
         if (ending && gate != null && needsCheck.getAsBoolean()) {
             keeperOf(gate).join();
         }
@@ -84,6 +98,7 @@ final class JvmEnd {
         return kept;
     }
 
+    @SuppressWarnings("WaitNotInLoop") // It waits for nothing but time.
     private void keep(Object monitor, CompletableFuture<Boolean> holding) {
         synchronized (monitor) {
             holding.complete(true);
@@ -93,11 +108,13 @@ final class JvmEnd {
                     Waiter waiter = waiterAtGate();
                     if (waiter == Waiter.NOBODY) {
                         Thread.sleep(POLL_MILLIS);
-                        continue;
-                    }
-                    check.run();
-                    if (waiter == Waiter.JVM || ++checks % CHECKS_BEFORE_A_FILE == 0) {
-                        openBriefly(monitor);
+                    } else if (waiter == Waiter.JVM) {
+                        check.run();
+                        monitor.wait(POLL_MILLIS);
+                    } else if (++checks % CHECKS_BEFORE_A_FILE == 0) {
+                        letThrough(monitor);
+                    } else {
+                        check.run();
                     }
                 }
             } catch (InterruptedException interrupted) {
@@ -106,17 +123,14 @@ final class JvmEnd {
         }
     }
 
-    /** A hook that appends meanwhile is kept until the gate is held again, or the JVM could follow it through. */
     @SuppressWarnings("WaitNotInLoop") // It waits for nothing but time.
-    private void openBriefly(Object monitor) throws InterruptedException {
-        var holdingAgain = new CompletableFuture<Boolean>();
-        synchronized (this) {
-            kept = holdingAgain;
-        }
+    private void letThrough(Object monitor) throws InterruptedException {
+        passage = new CompletableFuture<>();
         try {
+            check.run();
             monitor.wait(POLL_MILLIS);
         } finally {
-            holdingAgain.complete(true);
+            passage.complete(true);
         }
     }
 
@@ -137,10 +151,12 @@ final class JvmEnd {
         var enders = stacks.stream()
                 .filter(stack -> isIn("java.lang.Shutdown", stack))
                 .toList();
-        if (enders.isEmpty() || enders.stream().anyMatch(stack -> isIn(LAST_STEP, stack))) {
+        if (enders.stream().anyMatch(stack -> isIn(LAST_STEP, stack))) {
             return Waiter.JVM;
         }
-        return stacks.stream().anyMatch(stack -> isIn(LAST_STEP, stack)) ? Waiter.FILE : Waiter.NOBODY;
+        return enders.isEmpty() || stacks.stream().anyMatch(stack -> isIn(LAST_STEP, stack))
+                ? Waiter.FILE
+                : Waiter.NOBODY;
     }
 
     private static boolean isIn(String className, StackTraceElement[] stack) {

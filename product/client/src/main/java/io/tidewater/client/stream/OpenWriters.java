@@ -64,10 +64,10 @@ public final class OpenWriters {
 
     /** A shutdown hook may append. */
     void appended() {
-        END.holdIfNeeded();
+        END.noteChange(() -> UNSETTLED.values().stream().anyMatch(client -> client.onClientsThread.getAsBoolean()));
     }
 
-    /** The writers of a stream that have failed, or that the application has given up waiting for. */
+    /** The writers of a stream that have failed, or that the application may have given up waiting for. */
     static List<StreamWriter> inDoubtOn(TableDefinition table, String stream) {
         return UNSETTLED.keySet().stream()
                 .filter(writer -> writer.name().equals(stream)

@@ -2,7 +2,9 @@ package io.tidewater.client.stream;
 
 import java.util.ArrayDeque;
 import java.util.Deque;
+import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
@@ -21,13 +23,14 @@ final class Outcome<T> extends CompletableFuture<T> {
     private static final ThreadLocal<Deque<Outcome<?>>> HANDLING = ThreadLocal.withInitial(ArrayDeque::new);
 
     private final Runnable onFailureSeen;
+    private final Queue<Outcome<?>> stages = new ConcurrentLinkedQueue<>();
 
     private Outcome(Runnable onFailureSeen) {
         this.onFailureSeen = onFailureSeen;
     }
 
     /** A copy, whose cancellation leaves the source alone. */
-    static <T> CompletableFuture<T> of(CompletableFuture<T> source, Runnable onFailureSeen) {
+    static <T> Outcome<T> of(CompletableFuture<T> source, Runnable onFailureSeen) {
         var copy = new Outcome<T>(onFailureSeen);
         source.whenComplete((value, thrown) -> {
             if (thrown == null) {
@@ -41,7 +44,16 @@ final class Outcome<T> extends CompletableFuture<T> {
 
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
-        return new Outcome<>(onFailureSeen);
+        var stage = new Outcome<U>(onFailureSeen);
+        if (!isDone()) {
+            stages.add(stage);
+        }
+        return stage;
+    }
+
+    /** Whether something besides its own stages waits for it, such as {@code allOf}, whose deadline cannot be seen. */
+    boolean isAwaitedElsewhere() {
+        return getNumberOfDependents() > stages.size() || stages.stream().anyMatch(Outcome::isAwaitedElsewhere);
     }
 
     @Override

@@ -12,7 +12,9 @@ import io.tidewater.api.table.TableDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +31,9 @@ public final class StreamWriter {
     private final StreamOptions options;
     private final Pipeline pipeline;
     private final @Nullable OpenWriters writers;
+
+    /** The futures that the application was given for batches that are under way. */
+    private final Set<Outcome<Long>> given = ConcurrentHashMap.newKeySet();
 
     private long nextOffset;
     private @Nullable String cursor;
@@ -153,7 +158,7 @@ public final class StreamWriter {
 
     /** Gives the next offset once every batch queued so far is durable. */
     public synchronized CompletableFuture<Long> flush() {
-        return Outcome.of(newest, this::noteFailureSeen);
+        return outcomeOf(newest);
     }
 
     /** Refuses further appends, and flushes. */
@@ -184,7 +189,7 @@ public final class StreamWriter {
     }
 
     synchronized boolean isInDoubt() {
-        return failure != null || givenUpOn;
+        return failure != null || givenUpOn || given.stream().anyMatch(Outcome::isAwaitedElsewhere);
     }
 
     private synchronized void noteSuperseded() {
@@ -273,7 +278,14 @@ public final class StreamWriter {
         if (writers != null) {
             writers.appended();
         }
-        return Outcome.of(acknowledged, this::noteFailureSeen);
+        return outcomeOf(acknowledged);
+    }
+
+    private CompletableFuture<Long> outcomeOf(CompletableFuture<Long> acknowledged) {
+        Outcome<Long> outcome = Outcome.of(acknowledged, this::noteFailureSeen);
+        given.add(outcome);
+        acknowledged.whenComplete((offset, thrown) -> given.remove(outcome));
+        return outcome;
     }
 
     private void settled(long size, Long offset, @Nullable String batchCursor, @Nullable Throwable thrown) {
