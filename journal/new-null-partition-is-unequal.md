@@ -20,3 +20,9 @@ version, as after a restart, because it bound the spec to a schema that it did n
 
 **Cost.** Rows with a null in one partition column are pruned only by bounds, also on the other columns, and compaction joins them across partitions. A commit that has
 such rows writes one more manifest, and Spark tests every row of such a table against a partition filter. Each inherited partitioned table gets one round.
+
+## `<` and `<=`
+
+The same tester's fuzzer had seen extra rows for ORs of `<`, `<=` and `>`. Iceberg puts a null partition value below every other, and drops the filter. That shows only where
+bounds cannot rule the file out, as with long strings or decimals, so a first try with small integers found nothing. Of 60 random ORs, Spark got 22 wrong on the last release,
+17 on a copy that Iceberg's own writer made, and none with this fix. `test_nor_is_it_below_every_value` holds one.

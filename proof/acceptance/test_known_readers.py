@@ -12,7 +12,7 @@ import pytest
 import read_with_polars
 import read_with_pyiceberg
 import tidewater
-from pyiceberg.expressions import EqualTo
+from pyiceberg.expressions import EqualTo, In
 from tidewater import Client, Receipt
 
 from conftest import running
@@ -60,17 +60,17 @@ def unless_it_raises(kind: type[BaseException], count: Callable[[], int]) -> int
 
 
 def outgrow(tw: Client, table: str) -> None:
-    """Adds so many fields that maintenance leaves the table's older files as they are."""
-    tw.add_column(table, "many", pa.struct({f"f{n}": pa.int64() for n in range(300)}))
+    """Adds so many fields to the struct `s` that maintenance leaves it as it is in older files."""
+    tw.add_column(table, "s.many", pa.struct({f"f{n}": pa.int64() for n in range(300)}))
 
 
-@known("N32: PyIceberg takes null != 'ok' for true in a file that lacks the column")
-def test_pyiceberg_leaves_rows_older_than_a_column_out_of_not_equal(tw: Client) -> None:
-    store(tw, "known.added", [{"id": 1}], {"id": pa.int64()})
+@known("N32: PyIceberg takes null != 'ok' for true in a file that lacks the field")
+def test_pyiceberg_leaves_rows_older_than_a_field_of_a_struct_out_of_not_equal(tw: Client) -> None:
+    store(tw, "known.added", [{"s": {"a": 1}}], {"s": pa.struct({"a": pa.int64()})})
     outgrow(tw, "known.added")
-    tw.add_column("known.added", "status", "string")
+    tw.add_column("known.added", "s.status", "string")
 
-    assert in_pyiceberg(store(tw, "known.added", [{"id": 2, "status": "bad"}]), "status != 'ok'") == 1
+    assert in_pyiceberg(store(tw, "known.added", [{"s": {"status": "bad"}}]), "s.status != 'ok'") == 1
 
 
 @known("N65: Polars panics on the statistics of a date in a struct")
@@ -105,6 +105,13 @@ def test_pyiceberg_finds_an_infinite_float(tw: Client) -> None:
     receipt = store(tw, "known.infinite", [{"x": math.inf}], {"x": pa.float32()})
 
     assert in_pyiceberg(receipt, EqualTo("x", math.inf)) == 1  # type: ignore
+
+
+@known("K10: pyarrow tells -0.0 from 0.0 in a set, though not in a comparison")
+def test_pyiceberg_finds_either_zero_in_a_set(tw: Client) -> None:
+    receipt = store(tw, "known.zeros", [{"x": -2.25}, {"x": 0.0}, {"x": -0.0}], {"x": pa.float64()})
+
+    assert in_pyiceberg(receipt, In("x", [-2.25, -0.0])) == 3  # type: ignore
 
 
 @known("K10: PyIceberg drops the nulls of a list of structs")

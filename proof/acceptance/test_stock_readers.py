@@ -16,7 +16,7 @@ import read_with_polars
 import read_with_pyiceberg
 import read_with_spark
 import tidewater
-from pyiceberg.expressions import EqualTo, GreaterThanOrEqual, IsNull, LessThan
+from pyiceberg.expressions import EqualTo, GreaterThanOrEqual, In, IsNull, LessThan
 from pyiceberg.manifest import ManifestEntryStatus
 from pyiceberg.table.snapshots import Snapshot
 from pyspark.sql import SparkSession
@@ -297,6 +297,21 @@ def test_a_null_partition_is_not_unequal(tw: Client, spark: SparkSession, partit
         assert read_with_pyiceberg.pinned(receipt).scan(test).count() == 1, test
 
 
+def test_nor_is_it_below_every_value(tw: Client, spark: SparkSession) -> None:
+    table = create(tw, pa.schema({"n": pa.int32(), "text": pa.string()}), partition_by=["n", "text"])
+    stem = "m" * 70  # Bounds are cut short, so only the partition's value can tell these apart.
+    receipt = store(tw, table, [{"n": 1, "text": stem + "a"}, {"text": stem + "z"}])
+
+    assert len(read_with_spark.pinned(spark, receipt).where(f"n < 5 or text <= '{stem}a'").collect()) == 1
+
+
+@pytest.mark.parametrize("kind", [pa.float32(), pa.float64()])
+def test_pyiceberg_finds_a_file_of_zeros_in_a_set(tw: Client, kind: pa.DataType) -> None:
+    receipt = store_a_file_each(tw, pa.schema({"x": kind}), [[0.0, 0.0], [0.0, None], [0.0, 7.0]])
+
+    assert read_with_pyiceberg.pinned(receipt).scan(In("x", [0.0, 1.5])).to_arrow().num_rows == 4  # type: ignore
+
+
 def test_a_filter_on_a_partition_column_skips_other_files(tw: Client) -> None:
     """Every bucket's bounds span nearly all ids, so only the partition can rule a file out."""
     table = create(tw, pa.schema({"id": "int64"}), partition_by=["bucket(16, id)"])
@@ -417,6 +432,21 @@ def test_filters_on_fields_that_older_rows_lack(tw: Client) -> None:
 
     assert read_with_pyiceberg.pinned(receipt).scan("status != 'ok'").to_arrow().num_rows == 1
     assert read_with_polars.pinned(receipt).filter(pl.col("s").struct.field("b") == 4).collect().height == 1
+
+
+def test_older_rows_gain_hundreds_of_columns_of_every_type(tw: Client, spark: SparkSession, read: Reader) -> None:
+    table = create(tw, pa.schema({"id": pa.int64()}))
+    store(tw, table, [{"id": n} for n in range(100)])
+    tw.add_column(table, "many", pa.struct({f"f{n}": pa.int64() for n in range(300)}))
+    tw.add_column(table, "box", pa.struct([pa.field("tags", pa.list_(pa.string()), nullable=False)]))
+    for name, (kind, _) in PRIMITIVES.items():
+        tw.add_column(table, name, kind)
+    once_renewed(tw, table)
+    receipt = store(tw, table, [{"id": -1, "text": "bad"}])
+
+    assert read_with_pyiceberg.pinned(receipt).scan("text != 'ok'").to_arrow().num_rows == 1
+    assert read_with_spark.pinned(spark, receipt).where("text is null and many.f7 is null").count() == 100
+    assert {len(column) - column.null_count for column in read(receipt).drop_columns(["id", "text"]).columns} == {0}
 
 
 def test_names_with_dots(tw: Client, spark: SparkSession, read: Reader) -> None:

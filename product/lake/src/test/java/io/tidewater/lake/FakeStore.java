@@ -23,6 +23,7 @@ final class FakeStore implements ObjectStore {
     final Map<String, byte[]> objects = new HashMap<>();
     final List<String> reads = new ArrayList<>();
     long bytesRead;
+    int largestRead;
     CompletableFuture<Void> answers = CompletableFuture.completedFuture(null);
 
     void forgetReads() {
@@ -52,6 +53,7 @@ final class FakeStore implements ObjectStore {
             }
             byte[] bytes = part.apply(objects.get(key));
             bytesRead += bytes.length;
+            largestRead = Math.max(largestRead, bytes.length);
             return bytes;
         });
     }

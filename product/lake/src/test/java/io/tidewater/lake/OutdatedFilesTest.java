@@ -1,9 +1,10 @@
 package io.tidewater.lake;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.BaseTable;
@@ -11,8 +12,18 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Rewrite;
-import io.tidewater.lake.parquet.ParquetReader;
+import io.tidewater.lake.parquet.ParquetWriter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.iceberg.expressions.Expressions;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -20,6 +31,9 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Stock readers misread files that lack a column, and some that earlier releases wrote. */
 class OutdatedFilesTest {
+    /** More than a round reads on any heap. */
+    private static final int LARGE_FILE_MEBIBYTES = 170;
+
     private int nextId;
 
     @Test
@@ -113,23 +127,22 @@ class OutdatedFilesTest {
         table.appendBlocks(List.of(logged));
         table.maintain();
 
-        assertThat(schemasOf(table)).map(Schema::names).containsOnly(List.of("id", "part", "status"));
+        assertThat(namesIn(table)).containsOnly(List.of("id", "part", "status"));
         assertThat(table.stock().rows()).hasSize(6).containsExactlyInAnyOrderElementsOf(table.rows());
     }
 
     @Test
     void anAddedStructIsStoredWithAllItsRequiredFields() {
         var table = new TestTable("id long, part int");
-        table.append(rows(table, 1));
+        table.append(rows(table, 70_000)); // More than a page.
         var added = Type.parse("struct<n int, tags list<string> not null, more struct<ids list<int>> not null>");
 
         table.alter(table.schema().addColumn("s", added));
         table.maintain();
 
-        assertThat(schemasOf(table).getFirst().field("s").type().children())
-                .map(Field::name)
-                .containsExactly("n", "tags", "more");
-        assertThat(table.stock().rows()).hasSize(1).containsExactlyElementsOf(table.rows());
+        assertThat(namesIn(table))
+                .containsExactly(List.of("id", "part", "s", "n", "tags", "element", "more", "ids", "element"));
+        assertThat(table.stock().rows()).hasSize(70_000).isEqualTo(table.rows());
     }
 
     @Test
@@ -151,7 +164,7 @@ class OutdatedFilesTest {
         var table = new TestTable("id long, " + column);
         RowBatch ids = Rows.of(Schema.parse("id long"), 10, id -> List.of(id));
         DataFile file = table.encode(ids.project(table.schema())).getFirst();
-        commitUnnamed(table, file, file.sizeBytes());
+        commitUnnamed(table, file);
         BaseTable made = table.base;
         var inherited = new BaseTable(
                 made.metadataKey().replace("v-2-", "v-"), made.manifestListKey(), made.snapshotId(), false);
@@ -165,25 +178,108 @@ class OutdatedFilesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "N29: a file that is too large for the heap stays as it was written",
-            withExceptions = AssertionError.class)
-    void howeverLargeTheyAre() {
-        var table = new TestTable("x double");
-        commitUnnamed(
-                table,
-                table.encode(Rows.of(table.schema(), 10, _ -> List.of(-0.0))).getFirst(),
-                200 << 20);
+    void howeverLargeTheyAre() throws IOException {
+        TestTable table = withALargeUnnamedFile();
 
         table.maintain();
 
-        assertThat(table.rewrittenRows).isEqualTo(10);
+        assertThat(table.rewrittenRows).isEqualTo(LARGE_FILE_MEBIBYTES);
+        assertThat(keysOf(table)).hasSizeGreaterThan(1).allMatch(key -> key.contains("-s0-"));
+        assertThat(table.store.largestRead).isLessThanOrEqualTo(2 << 20);
+        assertThat(table.stock().rows(Expressions.equal("id", 100L))).hasSize(1);
+        assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
+        assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
     }
 
-    private static void commitUnnamed(TestTable table, DataFile file, long listedBytes) {
+    @Test
+    void oneThatProvesDamagedNearItsEndStaysAndLeavesNoParts() throws IOException {
+        TestTable table = withALargeUnnamedFile();
+        List<String> before = keysOf(table);
+        table.store.objects.get(before.getFirst())[(LARGE_FILE_MEBIBYTES - 1) << 20] ^= 1;
+
+        Rewrite round = table.startRewrite();
+        assertThat(table.icebergKeys()).anyMatch(key -> key.contains("-c0-s0-"));
+        table.finish(round);
+
+        assertThat(table.base.wantsMaintenance()).isFalse();
+        assertThat(keysOf(table)).isEqualTo(before);
+        assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
+    }
+
+    @Test
+    void oldRowsGainThousandsOfColumnsAndAreJoinedWithoutEncodingThem() {
+        var table = new TestTable("id long, part int");
+        Schema narrow = table.schema();
+        table.append(rows(table, 100_000));
+        List<Block> late = table.packed(rows(table, 100_000));
+        table.alter(narrow.addColumn("many", fields(3000)).addColumn("status", Type.STRING));
+        table.maintain();
+        table.appendBlocks(late);
+
+        table.maintain();
+
+        assertThat(highestIds(table)).containsExactly(table.schema().highestId());
+        assertThat(Long.parseLong(table.summary().get("total-files-size"))).isLessThan(2 << 20);
+        assertThat(Rows.asText(table.scan(narrow, "status is null"))).hasSize(200_000);
+        assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
+    }
+
+    @Test
+    void aColumnThatOldRowsWereGivenKeepsTheValuesOfNewRowsThatJoinThem() {
+        var table = new TestTable("id long");
+        table.append(Rows.of(table.schema(), 1, _ -> List.of(0)));
+        table.alter(table.schema().addColumn("x", Type.DOUBLE));
+        table.maintain();
+        table.append(Rows.of(table.schema(), 1, _ -> List.of(1, 0.5)));
+        table.alter(table.schema().addColumn("y", Type.DOUBLE));
+        List<String> rows = table.rows();
+
+        table.maintain();
+
+        assertThat(highestIds(table)).containsExactly(3);
+        assertThat(table.rows("x = 0.5")).hasSize(1);
+        assertThat(table.stock().rows()).containsExactlyInAnyOrderElementsOf(rows);
+    }
+
+    @Test
+    void aStructThatHasGainedHundredsOfFieldsKeepsNoColumnFromOldRows() {
+        var table = new TestTable("id long, s struct<a int>");
+        table.append(Rows.of(Schema.parse("id long"), 1, _ -> List.of(0)).project(table.schema()));
+
+        table.alter(table.schema().addColumn("s.many", fields(300)).addColumn("status", Type.STRING));
+        table.maintain();
+
+        assertThat(namesIn(table)).containsExactly(List.of("id", "s", "a", "status"));
+    }
+
+    private static Type fields(int count) {
+        return Type.parse(
+                IntStream.range(0, count).mapToObj(n -> "f" + n + " long").collect(joining(", ", "struct<", ">")));
+    }
+
+    private static TestTable withALargeUnnamedFile() throws IOException {
+        var table = new TestTable("id long, x double, noise binary");
+        var random = new Random(1);
+        RowBatch[] batches = IntStream.range(0, LARGE_FILE_MEBIBYTES)
+                .mapToObj(id -> {
+                    byte[] noise = new byte[1 << 20];
+                    random.nextBytes(noise);
+                    return Rows.of(table.schema(), 1, _ -> List.of(id, -0.0, noise));
+                })
+                .toArray(RowBatch[]::new);
+        var bytes = new ByteArrayOutputStream();
+        var writer = new ParquetWriter(table.schema(), bytes);
+        for (RowBatch batch : batches) {
+            writer.write(batch);
+        }
+        commitUnnamed(table, table.store(writer.finish(), bytes.toByteArray()));
+        return table;
+    }
+
+    private static void commitUnnamed(TestTable table, DataFile file) {
         String unnamed = file.key().replace("-s0", "");
         table.store.objects.put(unnamed, table.store.objects.remove(file.key()));
-        table.commit(new Merge(0, 1, 1, List.of(new DataFile(unnamed, file.rows(), listedBytes, file.details()))));
+        table.commit(new Merge(0, 1, 1, List.of(new DataFile(unnamed, file.rows(), file.sizeBytes(), file.details()))));
     }
 
     /** One row in each partition. */
@@ -196,15 +292,33 @@ class OutdatedFilesTest {
     }
 
     private static List<Integer> highestIds(TestTable table) {
-        return schemasOf(table).stream().map(Schema::highestId).toList();
+        return fieldsIn(table)
+                .map(fields -> fields.stream()
+                        .mapToInt(SchemaElement::getField_id)
+                        .max()
+                        .orElseThrow())
+                .toList();
     }
 
-    private static List<Schema> schemasOf(TestTable table) {
-        return table.stock().files().stream()
-                .map(file -> ParquetReader.ofDataFile(
-                                keyOf(file), file.recordCount(), table.store.objects.get(keyOf(file)))
-                        .storedSchema())
+    private static List<List<String>> namesIn(TestTable table) {
+        return fieldsIn(table)
+                .map(fields -> fields.stream()
+                        .filter(SchemaElement::isSetField_id)
+                        .map(SchemaElement::getName)
+                        .toList())
                 .toList();
+    }
+
+    /** Each file's, as any reader of Parquet finds them. */
+    private static Stream<List<SchemaElement>> fieldsIn(TestTable table) {
+        return keysOf(table).stream().map(table.store.objects::get).map(file -> {
+            int length = LittleEndian.getInt(file, file.length - 8);
+            try {
+                return Util.readFileMetaData(new ByteArrayInputStream(file, file.length - 8 - length, length)).schema;
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        });
     }
 
     private static String keyOf(org.apache.iceberg.DataFile file) {

@@ -17,8 +17,11 @@ import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.history.History;
+import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.Summary;
+import io.tidewater.lake.object.CheckedKeys;
+import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.scan.Allowance;
 import io.tidewater.lake.scan.TableScan;
 import java.io.ByteArrayOutputStream;
@@ -33,6 +36,7 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Collectors;
+import org.apache.iceberg.PartitionSpec;
 
 /** One table, with the core's part played in the simplest way: upload, move the pointer, delete what is obsolete. */
 final class TestTable {
@@ -119,6 +123,15 @@ final class TestTable {
             files.addAll(encoded.files());
         });
         return files;
+    }
+
+    /** A file of no partition, which a merge did not make. */
+    DataFile store(FileSummary summary, byte[] bytes) {
+        Upload file = CheckedKeys.name(nextPrefix() + "c0", ".parquet", bytes);
+        upload(List.of(file));
+        byte[] label = FileDetails.label(PartitionSpec.unpartitioned(), List.of());
+        return new DataFile(
+                file.key(), summary.rows(), bytes.length, FileDetails.encode(ByteBuffer.wrap(label), summary));
     }
 
     Merge merge(int tablet, int generations, RowBatch... batches) {

@@ -7,27 +7,20 @@ import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.Projections;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Block;
-import io.tidewater.core.port.Lake.Upload;
-import io.tidewater.lake.iceberg.FileDetails;
-import io.tidewater.lake.object.CheckedKeys;
-import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.parquet.ParquetWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import org.apache.iceberg.PartitionSpec;
 import org.junit.jupiter.api.Test;
 
 /** Nulls cost nothing in pages, and much in footers and in memory. */
@@ -35,7 +28,7 @@ class WideTablesTest {
     private static final Schema IDS = Schema.parse("id long");
 
     @Test
-    void maintenanceDoesNotStoreAddedColumnsForOldRows() {
+    void maintenanceDoesNotEncodeAddedColumnsForOldRows() {
         var table = new TestTable(IDS);
         for (int file = 0; file < 8; file++) {
             table.append(ids(file * 5000L, 5000));
@@ -73,12 +66,7 @@ class WideTablesTest {
         for (int batch = 0; batch < 70; batch++) {
             writer.write(rows);
         }
-        FileSummary summary = writer.finish();
-        Upload file = CheckedKeys.name(table.nextPrefix() + "c0", ".parquet", bytes.toByteArray());
-        table.store.objects.put(file.key(), file.bytes());
-        byte[] details = FileDetails.encode(
-                ByteBuffer.wrap(FileDetails.label(PartitionSpec.unpartitioned(), List.of())), summary);
-        table.commit(new Merge(0, 1, 1, List.of(new DataFile(file.key(), 140_000, file.bytes().length, details))));
+        table.commit(new Merge(0, 1, 1, List.of(table.store(writer.finish(), bytes.toByteArray()))));
 
         assertThat(footersOf(table)).singleElement().matches(length -> length > 256 << 20);
         assertThat(idsIn(table)).hasSize(140_000).endsWith(1999L);

@@ -1,5 +1,7 @@
 package io.tidewater.lake.iceberg;
 
+import static java.util.stream.Collectors.partitioningBy;
+
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
@@ -7,6 +9,7 @@ import io.tidewater.api.table.TableDefinition;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -24,13 +27,21 @@ public final class FileSchemas {
     /** What a column takes in a footer for each row group, apart from its path. */
     private static final int CHUNK_BYTES = 64;
 
-    /** Some 200 columns. Old rows are given nulls until the table has twice its first width and this besides. */
-    private static final int TABLE_PADDING = 16 << 10;
+    /** Some 200 columns. Old rows are given nulls inside their structs until those have twice their first width and this besides. */
+    private static final int STRUCT_PADDING = 16 << 10;
 
     /** Some 15 columns. Checkpoints wait for a merge, so it leaves more than that to maintenance. */
     private static final int MERGE_PADDING = 1 << 10;
 
     private static final Pattern IN_NAME = Pattern.compile("-s(\\d{1,9})-\\p{XDigit}{8}\\.[a-z.]+$");
+
+    /**
+     * How maintenance stores some rows.
+     *
+     * @param filled the columns that any of the rows were stored with
+     * @param whole those, and after them the ones that were added since
+     */
+    public record Shape(Schema filled, Schema whole) {}
 
     private FileSchemas() {}
 
@@ -50,9 +61,7 @@ public final class FileSchemas {
 
     /** Maintenance writes again each file whose schema id is below this. */
     public static int oldestThatServes(TableDefinition table) {
-        int changed = table.schemaId() > 0 && canPad(table.schemas().getFirst(), table.schema(), TABLE_PADDING)
-                ? FieldChange.lastIn(table, FileSchemas::isMisread)
-                : 0;
+        int changed = FieldChange.lastIn(table, FileSchemas::isMisread);
         return changed > 0 || wereMiswritten(table.schema().fields()) ? changed : UNNAMED;
     }
 
@@ -71,9 +80,40 @@ public final class FileSchemas {
      * stays whole, since readers refuse a struct without it if release 0.1 listed the schema.
      */
     public static Schema padded(List<Schema> held, Schema later) {
+        return new Schema(padded(later.fields(), idsIn(held), false));
+    }
+
+    /**
+     * An added column costs a few bytes for each row group. A field that is added to a struct is encoded for each row, and
+     * too many of those would multiply the row groups, so they are then left out.
+     */
+    public static Shape shapeOf(TableDefinition table, List<Schema> held) {
+        Set<Integer> ids = idsIn(held);
+        var columns = table.schema().fields().stream().collect(partitioningBy(field -> ids.contains(field.id())));
+        List<Field> stored = Objects.requireNonNull(columns.get(true));
+        var filled = new Schema(padded(stored, ids, false));
+        var bare = new Schema(padded(stored, ids, true));
+        if (!filled.equals(bare) && !canPad(asFirstMade(table, ids), filled, STRUCT_PADDING)) {
+            filled = bare;
+        }
+        var whole = new ArrayList<>(filled.fields());
+        whole.addAll(padded(Objects.requireNonNull(columns.get(false)), ids, false));
+        return new Shape(filled, new Schema(whole));
+    }
+
+    /** These columns, each as the first schema that had it. Measured against the file, it could double again and again. */
+    private static Schema asFirstMade(TableDefinition table, Set<Integer> ids) {
+        var unseen = new HashSet<>(ids);
+        return new Schema(table.schemas().stream()
+                .flatMap(schema -> schema.fields().stream())
+                .filter(field -> unseen.remove(field.id()))
+                .toList());
+    }
+
+    private static Set<Integer> idsIn(List<Schema> schemas) {
         var ids = new HashSet<Integer>();
-        held.forEach(schema -> addIds(schema.fields(), ids));
-        return new Schema(padded(later.fields(), ids, false));
+        schemas.forEach(schema -> addIds(schema.fields(), ids));
+        return ids;
     }
 
     private static List<Field> padded(List<Field> fields, Set<Integer> held, boolean repeated) {

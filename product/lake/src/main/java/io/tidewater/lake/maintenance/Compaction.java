@@ -2,35 +2,43 @@ package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.RowBatch;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.Iterators;
-import io.tidewater.core.Projections;
 import io.tidewater.core.port.Lake.Encoded;
+import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.iceberg.FileSchemas;
 import io.tidewater.lake.maintenance.Policy.Plan;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.ParquetReader;
+import io.tidewater.lake.scan.OpenFile;
 import java.util.ArrayList;
 import java.util.HashSet;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 
 /** One round's work on data files: it joins small ones, and writes again those that stock readers misread. Used once. */
 final class Compaction {
     /**
-     * @param unfit outdated files that cannot be written again, being too large or damaged
+     * @param stored the keys of added files that were stored on the way
+     * @param wasted those of files that were stored and are not added
+     * @param unfit outdated files that cannot be written again, being damaged
      * @param more whether files are left to join that the round had no room for
      */
-    record Result(List<DataFile> removed, Encoded added, List<DataFile> unfit, boolean more) {}
+    record Result(
+            List<DataFile> removed,
+            Encoded added,
+            List<String> stored,
+            List<String> wasted,
+            List<DataFile> unfit,
+            boolean more) {}
 
     private final LakeStore store;
     private final TableDefinition table;
@@ -39,6 +47,7 @@ final class Compaction {
     private final List<DataFile> outdated;
     private final Map<String, byte[]> contents = new ConcurrentHashMap<>();
     private final List<DataFile> removed = new ArrayList<>();
+    private final List<DataFile> unfit = new ArrayList<>();
 
     Compaction(LakeStore store, TableDefinition table, List<DataFile> files) {
         this.store = store;
@@ -48,14 +57,14 @@ final class Compaction {
         this.outdated = files.stream()
                 .filter(file -> FileSchemas.idIn(file.location()) < needed)
                 .toList();
-        this.renewed = Policy.filesToRenew(
-                outdated.stream().filter(Policy::fitsInMemory).toList(), plan);
+        this.renewed = Policy.filesToRenew(outdated, plan);
     }
 
     /** A damaged file that would only be renewed is left out, so that it does not stop the table's maintenance. */
     CompletableFuture<?> fetch() {
         return LakeStore.inTurns(
-                Stream.concat(plan.inputs().stream(), renewed.stream()).toList(),
+                Stream.concat(plan.inputs().stream(), renewed.stream().filter(Policy::isReadWhole))
+                        .toList(),
                 file -> store.fetch(keyOf(file))
                         .thenApply(bytes -> contents.put(file.location(), bytes) == null)
                         .exceptionally(failure -> {
@@ -67,39 +76,67 @@ final class Compaction {
                         }));
     }
 
-    /** Takes seconds, once the files are fetched. */
-    Result run(DataFileEncoder encoder) {
-        var widths = new Widths(table, file -> open(file).storedSchema().highestId());
-        plan.groups().forEach(planned -> widths.divide(planned).forEach(group -> write(group, encoder)));
+    /** Takes seconds, once the files are fetched. It is called on the executor, and completes there. */
+    CompletableFuture<Result> run(DataFileEncoder encoder, Sink sink, Executor executor) {
+        var widths = new Widths(file ->
+                table.schemaId() == 0 ? 0 : FileSchemas.widthOf(open(file).storedSchema()));
+        plan.groups().forEach(planned -> widths.divide(planned).forEach(group -> join(group, encoder)));
         boolean more = plan.more() && !removed.isEmpty();
-        var joined = new HashSet<>(removed);
-        var unfit = new ArrayList<DataFile>();
-        for (DataFile file : outdated) {
-            boolean failed = contents.containsKey(file.location())
-                    ? !joined.contains(file) && !write(widths.alone(file), encoder)
-                    : !Policy.fitsInMemory(file) || renewed.contains(file);
-            if (failed) {
-                unfit.add(file);
-            }
+
+        var chosen = new HashSet<>(renewed);
+        chosen.addAll(plan.inputs());
+        removed.forEach(chosen::remove);
+        var renewal = new Renewal(table, encoder, sink, executor);
+        CompletableFuture<Void> done = Futures.done();
+        for (DataFile file : outdated.stream().filter(chosen::contains).toList()) {
+            done = done.thenCompose(_ -> renew(file, renewal, executor));
         }
-        contents.clear();
-        return new Result(removed, encoder.finish(), unfit, more);
+        return done.thenApply(_ -> {
+            contents.clear();
+            return new Result(removed, encoder.finish(), encoder.taken(), encoder.wasted(), unfit, more);
+        });
     }
 
-    private boolean write(Widths.Group group, DataFileEncoder encoder) {
-        Schema schema = group.schemaId() == 0
-                ? table.schemas().getFirst()
-                : FileSchemas.padded(
-                        group.files().stream()
+    private void join(List<DataFile> files, DataFileEncoder encoder) {
+        FileSchemas.Shape shape = table.schemaId() == 0
+                ? new FileSchemas.Shape(table.schema(), table.schema())
+                : FileSchemas.shapeOf(
+                        table,
+                        files.stream()
                                 .map(file -> open(file).storedSchema())
                                 .distinct()
-                                .toList(),
-                        table.schemas().get(group.schemaId()));
-        Iterator<RowBatch> rows = Iterators.flatMap(
-                Iterators.flatMap(group.files().iterator(), file -> open(file).batches(schema, bytesOf(file))),
-                batch -> Projections.inSlices(batch, schema));
-        return encoder.addPartition(Policy.partitionOf(group.files().getFirst()), group.schemaId(), schema, rows)
-                && removed.addAll(group.files());
+                                .toList());
+        DataFileEncoder.Output output = encoder.begin(Policy.partitionOf(files.getFirst()), shape);
+        try {
+            output.write(
+                    Iterators.flatMap(files.iterator(), file -> open(file).batches(shape.filled(), bytesOf(file))));
+            output.end();
+            removed.addAll(files);
+        } catch (TidewaterException e) {
+            if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
+                throw e;
+            }
+            output.abandon();
+        }
+    }
+
+    private CompletableFuture<Void> renew(DataFile file, Renewal renewal, Executor executor) {
+        byte[] whole = contents.remove(file.location());
+        if (whole == null && Policy.isReadWhole(file)) {
+            unfit.add(file);
+            return Futures.done();
+        }
+        return (whole == null
+                        ? OpenFile.withFooter(store, file)
+                        : CompletableFuture.completedFuture(new OpenFile(store, keyOf(file), file, whole)))
+                .thenComposeAsync(renewal::renew, executor)
+                .whenCompleteAsync((_, failure) -> (failure == null ? removed : unfit).add(file), executor)
+                .exceptionally(failure -> {
+                    if (!Renewal.isUnfit(failure)) {
+                        throw TidewaterException.from(failure);
+                    }
+                    return null;
+                });
     }
 
     private ParquetReader open(DataFile file) {

@@ -34,10 +34,6 @@ public final class Policy {
 
     private static final long RELISTED_BYTES = 16 * WORKING_MANIFEST_BYTES;
 
-    /** A round holds such a file about four times over, and a node runs two rounds at once. */
-    private static final long LARGEST_RENEWED_BYTES =
-            Math.min(160 << 20, Runtime.getRuntime().maxMemory() / 16);
-
     /** Groups of files that each become one file; {@code more} if others had to wait for the next round. */
     record Plan(List<List<DataFile>> groups, boolean more) {
         List<DataFile> inputs() {
@@ -127,8 +123,8 @@ public final class Policy {
         return others.subList(0, Math.min(others.size(), Math.max(1, budget.covers(others))));
     }
 
-    static boolean fitsInMemory(DataFile file) {
-        return file.fileSizeInBytes() <= Math.max(SMALL_BYTES, LARGEST_RENEWED_BYTES);
+    static boolean isReadWhole(DataFile file) {
+        return file.fileSizeInBytes() < SMALL_BYTES;
     }
 
     /**

@@ -23,6 +23,7 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param schemaId the table's when the round began
  * @param stored the keys of the objects that it stored as it went, which are not among its uploads
+ * @param wasted the keys of others that it stored, and that turned out to be of no use
  * @param more whether the round left work that it had no room for
  */
 record PreparedRewrite(
@@ -30,6 +31,7 @@ record PreparedRewrite(
         int schemaId,
         long snapshotId,
         List<String> stored,
+        List<String> wasted,
         List<Upload> uploads,
         List<Manifest> oldManifests,
         List<Manifest> newManifests,
@@ -43,6 +45,7 @@ record PreparedRewrite(
     public CompletableFuture<Version> commit(
             TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis) {
         return commits.after(parent, table, keyPrefix, nowMillis, commit -> {
+            commit.discard(wasted);
             Set<String> oldPaths = oldManifests.stream().map(Manifest::path).collect(toSet());
             List<Manifest> kept = commit.manifests().stream()
                     .filter(manifest -> !oldPaths.contains(manifest.path()))

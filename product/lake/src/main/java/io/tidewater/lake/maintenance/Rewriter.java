@@ -64,7 +64,7 @@ public final class Rewriter {
         List<Manifest> folded = Policy.manifestsToFold(table, base.manifests());
         int specId = folded.isEmpty() ? spec.specId() : folded.getFirst().partitionSpecId();
         var round = new Round(table, DisputedPartitions.specOf(spec, specId), metadata, folded, keyPrefix, nowMillis);
-        return manifests.fetch(round.folded, spec).thenComposeAsync(round::run, executor);
+        return manifests.fetch(round.folded, spec).thenComposeAsync(fetched -> round.run(fetched, sink), executor);
     }
 
     /** A round that only writes these manifests again. It stores them itself, and has no uploads. */
@@ -83,6 +83,7 @@ public final class Rewriter {
                         table.schemaId(),
                         SnapshotIds.ofRewriteOf(metadata, nowMillis),
                         keysOfManifests(stored),
+                        List.of(),
                         List.of(),
                         old,
                         stored,
@@ -118,18 +119,21 @@ public final class Rewriter {
             this.snapshotId = SnapshotIds.ofRewriteOf(metadata, nowMillis);
         }
 
-        CompletableFuture<Rewrite> run(Manifests.Fetched fetched) {
+        CompletableFuture<Rewrite> run(Manifests.Fetched fetched, Sink sink) {
             addedBy = fetched.snapshotIdsByLocation();
             Entries entries = fetched.files();
             List<DataFile> files = entries.withoutStatistics();
             var compaction = new Compaction(store, table, files);
+            var encoder = new DataFileEncoder(spec, keyPrefix + "c", table.schemaId());
             return compaction
                     .fetch()
                     .thenCombineAsync(
                             history.tidy(metadata, keyPrefix),
-                            (_, tidied) -> fold(
-                                    entries, files, compaction.run(new DataFileEncoder(spec, keyPrefix + "c")), tidied),
-                            executor);
+                            (_, tidied) -> compaction
+                                    .run(encoder, sink, executor)
+                                    .thenApply(compacted -> fold(entries, files, compacted, tidied)),
+                            executor)
+                    .thenCompose(rewrite -> rewrite);
         }
 
         private Rewrite fold(
@@ -158,8 +162,13 @@ public final class Rewriter {
                 // Named as if they were renewed, so that no round tries again before the schema next changes.
                 write(all, compacted.unfit(), List.of(), Kind.SETTLED, table.schemaId());
             }
-            if (!working.isEmpty() || !removed.isEmpty()) {
-                write(all, working, removed, Kind.WORKING, oldestSchemaOf(working));
+            // A removed file's entry is as long as any, and a round may remove several manifests' worth.
+            boolean apart = removed.size() > perManifest / 4;
+            for (List<DataFile> part : evenly(apart ? removed : List.of(), perManifest)) {
+                write(all, List.of(), part, Kind.WORKING, table.schemaId());
+            }
+            if (!working.isEmpty() || (!apart && !removed.isEmpty())) {
+                write(all, working, apart ? List.of() : removed, Kind.WORKING, oldestSchemaOf(working));
             }
             var uploads = new ArrayList<>(compacted.added().uploads());
             written.forEach(manifest -> uploads.add(manifest.upload()));
@@ -170,7 +179,8 @@ public final class Rewriter {
                     commits,
                     table.schemaId(),
                     snapshotId,
-                    List.of(),
+                    compacted.stored(),
+                    compacted.wasted(),
                     uploads,
                     folded,
                     written.stream().map(Manifests.Written::manifest).toList(),

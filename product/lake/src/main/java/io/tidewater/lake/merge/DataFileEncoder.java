@@ -5,6 +5,8 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
+import io.tidewater.core.Iterators;
+import io.tidewater.core.Projections;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.iceberg.FileDetails;
@@ -23,72 +25,131 @@ import java.util.List;
 import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
 
-/** Turns the rows that maintenance has read into larger data files, in memory. Not thread-safe. */
+/** Turns the rows that maintenance has read into data files, in memory. Not thread-safe. */
 public final class DataFileEncoder {
     /** A file is one PUT from one array, so it ends with the row group that takes it past this. */
-    private static final int FILE_BYTES = 96 << 20;
+    private static final long FILE_BYTES = Math.clamp(Runtime.getRuntime().maxMemory() / 32, 16 << 20, 96 << 20);
 
-    /** A round's files are all held until they are uploaded. This is four times what it reads. */
-    private static final long ROUND_BYTES = 256 << 20;
+    /** The most that waits to be uploaded. This is four times what a round reads to join. */
+    private static final long HELD_BYTES = 256 << 20;
 
     private final PartitionSpec spec;
     private final String stem;
+    private final int schemaId;
     private final List<DataFile> files = new ArrayList<>();
-    private final List<Upload> uploads = new ArrayList<>();
+    private final List<Upload> held = new ArrayList<>();
+    private final List<String> taken = new ArrayList<>();
+    private final List<String> wasted = new ArrayList<>();
+    private int nextNumber;
 
     /** The files' keys are {@code stem} and a number. */
-    public DataFileEncoder(PartitionSpec spec, String stem) {
+    public DataFileEncoder(PartitionSpec spec, String stem, int schemaId) {
         this.spec = spec;
         this.stem = stem;
+        this.schemaId = schemaId;
     }
 
-    /** Adds rows that are all known to have these partition values, or none of them if they prove too large. */
-    public boolean addPartition(
-            List<@Nullable Object> partition, int schemaId, Schema schema, Iterator<RowBatch> batches) {
-        int before = files.size();
-        try {
-            while (batches.hasNext()
-                    && files.stream().mapToLong(DataFile::sizeBytes).sum() < ROUND_BYTES) {
-                addFile(partition, schemaId, PartitionedBlocks.writtenSchema(schema), batches);
-            }
-            if (!batches.hasNext()) {
-                return true;
-            }
-        } catch (TidewaterException e) {
-            if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
-                throw e;
-            }
-        } catch (IOException e) {
-            throw new UncheckedIOException(e);
-        }
-        files.subList(before, files.size()).clear();
-        uploads.subList(before, uploads.size()).clear();
-        return false;
+    /** For rows that are all known to have these partition values. One output must end before the next begins. */
+    public Output begin(List<@Nullable Object> partition, FileSchemas.Shape shape) {
+        return new Output(partition, shape);
     }
 
+    public long heldBytes() {
+        return held.stream().mapToLong(upload -> upload.bytes().length).sum();
+    }
+
+    /** The finished files that are held, which the caller is to store. */
+    public List<Upload> take() {
+        List<Upload> uploads = List.copyOf(held);
+        uploads.forEach(upload -> taken.add(upload.key()));
+        held.clear();
+        return uploads;
+    }
+
+    /** The keys that were taken, of files that count. */
+    public List<String> taken() {
+        return List.copyOf(taken);
+    }
+
+    /** The keys that were taken before their output was abandoned. */
+    public List<String> wasted() {
+        return List.copyOf(wasted);
+    }
+
+    /** Every file, with the uploads of those that were not taken. */
     public Encoded finish() {
-        return new Encoded(List.copyOf(files), List.copyOf(uploads));
+        return new Encoded(List.copyOf(files), List.copyOf(held));
     }
 
-    private void addFile(List<@Nullable Object> partition, int schemaId, Schema fileSchema, Iterator<RowBatch> batches)
-            throws IOException {
-        var bytes = new ByteArrayOutputStream(8 << 10);
-        var writer = new ParquetWriter(fileSchema, bytes);
-        while (bytes.size() < FILE_BYTES && !writer.isFull() && batches.hasNext()) {
-            writer.write(PartitionedBlocks.asWritten(batches.next()));
+    public final class Output {
+        private final List<@Nullable Object> partition;
+        private final Schema filled;
+        private final Schema written;
+        private final int firstFile = files.size();
+        private ByteArrayOutputStream bytes = new ByteArrayOutputStream(8 << 10);
+        private ParquetWriter writer;
+
+        private Output(List<@Nullable Object> partition, FileSchemas.Shape shape) {
+            this.partition = partition;
+            this.filled = shape.filled();
+            this.written = PartitionedBlocks.writtenSchema(shape.whole());
+            this.writer = new ParquetWriter(written, filled.size(), bytes);
         }
-        FileSummary summary = writer.finish();
-        if (summary.rows() > 0) {
+
+        /** Rows that prove too large fail as {@link ErrorCode#LIMIT_EXCEEDED}. */
+        public void write(Iterator<RowBatch> batches) {
+            Iterators.flatMap(batches, batch -> Projections.inSlices(batch, filled))
+                    .forEachRemaining(this::writeSlice);
+        }
+
+        private void writeSlice(RowBatch rows) {
+            if (bytes.size() >= FILE_BYTES || writer.isFull()) {
+                end();
+                bytes = new ByteArrayOutputStream(8 << 10);
+                writer = new ParquetWriter(written, filled.size(), bytes);
+            }
+            if (bytes.size() == 0 && heldBytes() >= HELD_BYTES) {
+                throw new TidewaterException(ErrorCode.LIMIT_EXCEEDED, "a round has no room for more files");
+            }
+            try {
+                writer.write(new RowBatch(writer.schema(), rows.rowCount(), rows.columns()));
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        public void end() {
+            FileSummary summary;
+            try {
+                summary = writer.finish();
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+            if (summary.rows() == 0) {
+                return;
+            }
             Upload upload =
-                    CheckedKeys.name(FileSchemas.named(stem + files.size(), schemaId), ".parquet", bytes.toByteArray());
+                    CheckedKeys.name(FileSchemas.named(stem + nextNumber++, schemaId), ".parquet", bytes.toByteArray());
             // Its inputs will be deleted, so it must be seen to open.
             ParquetReader.ofDataFile(upload.key(), summary.rows(), upload.bytes());
-            uploads.add(upload);
+            held.add(upload);
             files.add(new DataFile(
                     upload.key(),
                     summary.rows(),
                     upload.bytes().length,
                     FileDetails.encode(ByteBuffer.wrap(FileDetails.label(spec, partition)), summary)));
+        }
+
+        /** None of its rows count. */
+        public void abandon() {
+            List<DataFile> own = files.subList(firstFile, files.size());
+            for (DataFile file : own) {
+                if (taken.remove(file.key())) {
+                    wasted.add(file.key());
+                }
+                held.removeIf(upload -> upload.key().equals(file.key()));
+            }
+            own.clear();
         }
     }
 }

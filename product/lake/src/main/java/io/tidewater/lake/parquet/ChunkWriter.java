@@ -5,6 +5,7 @@ import io.tidewater.api.schema.Type;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
@@ -70,6 +71,19 @@ final class ChunkWriter {
             indexing = false;
             plainPages += pages;
             work.pages.write(PageBlocks.sized(block));
+        }
+    }
+
+    /** Adds rows in which the leaf's top-level column is null. */
+    void addNulls(long rows) {
+        indexing = false;
+        slots += rows;
+        nulls += rows;
+        for (long left = rows; left > 0; left -= OpenPage.FULL_SLOTS) {
+            closePage();
+            page.slots = (int) Math.min(left, OpenPage.FULL_SLOTS);
+            page.repetitions.add(0, page.slots);
+            page.definitions.add(0, page.slots);
         }
     }
 
@@ -191,7 +205,7 @@ final class ChunkWriter {
         }
         byte[] lower = bounds.lower();
         byte[] upper = bounds.upper();
-        if (lower != null && upper != null && bounds.nans() <= 0) {
+        if (lower != null && upper != null && bounds.nans() <= 0 && !(isZero(lower) && isZero(upper))) {
             boolean exact = leaf.width() != Leaf.VARIABLE;
             statistics
                     .setMin_value(lower)
@@ -200,5 +214,15 @@ final class ChunkWriter {
                     .setIs_max_value_exact(exact);
         }
         return statistics;
+    }
+
+    /** Zeros lie between -0.0 and 0.0. Arrow takes equal bounds for the one value, and then finds no 0.0 in a set. */
+    private boolean isZero(byte[] bound) {
+        ByteBuffer bits = ByteBuffer.wrap(bound).order(ByteOrder.LITTLE_ENDIAN);
+        return switch (leaf.type().kind()) {
+            case FLOAT -> bits.getFloat() == 0;
+            case DOUBLE -> bits.getDouble() == 0;
+            default -> false;
+        };
     }
 }

@@ -31,6 +31,7 @@ public final class ParquetReader {
     private final Origin origin;
     private final FileMetaData metadata;
     private final List<StoredField> fields;
+    private final List<StoredField> filled;
     private final Iterable<RowGroup> groups;
 
     /** Which file this is, and whose fault it is if it cannot be read. */
@@ -86,6 +87,7 @@ public final class ParquetReader {
         this.metadata = metadata;
         this.groups = groups;
         this.fields = StoredSchema.parse(metadata.schema, StoredCalendar.of(properties()));
+        this.filled = BlankColumns.without(fields, metadata.schema.getFirst());
     }
 
     /** How many of a data file's last bytes are its footer, judging by some of them. */
@@ -128,15 +130,15 @@ public final class ParquetReader {
         return metadata.num_rows;
     }
 
-    /** Its fields, with their ids and under the names that they are stored by. */
+    /** Its fields, with their ids and under the names that they are stored by, but for {@link BlankColumns}. */
     public Schema storedSchema() {
-        return new Schema(fieldsOf(fields));
+        return new Schema(fieldsOf(filled));
     }
 
     /** The row groups, each giving those of the wanted columns that the file has, which are found by field id. */
     public Iterator<RowGroupReader> rowGroups(Schema wanted) {
         Set<Integer> ids = wanted.fields().stream().map(Field::id).collect(Collectors.toSet());
-        var selected = fields.stream()
+        var selected = filled.stream()
                 .filter(field -> ids.contains(field.field().id()))
                 .toList();
         return rowGroups(selected, new Schema(fieldsOf(selected)));

@@ -55,12 +55,23 @@ public final class ParquetWriter {
 
     /** The stream stays the caller's to close. */
     public ParquetWriter(Schema schema, OutputStream out) {
-        this.schema = schema;
+        this(schema, schema.size(), out);
+    }
+
+    /** Rows have only the first {@code filled} columns. The others, which must be optional, are {@link BlankColumns}. */
+    public ParquetWriter(Schema schema, int filled, OutputStream out) {
+        this.schema =
+                filled == schema.size() ? schema : new Schema(schema.fields().subList(0, filled));
         this.written = WrittenSchema.of(schema);
         this.out = out;
         this.fileBounds = written.leaves().stream().map(Bounds::of).toList();
         this.columnBytes = new long[fileBounds.size()];
         this.columnNulls = new long[fileBounds.size()];
+    }
+
+    /** That of the rows that it takes. */
+    public Schema schema() {
+        return schema;
     }
 
     /** Whether the footer has grown so long that further rows belong in another file. */
@@ -121,7 +132,7 @@ public final class ParquetWriter {
         start();
         long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
         var order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
-        return new FileMetaData(1, written.elements(), rows, rowGroups)
+        return new FileMetaData(1, BlankColumns.marked(written.elements(), schema.size()), rows, rowGroups)
                 .setCreated_by(CREATED_BY)
                 .setColumn_orders(Collections.nCopies(written.leaves().size(), order));
     }
@@ -148,9 +159,13 @@ public final class ParquetWriter {
         try (var work = Workspace.borrow()) {
             for (Leaf leaf : written.leaves()) {
                 var writer = new ChunkWriter(leaf, work);
-                for (ByteBuffer block : blocks) {
-                    for (int segments = block.getInt(); segments > 0; segments--) {
-                        writer.addSegment(block);
+                if (leaf.positions().getFirst() >= schema.size()) {
+                    writer.addNulls(rowsInBlocks);
+                } else {
+                    for (ByteBuffer block : blocks) {
+                        for (int segments = block.getInt(); segments > 0; segments--) {
+                            writer.addSegment(block);
+                        }
                     }
                 }
                 ColumnMetaData chunk = writer.finish(out, position);

@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
 
 /** A data file whose last bytes have been fetched: all of a small one, or the end of a large one. */
-record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
+public record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
     /** Bytes that take about as long to transfer as a second request takes to start. */
     private static final int CHEAP_BYTES = 1 << 20;
 
@@ -29,6 +29,9 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
 
     /** A store sends one request's bytes no faster than a scan decodes them, so longer ranges are fetched side by side. */
     private static final int MAX_RANGE_BYTES = 2 << 20;
+
+    /** Twice what a file's footer is let grow to. */
+    private static final int LONGEST_HELD_FOOTER_BYTES = 32 << 20;
 
     static long bytesToOpen(DataFile file) {
         return file.fileSizeInBytes() <= CHEAP_BYTES ? file.fileSizeInBytes() : FOOTER_GUESS_BYTES;
@@ -47,12 +50,27 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
         return tail.thenApply(bytes -> new OpenFile(store, key, file, bytes));
     }
 
+    /** Opens it so that nothing blocks later. A footer that is too long for that is {@link ErrorCode#LIMIT_EXCEEDED}. */
+    public static CompletableFuture<OpenFile> withFooter(LakeStore store, DataFile file) {
+        return open(store, file).thenCompose(open -> {
+            int length = open.footerLength();
+            if (length <= open.tail.length) {
+                return CompletableFuture.completedFuture(open);
+            }
+            if (length > LONGEST_HELD_FOOTER_BYTES) {
+                throw new TidewaterException(ErrorCode.LIMIT_EXCEEDED, "the footer of " + open.key + " is too long");
+            }
+            return open.fetchInPieces(new Range(open.size() - length, length))
+                    .thenApply(footer -> new OpenFile(store, open.key, file, footer));
+        });
+    }
+
     int footerLength() {
         return ParquetReader.footerLength(key, tail, size());
     }
 
-    /** For a long footer this blocks, and so do its row groups. */
-    ParquetReader parseFooter() {
+    /** For a long footer that was not fetched this blocks, and so do its row groups. */
+    public ParquetReader parseFooter() {
         return ParquetReader.ofDataFile(key, file.recordCount(), size(), tail, range -> {
             long inTail = range.offset() - (size() - tail.length);
             return inTail >= 0
@@ -66,7 +84,7 @@ record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
     }
 
     /** Fetches the group's columns. Decoding begins only when the result is taken. */
-    CompletableFuture<Supplier<Iterator<RowBatch>>> fetch(RowGroupReader group, Executor decoding) {
+    public CompletableFuture<Supplier<Iterator<RowBatch>>> fetch(RowGroupReader group, Executor decoding) {
         var parts = new TreeMap<Long, CompletableFuture<byte[]>>();
         if (tail.length == file.fileSizeInBytes()) {
             parts.put(0L, CompletableFuture.completedFuture(tail));
