@@ -34,7 +34,7 @@ A model that wrote none of these tests read every test, harness, checker and jud
 | `WideListsTest` | A ratio of processor times went from 20 to 60 | **Weaker, and timed.** `LevelsTest` counts steps instead |
 | simulator's `OverloadTest` | Its 10 s began later | **Weaker.** The first form is back. It takes 13 s, so it is an expected failure of [K17](k22-does-overload-end.md) |
 | `FixtureTest` | It waited for the old files to be rewritten before its first scan | **Weaker:** no node read them for a scan. It now holds maintenance back and scans both before and after. Waiting for the table's own round is stricter |
-| history judge, look-ups | None was judged before the last node had rolled | **Weaker.** Those under 3 s are judged again, and after the roll all are |
+| history judge, look-ups | None is judged before the last node has rolled | Sound. The old rule, which judged those under 3 s, was put back and passed a run. It was taken out again, since the last release [answers stale during a hand-over](new-look-up-stale-during-hand-over.md) and would fail it by chance. After the roll, and in other runs, all are judged |
 | history judge, snapshot times | 5 s of slack in every run | **Weaker.** It is 0.1 s again until a clock has been set wrong |
 | history judge, stand-in snapshot | Its id is compared with one bit flipped | As strict |
 | history judge, `--busy-machine` | Seconds with no core to spare are no part of a wait | Off unless asked for. The cluster's own work counts as a crowd too, and a run that is crowded throughout judges no wait |
@@ -47,7 +47,8 @@ A model that wrote none of these tests read every test, harness, checker and jud
 | `PlacementTest` | In a burst, one of two survivors inherits though it is full | Sound: [K16](k16-one-survivor-takes-every-shard.md). The other limits are stricter |
 | `ScaleTest` | It counts hash space, not shards | Sound: shards differ in width. It bounds their number too |
 | `PartitionTest`, lake's `HistoryTest` | Partitions are counted, not files; a sequence number, not a parent | Sound: a null partition has two specs, and the stand-in has no parent |
-| `TokensAndTlsTest`, `MendingTest`, `LazyPublishingTest`, `BrokenScansTest`, `ShutdownHooksTest`, the value cases, `test_batches.py`, `test_http.py`, `test_stock_readers.py` | They expect the fixed behaviour | Sound. Each still demands one exact outcome |
+| `TokensAndTlsTest`, `MendingTest`, `LazyPublishingTest`, `BrokenScansTest`, the value cases, `test_batches.py`, `test_http.py`, `test_stock_readers.py` | They expect the fixed behaviour | Sound. Each still demands one exact outcome |
+| `ShutdownHooksTest` | The expected failure for `allOf` became a test in which the job also asks where to resume | Sound, but narrower: without that step the failure is repeated at the end. That is loud, documented, and has a test of its own |
 | `test_known_readers.py` | Two cases first add 300 fields | Sound: smaller tables are mended, and `test_stock_readers.py` checks those |
 | `test_misfit_nodes.py` | Two watchers of a fixed time wait for a condition | Sound: one needs the right status, the other two calls that wait 5 s without a 401 |
 | `SlowStoreTest`, `FakeNetwork` | The network shows progress | Stricter: 31 and 51 s for ten minutes, and a case without progress remains |

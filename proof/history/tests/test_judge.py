@@ -200,12 +200,11 @@ def test_an_open_by_route_is_fenced_only_by_a_rival_that_it_overlaps(rival_sent:
     assert (failed(story) == []) == passes
 
 
-@pytest.mark.parametrize(("seconds", "passes"), [(1, False), (4, True)])
-def test_before_the_last_roll_only_a_slow_look_up_may_miss_a_merge(seconds: int, passes: bool) -> None:
+@pytest.mark.parametrize(("rolled_after", "passes"), [(5, True), (-1, False)])
+def test_only_before_the_last_roll_may_a_look_up_miss_a_merge(rolled_after: int, passes: bool) -> None:
     story = Story()
-    look_up = story["merged look-up"]
-    story["merged look-up"] = replace(look_up, done=look_up.sent + seconds, reply=version("v1", 1))
-    story["fault"] = Event("fault", look_up.sent + 5, look_up.sent + 6, {"fault": "roll"})
+    story["merged look-up"].reply = version("v1", 1)
+    story["fault"] = Event("fault", 0, story["merged look-up"].sent + rolled_after, {"fault": "roll"})
     assert ("LookUpsShowEveryMerge" not in failed(story)) == passes
 
 

@@ -59,11 +59,10 @@ def history_is_kept_by_time(facts: Facts) -> Cases:
 
 
 def look_ups_show_every_merge(facts: Facts) -> Cases:
-    """A table of one tablet may put its versions off, but a look-up waits for one. The last release waited 3 s."""
+    """A table of one tablet may put its versions off, but a look-up waits for one. The last release might not."""
     since = max((event.done for event in facts.of("fault") if event.request["fault"] == "roll"), default=0)
     for event in facts.of("merged_lookup", "version"):
         snapshots, merged = event.reply["snapshots"], event.request["merged"]
         shown = totals_of(snapshots[-1]).get(0, 0) if snapshots else 0
-        waited = event.sent >= since or event.done - event.sent < 3
-        if waited and event.reply["table_id"] == event.request["table_id"]:
+        if event.sent >= since and event.reply["table_id"] == event.request["table_id"]:
             yield f"{event} shows {shown} generations, after {merged} were merged" if shown < merged else None
