@@ -81,6 +81,9 @@ public final class Commit {
                                         cache,
                                         table,
                                         contents.map(Contents::parseMetadata)
+                                                .map(metadata -> isInherited(parent)
+                                                        ? metadata.withSchemasListedAgain()
+                                                        : metadata)
                                                 .orElseGet(() -> Metadata.blank(table.id(), specs.of(table))),
                                         contents.map(Contents::manifests).orElse(List.of()),
                                         keyPrefix,

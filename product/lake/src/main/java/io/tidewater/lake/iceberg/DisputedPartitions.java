@@ -1,5 +1,6 @@
 package io.tidewater.lake.iceberg;
 
+import io.tidewater.api.rows.Layout;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.function.BiPredicate;
@@ -8,6 +9,9 @@ import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.StructLike;
+import org.apache.iceberg.transforms.Transform;
+import org.apache.iceberg.types.Type;
+import org.apache.iceberg.types.Types;
 
 /**
  * A few values have no partition in which every reader would look for them. Their rows go into files of a second spec
@@ -25,9 +29,44 @@ public final class DisputedPartitions {
                 : PartitionSpec.builderFor(spec.schema()).withSpecId(SPEC_ID).build();
     }
 
-    /** Spark and PyIceberg take "null != 1" for true of a partition, and then do not test its rows. */
-    public static boolean hasNull(StructLike partition) {
-        return IntStream.range(0, partition.size()).anyMatch(i -> partition.get(i, Object.class) == null);
+    /**
+     * Whether a file that was written for this partition must be listed without it. Spark and PyIceberg take "null != 1"
+     * for true of a partition, and then do not test its rows. And release 0.1 set no values apart, nor did the next one's
+     * compactions of its files.
+     */
+    public static boolean takes(PartitionSpec spec, String location, StructLike partition) {
+        boolean inherited = FileSchemas.idIn(location) == FileSchemas.UNNAMED;
+        return IntStream.range(0, partition.size()).anyMatch(i -> {
+            Object value = partition.get(i, Object.class);
+            return value == null
+                    || (inherited && isPlaceOfDisputed(spec, spec.fields().get(i), value));
+        });
+    }
+
+    /** Whether the transform gives this for any disputed value. A {@code long} column may have been an {@code int}. */
+    private static boolean isPlaceOfDisputed(PartitionSpec spec, PartitionField field, Object place) {
+        Type column = spec.schema().findType(field.sourceId());
+        if (!(place instanceof Number number)) {
+            return false;
+        }
+        if (column instanceof Types.DecimalType decimal) {
+            return IntStream.rangeClosed(1, Layout.WIDE_BYTES)
+                    .mapToObj(bytes ->
+                            BigInteger.ONE.shiftLeft(bytes * Byte.SIZE - 1).negate())
+                    .map(unscaled -> new BigDecimal(unscaled, decimal.scale()))
+                    .anyMatch(value ->
+                            value.precision() <= decimal.precision() && isDisputedIn(number, field, column, value));
+        }
+        return (column instanceof Types.IntegerType || column instanceof Types.LongType)
+                && (isDisputedIn(number, field, Types.IntegerType.get(), Integer.MIN_VALUE)
+                        || isDisputedIn(number, field, Types.LongType.get(), Long.MIN_VALUE));
+    }
+
+    private static boolean isDisputedIn(Number place, PartitionField field, Type column, Object value) {
+        @SuppressWarnings("unchecked") // The spec has checked that the transform takes the column's type.
+        var transform = (Transform<Object, Number>) field.transform();
+        Number transformed = transform.bind(column).apply(value);
+        return testFor(field).test(value, transformed) && transformed.longValue() == place.longValue();
     }
 
     /** Only earlier releases listed such files under their partitions. */

@@ -95,7 +95,7 @@ public final class FileDetails {
         } catch (IOException e) {
             throw damaged(file, e);
         }
-        return DisputedPartitions.hasNull(partition) ? AvroFormat.row() : partition;
+        return DisputedPartitions.takes(spec, file.key(), partition) ? AvroFormat.row() : partition;
     }
 
     private static int version(Decoder in, DataFile file) {

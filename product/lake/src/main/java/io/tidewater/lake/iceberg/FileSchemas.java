@@ -169,13 +169,20 @@ public final class FileSchemas {
                 : !change.repeated() && !isRepeated(change.to());
     }
 
-    /** Unnamed files let Spark prune these types by their dictionaries, which it does wrongly, and have dots unescaped. */
+    /**
+     * Unnamed files let Spark prune these types by their dictionaries, which it does wrongly, and have dots unescaped. Those
+     * of release 0.1 also have required fields in optional structs.
+     */
     public static boolean wereMiswritten(List<Field> fields) {
         return fields.stream()
                 .anyMatch(field -> field.name().contains(".")
                         || switch (field.type().kind()) {
                             case FLOAT, DOUBLE, UUID -> true;
-                            case STRUCT -> wereMiswritten(field.type().children());
+                            case STRUCT ->
+                                wereMiswritten(field.type().children())
+                                        || (!field.required()
+                                                && field.type().children().stream()
+                                                        .anyMatch(Field::required));
                             default -> false;
                         });
     }

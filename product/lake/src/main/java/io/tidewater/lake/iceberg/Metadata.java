@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.json.JsonMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -17,6 +18,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
 import org.apache.iceberg.SchemaParser;
@@ -166,6 +168,14 @@ public record Metadata(
                 retained,
                 log,
                 List.of());
+    }
+
+    /** Release 0.1 listed schemas as they are, and not {@link IcebergSchemas#asReadersSee as readers should see them}. */
+    public Metadata withSchemasListedAgain() {
+        List<JsonNode> listed = IntStream.range(0, schemas.size())
+                .mapToObj(id -> tree(SchemaParser.toJson(IcebergSchemas.convert(id, Schema.fromJson(schemas.get(id))))))
+                .toList();
+        return with(listed, partitionSpecs, lastColumnId, snapshots, snapshotLog, lastUpdatedMs);
     }
 
     public @Nullable Snapshot currentSnapshot() {

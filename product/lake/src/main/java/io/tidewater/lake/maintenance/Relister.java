@@ -76,17 +76,23 @@ final class Relister {
     private CompletableFuture<Void> store(Manifests.Fetched fetched) {
         List<Manifest> sources = fetched.manifests();
         Map<String, Long> addedBy = fetched.snapshotIdsByLocation();
-        Function<Boolean, Iterator<ManifestEntry>> entries = withNull -> Iterators.map(
+        Function<Boolean, Iterator<ManifestEntry>> entries = disputed -> Iterators.map(
                 fetched.files()
-                        .filter(file -> DisputedPartitions.hasNull(file.partition()) == withNull)
+                        .filter(file -> DisputedPartitions.takes(spec, file.location(), file.partition()) == disputed)
                         .iterator(),
                 file -> ManifestEntry.kept(file, Objects.requireNonNull(addedBy.get(file.location()))));
         CompletableFuture<Void> others =
                 store(entries.apply(false), sources.getFirst().partitionSpecId(), sources);
-        return sources.stream().anyMatch(DisputedPartitions::listsNull)
+        return sources.stream().anyMatch(Relister::mayListDisputed)
                 ? others.thenComposeAsync(
                         _ -> store(entries.apply(true), DisputedPartitions.SPEC_ID, sources), executor)
                 : others;
+    }
+
+    private static boolean mayListDisputed(Manifest manifest) {
+        return DisputedPartitions.listsNull(manifest)
+                || (manifest.schemaId() == Manifest.UNNAMED_SCHEMA
+                        && !manifest.partitions().isEmpty());
     }
 
     private CompletableFuture<Void> store(Iterator<ManifestEntry> entries, int specId, List<Manifest> sources) {

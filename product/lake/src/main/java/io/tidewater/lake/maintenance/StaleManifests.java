@@ -7,6 +7,7 @@ import io.tidewater.lake.iceberg.FileSchemas;
 import io.tidewater.lake.iceberg.ListedStatistics;
 import io.tidewater.lake.iceberg.Manifest;
 import java.util.List;
+import java.util.Locale;
 
 /** The manifests that stock readers misread, or whose files they do. Pure. */
 public final class StaleManifests {
@@ -15,8 +16,8 @@ public final class StaleManifests {
     /** A manifest lists bounds as the schema that it was written in needs them, which will not do once a column is widened. */
     public static List<Manifest> among(List<Manifest> manifests, TableDefinition table) {
         int widened = FieldChange.lastIn(table, FieldChange::isWidening);
-        // A manifest that names no schema may lack a decimal's bounds.
-        int needed = widened > 0 || hasDecimals(table) ? widened : Manifest.UNNAMED_SCHEMA;
+        // A manifest that names no schema may lack a decimal's bounds, or list a partition that wrapped round.
+        int needed = widened > 0 || hasDecimals(table) || isTruncated(table) ? widened : Manifest.UNNAMED_SCHEMA;
         return manifests.stream()
                 .filter(manifest -> manifest.schemaId() < needed || DisputedPartitions.listsNull(manifest))
                 .toList();
@@ -47,6 +48,11 @@ public final class StaleManifests {
                 ? 0
                 : ListedStatistics.mostAddedBytes(table.schemas().get(own));
         return manifest.files() * (ListedStatistics.mostAddedBytes(table.schema()) - had);
+    }
+
+    private static boolean isTruncated(TableDefinition table) {
+        return table.partitionBy().stream()
+                .anyMatch(term -> term.toLowerCase(Locale.ROOT).contains("truncate"));
     }
 
     private static boolean hasDecimals(TableDefinition table) {
