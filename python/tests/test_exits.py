@@ -40,6 +40,7 @@ STORED = {
     "dropped": ("write()", 1),
     "sys.exit": ("write(); sys.exit(0)", 1),
     "os._exit": ("write(); os._exit(0)", 1),
+    "exec": ("write(); os.execlp('true', 'true')", 1),
     "only the client closed": ("with tidewater.connect() as tw: write(open=tw.stream)", 1),
     "thread outlives main": (
         """
@@ -145,6 +146,7 @@ LOUD = {
         "stopped its threads",
     ),
     "the cluster is frozen": (FREEZE, "may not be stored"),
+    "exec while frozen": (FREEZE + "os.execve(sys.executable, [sys.executable, '-V'], {})", "may not be stored"),
     "interrupted while frozen": (FREEZE + "raise KeyboardInterrupt", "KeyboardInterrupt"),
 }
 

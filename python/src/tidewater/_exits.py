@@ -1,10 +1,12 @@
 """Keeps a process from ending well while rows that it appended are not stored."""
 
 import atexit
+import functools
 import importlib
 import os
 import sys
 import threading
+from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
 
@@ -47,9 +49,30 @@ def _exit_once_stored(status: int) -> NoReturn:
     _exit(status)
 
 
+def _wrap_exec() -> None:
+    """An exec runs no handlers either. The other functions of its family call these two."""
+    for name in ("execv", "execve"):
+        vars(os)[name] = _once_stored(getattr(os, name))
+
+
+def _once_stored(execute: Callable[..., NoReturn]) -> Callable[..., NoReturn]:
+    """The process goes on if the program is not found, so it is not yet ending."""
+
+    @functools.wraps(execute)
+    def flush_and_execute(*arguments: object, **named: object) -> NoReturn:
+        _flush_or_fail()
+        execute(*arguments, **named)
+
+    return flush_and_execute
+
+
 def _store_or_fail() -> None:
     global _ending
     _ending = True
+    _flush_or_fail()
+
+
+def _flush_or_fail() -> None:
     failures = []
     patient = True
     for outbox in Outbox.unsettled():
@@ -103,6 +126,7 @@ def _import_thread_pools() -> None:
 
 _import_thread_pools()
 _wrap_exit()
+_wrap_exec()
 atexit.register(_ExitHandler())
 
 if hasattr(os, "register_at_fork"):
