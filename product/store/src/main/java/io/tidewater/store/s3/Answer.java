@@ -45,6 +45,13 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
         return document;
     }
 
+    /** The store's time, if it refused the request for being dated too far from that. */
+    Optional<Long> millisToSignBy() {
+        return status == 403 && text(xml(), "Code").equals("RequestTimeTooSkewed")
+                ? Optional.ofNullable(headers.getTimeMillis("date"))
+                : Optional.empty();
+    }
+
     /** Empty if there is no such child. */
     static String text(XmlElement parent, String child) {
         return parent.getOptionalElementByName(child)
@@ -79,7 +86,8 @@ record Answer(int status, HttpHeaders headers, byte[] body) {
                 || status >= 500
                 || status == 408
                 || status == 409
-                || text(error, "Code").equals("RequestTimeout");
+                || text(error, "Code").equals("RequestTimeout")
+                || millisToSignBy().isPresent();
         return passing ? new IOException(words.toString()) : new RefusedException(words.toString());
     }
 }

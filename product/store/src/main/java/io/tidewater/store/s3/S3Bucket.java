@@ -16,6 +16,8 @@ import io.tidewater.store.Transfer;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.time.Clock;
+import java.time.Duration;
 import java.util.Base64;
 import java.util.List;
 import java.util.Optional;
@@ -46,6 +48,9 @@ final class S3Bucket implements Bucket {
     private final SdkHttpRequest root;
 
     private volatile Optional<DatedAnswer> lastListing = Optional.empty();
+
+    /** S3 refuses a signature that is dated over 15 minutes from its own time. The refusal sets this for the next try. */
+    private volatile Clock signingClock = Clock.systemUTC();
 
     private interface Reading<T> {
         T read(Answer answer) throws IOException;
@@ -205,6 +210,7 @@ final class S3Bucket implements Bucket {
                         .request(unsigned.build())
                         .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
                         .putProperty(AwsV4HttpSigner.REGION_NAME, region)
+                        .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, signingClock)
                         .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
                         .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
                         .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
@@ -223,11 +229,16 @@ final class S3Bucket implements Bucket {
         return null;
     }
 
-    private static <T> CompletableFuture<T> read(Transfer<Answer> sent, Reading<T> reading) {
+    private void signBy(long storeMillis) {
+        signingClock = Clock.offset(Clock.systemUTC(), Duration.ofMillis(storeMillis - System.currentTimeMillis()));
+    }
+
+    private <T> CompletableFuture<T> read(Transfer<Answer> sent, Reading<T> reading) {
         var outcome = new Transfer<T>(sent.progress());
         sent.whenComplete((answer, failure) -> {
             try {
                 if (failure == null) {
+                    answer.millisToSignBy().ifPresent(this::signBy);
                     outcome.complete(reading.read(answer));
                 } else {
                     outcome.completeExceptionally(failure);
