@@ -1,34 +1,71 @@
 package io.tidewater.server.metrics;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
+import com.github.benmanes.caffeine.cache.Ticker;
 import io.prometheus.metrics.core.datapoints.DistributionDataPoint;
 import io.prometheus.metrics.core.metrics.Histogram;
 import io.prometheus.metrics.model.registry.PrometheusRegistry;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 import org.HdrHistogram.Recorder;
 
 /** How long this node takes over the two things that jobs wait for. Thread-safe. */
 public final class Latencies {
     private static final double[] BOUNDS = {.025, .05, .1, .15, .25, .4, .6, 1, 1.5, 2, 3, 5, 9, 30, 60};
+    private static final Duration BETWEEN_POLLS = Duration.ofSeconds(5);
+    private static final int MOST_UNFINISHED = 10_000;
 
     private final DistributionDataPoint appends;
     private final DistributionDataPoint checkpoints;
     private final Recorder recentCheckpointMillis = new Recorder(2);
 
+    private final Ticker clock;
+
+    /** When each wait began that its client is about to ask after again. */
+    private final Cache<Awaited, Long> unfinished;
+
+    private record Awaited(String tableId, List<Long> generations) {}
+
     public Latencies(PrometheusRegistry registry) {
+        this(registry, System::nanoTime);
+    }
+
+    Latencies(PrometheusRegistry registry, Ticker clock) {
+        this.clock = clock;
+        unfinished = Caffeine.newBuilder()
+                .executor(Runnable::run)
+                .ticker(clock)
+                .expireAfterWrite(BETWEEN_POLLS)
+                .maximumSize(MOST_UNFINISHED)
+                .build();
         appends = histogram(registry, "tidewater_append_seconds", "From a batch's arrival to its acknowledgement");
         checkpoints = histogram(
                 registry,
                 "tidewater_checkpoint_wait_seconds",
-                "How long a watch on a table's home was held; a wait longer than the client's poll counts as several");
+                "How long a checkpoint had waited, at each answer to its watch on the table's home");
     }
 
     /** Gives the same future back. */
     public <R extends Reply> CompletableFuture<R> observe(Call<?> call, long beganNanos, CompletableFuture<R> reply) {
-        if (call instanceof Call.Append
-                || (call instanceof Call.Watch watch && watch.tablet() == 0 && watch.waitMillis() > 0)) {
-            reply.thenAccept(answer -> record(answer, System.nanoTime() - beganNanos));
+        if (call instanceof Call.Append) {
+            reply.thenAccept(answer -> {
+                if (answer instanceof Reply.Appended) {
+                    appends.observe((clock.read() - beganNanos) / 1e9);
+                }
+            });
+        } else if (call instanceof Call.Watch watch && watch.tablet() == 0 && watch.waitMillis() > 0) {
+            var awaited = new Awaited(watch.tableId(), watch.generations());
+            long firstNanos = Objects.requireNonNullElse(unfinished.getIfPresent(awaited), beganNanos);
+            reply.thenAccept(answer -> {
+                if (answer instanceof Reply.Progress progress) {
+                    recordWait(awaited, firstNanos, progress);
+                }
+            });
         }
         return reply;
     }
@@ -38,12 +75,14 @@ public final class Latencies {
         return recentCheckpointMillis.getIntervalHistogram();
     }
 
-    private void record(Reply answer, long nanos) {
-        if (answer instanceof Reply.Appended) {
-            appends.observe(nanos / 1e9);
-        } else if (answer instanceof Reply.Progress) {
-            checkpoints.observe(nanos / 1e9);
-            recentCheckpointMillis.recordValue(nanos / 1_000_000);
+    private void recordWait(Awaited awaited, long beganNanos, Reply.Progress progress) {
+        long nanos = clock.read() - beganNanos;
+        checkpoints.observe(nanos / 1e9);
+        recentCheckpointMillis.recordValue(nanos / 1_000_000);
+        if (progress.state() == Reply.Progress.State.DONE) {
+            unfinished.invalidate(awaited);
+        } else {
+            unfinished.put(awaited, beganNanos);
         }
     }
 
