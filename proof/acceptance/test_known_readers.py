@@ -1,6 +1,7 @@
 """Faults of PyIceberg and Polars on legal tables."""
 
 import math
+import struct
 from collections.abc import Callable, Iterator
 from datetime import date
 from decimal import Decimal
@@ -143,3 +144,12 @@ def test_pyiceberg_reads_rows_older_than_a_struct_inside_a_list(tw: Client) -> N
     table = read_with_pyiceberg.pinned(tw.checkpoint("known.inner"))
 
     assert unless_it_raises(pa.ArrowInvalid, lambda: table.scan().to_arrow().num_rows) == 1
+
+
+@known("K10: PyIceberg decodes an older snapshot's bounds as the column's present type")
+def test_pyiceberg_filters_a_snapshot_from_before_a_column_was_widened(tw: Client) -> None:
+    before = store(tw, "known.widened", [{"n": 5}], {"n": pa.int32()})
+    tw.widen_column("known.widened", "n", "long")
+    scan = read_with_pyiceberg.pinned(tw.checkpoint("known.widened")).scan("n = 5", snapshot_id=before.snapshot_id)
+
+    assert unless_it_raises(struct.error, lambda: scan.to_arrow().num_rows) == 1
