@@ -44,4 +44,5 @@ def _calm_waits(facts: Facts) -> Iterator[tuple[str, Event, float]]:
             for began, ended in faults:
                 if began < event.done and ended > calm_since:
                     longest, calm_since = max(longest, roomy_seconds(calm_since, began)), ended
-            yield kind, event, max(longest, roomy_seconds(calm_since, event.done))
+            if (longest := max(longest, roomy_seconds(calm_since, event.done))) > 0:
+                yield kind, event, longest
