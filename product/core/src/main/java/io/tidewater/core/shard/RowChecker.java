@@ -8,22 +8,26 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.port.RowDecoder;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.core.record.TabletRef;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Turns an append into a record whose rows can never fail a merge (rule R2). A table's schemas never change once it has
- * them, so they are remembered here and most appends are checked before they reach the loop. Thread-safe.
+ * them, so they are remembered here and most appends are checked before they reach the loop. The checks are
+ * thread-safe.
  */
 public final class RowChecker {
-    /** Forgetting costs each tablet one check on the loop, so the memory is simply emptied when it grows past this. */
-    private static final int MOST_REMEMBERED = 500_000;
+    /** Tablets that were dropped or have moved away are forgotten each time that the memory doubles, and grows by this. */
+    private static final int LEAST_BETWEEN_PRUNINGS = 64;
 
     /** Arrow and JSON Lines may grow this much while they are checked on any thread. Others use the {@link SlowLane}. */
     private static final int USUAL_GROWTH = 8;
@@ -36,6 +40,8 @@ public final class RowChecker {
 
     private final RowDecoder decoder;
     private final Map<TabletRef, List<Schema>> schemas = new ConcurrentHashMap<>();
+    private final Set<Manifest> served = new HashSet<>();
+    private int keptAtLastPruning;
 
     public RowChecker(RowDecoder decoder) {
         this.decoder = decoder;
@@ -66,9 +72,22 @@ public final class RowChecker {
         return check(call, tableSchemas, Limits.MAX_DECOMPRESSED_BYTES);
     }
 
+    /** The node now serves this shard. */
+    void include(Manifest manifest) {
+        served.add(manifest);
+        manifest.tablets().forEach(this::remember);
+    }
+
+    void exclude(Manifest manifest) {
+        served.remove(manifest);
+    }
+
     void remember(Tablet tablet) {
-        if (schemas.size() > MOST_REMEMBERED) {
-            schemas.clear();
+        if (schemas.size() > 2 * keptAtLastPruning + LEAST_BETWEEN_PRUNINGS) {
+            var live = new HashSet<TabletRef>();
+            served.forEach(manifest -> manifest.tablets().forEach(each -> live.add(each.ref())));
+            schemas.keySet().retainAll(live);
+            keptAtLastPruning = schemas.size();
         }
         schemas.put(tablet.ref(), tablet.definition().schemas());
     }

@@ -56,7 +56,8 @@ public final class Shard {
         waiting = new WaitingAppends(node.env().loop(), load);
         node.stateBudget().include(tenure);
         node.backlog().include(tenure);
-        manifest.tablets().forEach(node.checker()::remember);
+        node.checker().include(manifest);
+        tenure.log().onClose(() -> node.checker().exclude(manifest));
 
         var waiters = new Waiters(tenure.log());
         var publisher = new Publisher(tenure, waiters);
