@@ -57,8 +57,8 @@ A model that wrote none of these tests read every test, harness, checker and jud
 | `FixtureContentsTest`, `StoreProbeTest` | A record and two cases left | As strict: the record has its own fixture, and the cases are in `ClusterBucketsTest` |
 | `harness.py`, `frail.py`, `Browser`, `MovingScanTest`, `MinioContractTest`, `test_history.py`, `HealthyBucketsTest` and the rest | Ports, names, messages, new cases | As strict |
 
-**Chance failures that were closed.** All three were found by reading. A killed node's last write could still be in the tests' proxy, and land after a test had listed or damaged the bucket, so stopping nodes now waits for it.
-`test_lost_log.py` slept 4 s for a heartbeat. `test_restore.py` took any new trash list for one of the lost part.
+**Chance failures that were closed.** The first three were found by reading. A killed node's last write could still be in the tests' proxy, and land after a test had listed or damaged the bucket, so stopping nodes now waits for it.
+`test_lost_log.py` slept 4 s for a heartbeat. `test_restore.py` took any new trash list for one of the lost part. Two strict expected failures in `test_known_readers.py` passed when a pause before their receipt let maintenance join the files, so they read the append's own snapshot.
 
 **Tests that nobody had seen fail.** Fixes were taken out one piece at a time, under `SalvageTest`, `ClusterBucketsTest`, `BucketDownTest`, `HandicapTest`, `IsolationTest`, `routing-frozen-seed`, `FrozenOwnerTest`, and seven acceptance tests of
 endpoints, widening, restores and a refused node. Five pieces were not missed, and now are:

@@ -3,6 +3,7 @@
 import math
 import struct
 from collections.abc import Callable, Iterator
+from dataclasses import replace
 from datetime import date
 from decimal import Decimal
 from typing import Any
@@ -14,6 +15,7 @@ import read_with_polars
 import read_with_pyiceberg
 import tidewater
 from pyiceberg.expressions import EqualTo, In
+from pyiceberg.table.snapshots import Operation, Snapshot
 from tidewater import Client, Receipt
 
 from conftest import running
@@ -42,7 +44,14 @@ def store(tw: Client, table: str, rows: list[dict[str, Any]], columns: dict[str,
         tw.create_table(table, pa.schema(columns))
     with tw.stream(table, "job") as stream:
         stream.append(rows)
-    return tw.checkpoint(table)
+    receipt = tw.checkpoint(table)
+    # Maintenance may have joined the older files to the new one by now, which mends some of these faults.
+    appends = [each for each in read_with_pyiceberg.pinned(receipt).snapshots() if is_append(each)]
+    return replace(receipt, snapshot_id=appends[-1].snapshot_id)
+
+
+def is_append(snapshot: Snapshot) -> bool:
+    return snapshot.summary is not None and snapshot.summary.operation == Operation.APPEND
 
 
 def in_polars(receipt: Receipt, test: pl.Expr) -> int:
@@ -50,7 +59,7 @@ def in_polars(receipt: Receipt, test: pl.Expr) -> int:
 
 
 def in_pyiceberg(receipt: Receipt, test: Any) -> int:
-    return read_with_pyiceberg.pinned(receipt).scan(test).to_arrow().num_rows
+    return read_with_pyiceberg.pinned(receipt).scan(test, snapshot_id=receipt.snapshot_id).to_arrow().num_rows
 
 
 def unless_it_raises(kind: type[BaseException], count: Callable[[], int]) -> int | BaseException:
