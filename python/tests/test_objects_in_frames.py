@@ -257,3 +257,13 @@ def test_nanoseconds_are_refused_in_any_zone_and_at_any_depth(tw: Client, frame:
         stream.append(frame(pa.table({"log": given})))
 
     assert tw.scan(table).to_arrow()["log"].to_pylist() == [[{"at": datetime(1970, 1, 1, 0, 0, 0, 1, UTC)}]]
+
+
+def test_bytes_of_a_fixed_width_keep_what_follows_a_zero(tw: Client) -> None:
+    table = tw.create_table(f"objects.t{uuid4().hex}", {"digest": "binary"}).name
+    digests = [b"a\0b", b"\0\0c"]
+
+    with tw.stream(table, "job") as stream:
+        stream.append(pandas.DataFrame({"digest": digests}).astype("S3"))
+
+    assert tw.scan(table).to_arrow()["digest"].to_pylist() == digests

@@ -154,7 +154,7 @@ class Fitter:
         columns = list(map(self._from_series, names, series))
         if all(column is not None for column in columns):
             return self._from_arrow(pa.Table.from_arrays(columns, names), rejected)
-        objects = list(map(_objects_in, series))
+        objects = list(map(_frames.objects_of_pandas, series))
         pairs = zip(columns, objects, strict=True)
         self._check_columns(
             names, [_sample_of(each) if exact is None else _sample_of_arrow(exact) for exact, each in pairs]
@@ -165,12 +165,14 @@ class Fitter:
     def _from_series(self, name: str, series: Any) -> pa.Array | pa.ChunkedArray | None:
         """None for objects that are not exact. Arrow would guess one type for them all, and force each into it."""
         categories = getattr(series.dtype, "categories", None)
-        if (series if categories is None else categories).dtype != object:
+        dtype = (series if categories is None else categories).dtype
+        # Arrow would end each of NumPy's bytes of a fixed width at its first zero.
+        if getattr(dtype, "char", None) not in ("O", "S"):
             with suppress(pa.ArrowException, TypeError, ValueError):
                 return pa.array(series)
         if name not in self._packers:
             return None
-        column, others = self._packers[name].pack(_objects_in(series))
+        column, others = self._packers[name].pack(_frames.objects_of_pandas(series))
         return None if others else column
 
     def _check_columns(self, names: list[str], samples: list[pa.Array | pa.ChunkedArray]) -> None:
@@ -265,12 +267,6 @@ def _sample_of(values: list[Any]) -> pa.Array:
     """Objects are of one kind only if they are all of one plain class. Any others are judged row by row."""
     classes = {type(value) for value in values if not (isinstance(value, float) and isnan(value))} - {type(None)}
     return pa.array([_OF_EACH_KIND.get(classes.pop()) if len(classes) == 1 else None])
-
-
-def _objects_in(series: Any) -> list[Any]:
-    """To pandas, NaN is a missing value."""
-    values = list(series.array) if str(series.dtype).lower() == "float32" else series.tolist()
-    return [None if missing else value for value, missing in zip(values, series.isna().tolist(), strict=True)]
 
 
 def _row_of(table: pa.Table, at: int) -> Mapping[str, Any]:

@@ -35,21 +35,39 @@ def is_series_of_objects(rows: Any) -> bool:
 
 
 def objects_of(series: Any) -> list[Any]:
-    """To pandas, NaN is a missing value at any depth."""
     pandas = if_imported("pandas")
     if pandas is not None and isinstance(series, pandas.Series):
-        return [_without_nan(row, 0) for row in series]
+        return objects_of_pandas(series)
     return [row["value"] for row in dicts_of_polars(series.to_frame("value"))]
 
 
-def _without_nan(value: Any, depth: int) -> Any:
-    if isinstance(value, float):
+def objects_of_pandas(series: Any) -> list[Any]:
+    """To pandas, NaN is a missing value at any depth."""
+    given = list(series.array) if str(series.dtype).lower() == "float32" else series.tolist()
+    values = [None if missing else value for value, missing in zip(given, series.isna().tolist(), strict=True)]
+    numpy = if_imported("numpy")
+    containers = (dict, list, tuple, numpy.ndarray)
+    if series.dtype == object and any(issubclass(kind, containers) for kind in set(map(type, values))):
+        return [_without_nan(numpy, value, 0) for value in values]
+    return values
+
+
+def _without_nan(numpy: Any, value: Any, depth: int) -> Any:
+    if isinstance(value, (float, numpy.floating)):
         return None if isnan(value) else value
-    if isinstance(value, dict) and depth < _DEEPEST:
-        return {key: _without_nan(item, depth + 1) for key, item in value.items()}
-    if isinstance(value, list) and depth < _DEEPEST:
-        return [_without_nan(item, depth + 1) for item in value]
+    if depth >= _DEEPEST:
+        return value
+    if isinstance(value, dict):
+        return {key: _without_nan(numpy, item, depth + 1) for key, item in value.items()}
+    if isinstance(value, tuple) and hasattr(value, "_asdict"):
+        return _without_nan(numpy, value._asdict(), depth)
+    if isinstance(value, (list, tuple)) or (isinstance(value, numpy.ndarray) and _may_hold_nan(numpy, value)):
+        return [_without_nan(numpy, item, depth + 1) for item in value]
     return value
+
+
+def _may_hold_nan(numpy: Any, array: Any) -> bool:
+    return bool(array.ndim and (array.dtype == object or (array.dtype.kind == "f" and numpy.isnan(array).any())))
 
 
 def is_beyond_arrow(polars_type: Any) -> bool:

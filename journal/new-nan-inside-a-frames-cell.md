@@ -1,0 +1,13 @@
+# NaN inside a cell of a pandas frame was not null
+
+Found by an independent model-run test of the clients, which copied random tables through `to_pandas()`. A null in a `list<double>` came back as NaN.
+In a `list<long>` or a struct's `long` the same gap had its row refused, though the manual says that NaN in a frame is null.
+
+**Cause.** Only a cell that was itself NaN counted as missing. [A Series of dicts](new-nan-in-a-series-of-dicts.md) had the rule at any depth, but not in
+tuples or in NumPy's arrays, and those arrays are what pandas makes of lists.
+
+**Fix.** Frames and Series share one function, which looks into dicts, lists, tuples and arrays.
+
+**Test.** `test_gaps_in_a_series.py` failed in eleven cases before the fix. The tester's script passes.
+
+**Cost.** Packing a column of Python lists takes 0.36 s for a million values, where it took 0.13 s. A job that means NaN inside a list must give Arrow, Polars or a list of dicts.
