@@ -7,8 +7,10 @@ import subprocess
 import sys
 import time
 from collections.abc import Callable, Iterator
+from decimal import Decimal
 from pathlib import Path
 
+import pyarrow as pa
 import pytest
 import read_with_spark
 import tidewater
@@ -17,6 +19,7 @@ from follow_with_spark import follow
 from pyiceberg.catalog.rest import RestCatalog
 from pyspark.errors import StreamingQueryException
 from pyspark.sql import SparkSession
+from pyspark.sql.streaming.query import StreamingQuery
 
 from conftest import running
 from harness import CLEAN_ENV, ROOT, SPARK_ENV, Cluster, DevCluster, iceberg_jars, wait_until
@@ -171,6 +174,49 @@ def test_available_now_outlives_the_snapshot_that_it_began_at(
             raise
 
     outlive(forgetful, "history.now", 0, run)
+
+
+@pytest.mark.parametrize(
+    "restarted",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Spark nulls what overflows")
+        ),
+    ],
+)
+def test_a_stream_gives_the_new_digits_of_a_widened_decimal(
+    usual: Cluster, spark: SparkSession, tmp_path: Path, restarted: bool
+) -> None:
+    table, prices = f"history.widened_{restarted}", [Decimal("1.00"), Decimal("1234567.89")]
+
+    def start() -> StreamingQuery:
+        sink = spark.readStream.format("iceberg").load(f"usual.{table}").writeStream
+        return sink.start(str(tmp_path / "rows"), "json", checkpointLocation=str(tmp_path / "state"))
+
+    with tidewater.connect(usual.env["TIDEWATER_URL"]) as client:
+
+        def store(price: Decimal) -> None:
+            with client.stream(table, "writer") as stream:
+                stream.append([{"price": price}])
+            client.checkpoint(table)
+
+        client.create_table(table, {"price": pa.decimal128(5, 2)})
+        store(prices[0])
+        query = start()
+        try:
+            query.processAllAvailable()
+            client.widen_column(table, "price", "decimal(9,2)")
+            if restarted:
+                query.stop()
+                query = start()
+            store(prices[1])
+            rows = spark.read.schema("price decimal(9,2)")
+            wait_until(lambda: rows.json(str(tmp_path / "rows")).count() == len(prices), "both rows")
+        finally:
+            query.stop()
+
+    assert {row.price for row in rows.json(str(tmp_path / "rows")).collect()} == set(prices)
 
 
 def test_a_position_is_never_written_in_place(usual: Cluster, tmp_path: Path) -> None:

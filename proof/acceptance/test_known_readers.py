@@ -162,3 +162,12 @@ def test_pyiceberg_filters_a_snapshot_from_before_a_column_was_widened(tw: Clien
     scan = read_with_pyiceberg.pinned(tw.checkpoint("known.widened")).scan("n = 5", snapshot_id=before.snapshot_id)
 
     assert unless_it_raises(struct.error, lambda: scan.to_arrow().num_rows) == 1
+
+
+@known("N65: Polars refuses a partition column whose decimal type has changed")
+def test_polars_filters_on_a_widened_decimal_partition(tw: Client) -> None:
+    tw.create_table("known.parted", {"d": pa.decimal128(5, 2)}, partition_by=["d"])
+    tw.widen_column("known.parted", "d", "decimal(9,2)")
+    receipt = store(tw, "known.parted", [{"d": Decimal("1.50")}])
+
+    assert unless_it_raises(pl.exceptions.ComputeError, lambda: in_polars(receipt, pl.col("d").is_not_null())) == 1
