@@ -110,6 +110,38 @@ def test_asyncio_tells_only_a_job_that_looks(table: str, tmp_path: Path, look: s
     assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status))
 
 
+CHAIN = """
+from tidewater._exits import is_ending
+def append_next(_):
+    if stream.next_offset < LAST:
+        stream.append([{"id": 1}]).add_done_callback(append_next)
+def thaw():
+    while not is_ending():
+        time.sleep(0.01)
+    for pid in sys.argv[2:]:
+        os.kill(int(pid), signal.SIGCONT)
+stream = tidewater.connect(connect_timeout=PATIENCE).stream(TABLE, "job")
+for pid in sys.argv[2:]:
+    os.kill(int(pid), signal.SIGSTOP)
+append_next(None)
+threading.Thread(target=thaw, daemon=True).start()
+"""
+
+
+def test_what_callbacks_append_during_the_exit_is_stored(
+    cluster: Cluster, tw: Client, table: str, tmp_path: Path
+) -> None:
+    said = run_on_frozen_nodes(cluster, "LAST, PATIENCE = 5, 60" + CHAIN, tmp_path, table)
+
+    assert (said, tw.scan(table).count()) == ("exit 0", 5)
+
+
+def test_but_callbacks_that_never_stop_cannot_keep_the_process(cluster: Cluster, table: str, tmp_path: Path) -> None:
+    said = run_on_frozen_nodes(cluster, "LAST, PATIENCE = 10**9, 2" + CHAIN, tmp_path, table)
+
+    assert "may not be stored" in said and said.endswith("exit 1"), said
+
+
 ENDS = {
     "posix._exit": "import posix; posix._exit(0)",
     "Ctrl-C is caught outside": "try:\n  with stream: raise KeyboardInterrupt\nexcept KeyboardInterrupt: pass",

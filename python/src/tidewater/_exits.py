@@ -6,6 +6,7 @@ import importlib
 import os
 import sys
 import threading
+import time
 from collections.abc import Callable
 from contextlib import suppress
 from typing import NoReturn
@@ -13,10 +14,11 @@ from typing import NoReturn
 from tidewater._optional import if_imported
 
 from ._errors import TidewaterError
-from ._outbox import Outbox
+from ._outbox import Loop, Outbox
 
 _exit = os._exit
-_ending = False
+_ending = _flushing = False
+_from_callbacks: list[Outbox] = []
 
 
 def in_pool_worker() -> bool:
@@ -67,17 +69,44 @@ def _once_stored(execute: Callable[..., NoReturn]) -> Callable[..., NoReturn]:
 
 
 def _store_or_fail() -> None:
-    global _ending
-    _ending = True
+    global _ending, _flushing
+    _flushing = _ending = True
     _flush_or_fail()
 
 
+def note_append_in_callback(outbox: Outbox) -> None:
+    """A callback cannot wait for what it appends, so a last flush that is under way goes round again."""
+    if _flushing or _ending:
+        _from_callbacks.append(outbox)
+        if _ending and not _flushing:
+            _fail_for_callback()
+
+
 def _flush_or_fail() -> None:
+    global _flushing
+    _flushing = True
+    began = time.monotonic()
+    _flush_once_or_fail()
+    while _from_callbacks and time.monotonic() - began < _from_callbacks[0].loop.patience:
+        _from_callbacks.clear()
+        _flush_once_or_fail()
+    _flushing = False
+    if _from_callbacks:
+        _fail_for_callback()
+
+
+def _fail_for_callback() -> NoReturn:
+    outbox = _from_callbacks[0]
+    fail(f"rows of {outbox.name} may not be stored: a callback went on appending at the exit; {outbox.progress}")
+
+
+def _flush_once_or_fail() -> None:
     failures = []
     patient = True
     for outbox in Outbox.unsettled():
         try:
-            outbox.flush(outbox.loop.patience if patient else 0)
+            outbox.flush(patience := outbox.loop.patience if patient else 0)
+            _await_callbacks(outbox.loop, patience)
         except BaseException as failure:
             # A signal handler may raise anything, and Python would print that and keep the exit status.
             patient &= isinstance(failure, TidewaterError)
@@ -85,6 +114,15 @@ def _flush_or_fail() -> None:
             failures.append(f"rows of {outbox.name} may not be stored: {why}; {outbox.progress}")
     if failures:
         fail(*failures)
+
+
+def _await_callbacks(loop: Loop, seconds: float) -> None:
+    """A batch's callbacks run after its waiters are woken."""
+    if not loop.in_callback() and not sys.is_finalizing():
+        reached = threading.Event()
+        with suppress(TidewaterError):
+            loop.post(reached.set)
+            reached.wait(seconds)
 
 
 def fail(*reasons: str) -> NoReturn:

@@ -65,9 +65,11 @@ class Stream:
             raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
         self._outbox.check_open()
         acknowledged = self._put(self._fitter.fit(rows), cursor)
-        if _exits.is_ending():
+        if self._outbox.loop.in_callback():
+            _exits.note_append_in_callback(self._outbox)
+        elif _exits.is_ending():
             self._outbox.flush(self._outbox.loop.patience)
-        elif not self._in_block and _exits.in_pool_worker() and not self._outbox.loop.in_callback():
+        elif not self._in_block and _exits.in_pool_worker():
             self._outbox.flush()
         return acknowledged
 
