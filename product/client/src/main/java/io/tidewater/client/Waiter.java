@@ -23,6 +23,10 @@ record Waiter(HttpTransport transport) {
         } catch (InterruptedException interrupted) {
             future.cancel(false);
             Thread.currentThread().interrupt();
+            if (future.isDone() && !future.isCompletedExceptionally()) {
+                // It ended first, and may hold what only the caller can close.
+                return future.join();
+            }
             var cancelled = new CancellationException("interrupted while waiting for Tidewater");
             cancelled.initCause(interrupted);
             throw cancelled;
