@@ -12,3 +12,10 @@ A reader that a node cuts off for pausing is thereby always in the base table, w
 **Tests.** `aScanCarriesOnAmongMoreUnmergedRowsThanItKeepsInMemory` failed before the fix. `test_unmerged_scans.py`, on real nodes, was expected to fail.
 
 **Cost and limits.** The first row waits for all the unmerged ones, which take disk. A node that is short of memory still cuts off paused readers, and plain HTTP must then resume by itself.
+
+## Paused readers
+
+**It is open.** `test_known_scans.py` shows it with 24 plain readers of 15 MiB values on a heap of 768 MiB, and is expected to fail. Seven readers were not enough. The reader gets a broken response, never a short one that looks whole.
+
+Two ways were weighed, and neither was built. Never cutting a reader off would let any read token stop all large scans on a node, by reading a byte every few minutes. Moving what a parked scan keeps to disk
+must also cover its unmerged rows, whose packs are deleted under it, and encoding those takes the very memory that is lacking.

@@ -18,3 +18,19 @@ fork test compares such roots only with each other.
 
 **Cost.** The oldest kept commit, which is already past `history`, cannot be read by its own id. The same holds for the oldest of
 the few that a pinned name lists.
+
+## Spark's `.changes`
+
+It gives the files that each served commit added, and so nothing for the root. On a table that Iceberg's own writer made, it too leaves out all that has expired, with no error.
+Ours leaves out one commit whose files are still kept, but that one is past `history` and is not listed.
+
+Both rejected ways were then run in Spark, on copies of the served metadata. The table had rows 0 to 7, a commit each, and row 3's was the oldest kept.
+
+| the root is served as | `.changes` | a scan from row 3's commit, inclusively | a new stream |
+| --- | --- | --- | --- |
+| an overwrite with an id of its own, as it is | 4 to 7 | refused | refused |
+| an overwrite with the commit's id | 3 to 7 | **4 rows of 5** | refused |
+| the append that it was | 3 to 7 | right | **3 to 7, with no error** |
+
+Each gains one expired commit and brings back a silent loss, so neither was kept. For the root to give all its rows, every manifest would have to be written again with its id at each expiry.
+`test_history.py` has that as expected to fail, beside a test that the later commits have no gap.

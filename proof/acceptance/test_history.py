@@ -219,6 +219,29 @@ def test_a_stream_gives_the_new_digits_of_a_widened_decimal(
     assert {row.price for row in rows.json(str(tmp_path / "rows")).collect()} == set(prices)
 
 
+@pytest.fixture(scope="module")
+def changed(forgetful: Cluster) -> int:
+    """The rows of a table whose first commit has expired."""
+    rows = outlive(forgetful, "history.changed", 0, lambda: None)
+    commit(forgetful, "history.changed", range(rows, rows + 1))
+    return rows + 1
+
+
+def changes(spark: SparkSession) -> list[int]:
+    return sorted(row.n for row in spark.sql("select n from forgetful.history.changed.changes").collect())
+
+
+def test_changes_gives_the_newest_commits_without_a_gap(spark: SparkSession, changed: int) -> None:
+    found = changes(spark)
+
+    assert found and found == [*range(found[0], changed)]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no manifest lists rows as added by the first overwrite")
+def test_changes_gives_the_rows_that_the_first_overwrite_stands_for(spark: SparkSession, changed: int) -> None:
+    assert changes(spark) == [*range(changed)]
+
+
 def test_a_position_is_never_written_in_place(usual: Cluster, tmp_path: Path) -> None:
     position, before = tmp_path / "position", tmp_path / "before"
     command = [sys.executable, f"{ROOT}/examples/follow_with_pyiceberg.py", "history.saved", str(position)]

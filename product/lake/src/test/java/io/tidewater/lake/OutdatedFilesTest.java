@@ -178,6 +178,20 @@ class OutdatedFilesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "N29: an earlier release's files are served until maintenance reaches them",
+            withExceptions = AssertionError.class)
+    void andNoVersionIsServedWithThem() {
+        var table = new TestTable("x double");
+
+        commitUnnamed(
+                table,
+                table.encode(Rows.of(table.schema(), 10, _ -> List.of(-0.0))).getFirst());
+
+        assertThat(keysOf(table)).allMatch(key -> key.contains("-s0-"));
+    }
+
+    @Test
     void howeverLargeTheyAre() throws IOException {
         TestTable table = withALargeUnnamedFile();
 
