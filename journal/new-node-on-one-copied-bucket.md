@@ -20,3 +20,13 @@ check is part of the bucket's guard, so it also holds for a bucket that was down
 **Tests.** `CopiedBucketTest` tries every mix of three buckets, and fails without the check. `BucketDownTest` checks what real heartbeats say. The tester's script passes both ways round.
 
 **Cost.** One small write every 3 s from each node to each bucket past the second. A start reads the heartbeats of each bucket, and takes up to 6 s longer if they disagree.
+
+## A copy passed while its original was down
+
+A later independent model-run test of the cluster gave a node the backup during an outage of the original, which is when an operator would. It joined, and 4 of 18 checkpointed tables
+were `corrupt` once it had gone. The check waited for the running node to report a *further* beat in the doubted bucket, and none comes during an outage.
+
+It is now enough that the node goes on beating, and that the doubted bucket lacks the last beat which it is said to have taken. `aCopyIsRefusedWhileItsOriginalIsDown` fails without this.
+
+A copy still passes if every running node started during the outage: that looks just like an original which has come back. And an original is refused, wrongly, if an older heartbeat
+lands on top of a node's last and that node is then cut from it. That ends when the node is stopped or mended.

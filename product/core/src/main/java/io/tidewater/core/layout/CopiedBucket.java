@@ -11,8 +11,8 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether one of two buckets is a copy, and the other in use. A copy has the original's {@link Identity}. But a
- * running node stores its heartbeat in every bucket, and says in each that the others have taken it. If that goes on in one
- * while nothing arrives in the other, the two are not of one store. Only reads, and blocks.
+ * running node stores its heartbeat in every bucket, and says in each which beat the others last took. If it goes on
+ * beating in one while the other lacks that beat, the two are not of one store. Only reads, and blocks.
  */
 final class CopiedBucket {
     private static final int AT_ONCE = 64;
@@ -82,6 +82,7 @@ final class CopiedBucket {
                 .isPresent()) {
             return;
         }
+        boolean running = false;
         for (int look = 0; look <= PACES_WATCHED * LOOKS_PER_PACE; look++) {
             pause(Duration.ofMillis(said.reach().paceMillis()).dividedBy(LOOKS_PER_PACE));
             Optional<Pulse> later = witness.pulseOf(address).filter(said::isOfRun);
@@ -89,13 +90,22 @@ final class CopiedBucket {
                 return;
             }
             if (later.get().beatTakenBy(doubted) > said.beatTakenBy(doubted)) {
-                throw doubted.bucket()
-                        .unfit(("is a copy, and not the bucket in use: the node at %s is writing to %s, and to a bucket"
-                                        + " of this name that is elsewhere. Check the endpoints: they must lead to"
-                                        + " all the originals, or to copies of them all")
-                                .formatted(address, witness.bucket().url()));
+                throw copied(address, witness, doubted);
             }
+            running |= later.get().status().beat() > said.status().beat();
         }
+        // The original is down, and so takes no further beat.
+        if (running && said.beatTakenBy(doubted) > 0) {
+            throw copied(address, witness, doubted);
+        }
+    }
+
+    private static TidewaterException copied(String address, Numbered witness, Numbered doubted) {
+        return doubted.bucket()
+                .unfit(("is a copy, and not the bucket in use: the node at %s is running on %s, and on a bucket"
+                                + " of this name that is elsewhere. Check the endpoints: they must lead to"
+                                + " all the originals, or to copies of them all")
+                        .formatted(address, witness.bucket().url()));
     }
 
     private static void pause(Duration time) {

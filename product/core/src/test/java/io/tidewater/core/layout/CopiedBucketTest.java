@@ -7,8 +7,7 @@ import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
-import java.util.ArrayList;
-import java.util.Collections;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -29,6 +28,10 @@ class CopiedBucketTest {
             .toList();
     private List<MemoryBucket> backups;
     private long beat;
+    private final long[] taken = new long[3];
+
+    /** The original that the cluster's node cannot write to, if any. */
+    private int down = -1;
 
     @BeforeEach
     void runAndBackUp() {
@@ -50,6 +53,30 @@ class CopiedBucketTest {
         assertThatThrownBy(() -> open(mix)).hasMessageContaining("is a copy, and not the bucket in use");
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aCopyIsRefusedWhileItsOriginalIsDown(int copied) {
+        down = copied;
+        List<Bucket> mix = IntStream.range(0, 3)
+                .mapToObj(number -> number == copied ? backups.get(number) : running(number))
+                .toList();
+
+        assertThatThrownBy(() -> open(mix)).hasMessageContaining("is a copy, and not the bucket in use");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void anOriginalIsTakenThoughARunningNodeIsCutFromIt(boolean sinceItStarted) {
+        down = 1;
+        if (sinceItStarted) {
+            taken[1] = 0;
+            live.get(1).delete(List.of(Keys.heartbeat(Keys.heartbeatsIn(1), "node")));
+        }
+
+        assertThat(open(List.of(running(0), running(1), running(2))).buckets().clusterId())
+                .isPresent();
+    }
+
     @Test
     void allOfEitherAreTaken() {
         assertThat(open(List.of(running(0), running(1), running(2))).buckets().clusterId())
@@ -67,11 +94,11 @@ class CopiedBucketTest {
     @Test
     void aFirstBucketThatWasDownAtTheStartAndTurnsOutToBeACopyIsNotUsed() {
         live.get(1).put(SpareRecords.CLUSTER, live.getFirst().objects().get(Keys.CLUSTER));
-        var down = new AtomicBoolean(true);
-        Bucket store = open(List.of(before(backups.getFirst(), () -> !down.get()), running(1), running(2)));
+        var silent = new AtomicBoolean(true);
+        Bucket store = open(List.of(before(backups.getFirst(), () -> !silent.get()), running(1), running(2)));
         var held = Map.copyOf(backups.getFirst().objects());
 
-        down.set(false);
+        silent.set(false);
 
         assertThatThrownBy(() -> store.put(IN_FIRST, new byte[1]).join()).hasMessageContaining("is a copy");
         assertThat(backups.getFirst().objects()).isEqualTo(held);
@@ -90,10 +117,14 @@ class CopiedBucketTest {
     }
 
     private synchronized void beat() {
-        var reach = new Reach(new ArrayList<>(Collections.nCopies(3, beat++)), 100);
+        var reach = new Reach(Arrays.stream(taken).boxed().toList(), 100);
+        beat++;
         byte[] bytes = Envelope.HEARTBEAT.write(new CopiedBucket.Pulse(new CopiedBucket.Status("run", beat), reach));
         for (int number = 0; number < 3; number++) {
-            live.get(number).put(Keys.heartbeat(Keys.heartbeatsIn(number), "node"), bytes);
+            if (number != down) {
+                live.get(number).put(Keys.heartbeat(Keys.heartbeatsIn(number), "node"), bytes);
+                taken[number] = beat;
+            }
         }
     }
 
