@@ -25,3 +25,14 @@ at least a minute, and the owner looks for it again before it forgets the garbag
 **Cost.** One more log write for each round that files trash, and one more write and two reads for each list.
 
 **Left.** A paused node of the last release files lists that need no permit.
+
+## A node that was paused while it emptied a list
+
+A later independent model-run test of the cluster froze a node between its reading of a permit and the deletion, and restored a backup that used the listed files. The node woke and deleted the
+table's current metadata. A dropped table's folders were open to the same for longer, since they are listed after that reading.
+
+A reading now counts for one second (`Permit`). After that the permit is read again before each deletion, and once more if that was slow too. Insisting on a quick reading was rejected:
+a slow store would never be cleaned. Both cases of `WokenEmptierTest` fail without the fix. It costs one or two small reads for a list that takes over a second.
+
+**Left.** A deletion that has been issued cannot be called back, and the store offers none that depends on another object. If it is still queued or on the wire when the node is paused, it can
+land after a restore. The procedure's first step, to stop every node, is what rules that out.

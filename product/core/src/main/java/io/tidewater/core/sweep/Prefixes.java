@@ -1,5 +1,6 @@
 package io.tidewater.core.sweep;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.store.ObjectStore;
@@ -7,6 +8,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 
 /** Deletes what is found under many prefixes, a few at a time. Runs on the loop. */
@@ -14,8 +16,13 @@ final class Prefixes {
     /** On S3 that is about 100 listings a second, which nothing else notices. */
     private static final int AT_ONCE = 4;
 
-    /** The keys under {@code prefix} that sort after {@code startAfter} and pass the test. */
-    record Garbage(String prefix, String startAfter, Predicate<String> test) {
+    /** The keys under {@code prefix} that sort after {@code startAfter} and pass the test, if {@code lastCheck} then succeeds. */
+    record Garbage(
+            String prefix, String startAfter, Predicate<String> test, Supplier<CompletableFuture<Void>> lastCheck) {
+        Garbage(String prefix, String startAfter, Predicate<String> test) {
+            this(prefix, startAfter, test, Futures::done);
+        }
+
         static Garbage allUnder(String prefix) {
             return new Garbage(prefix, "", _ -> true);
         }
@@ -59,7 +66,10 @@ final class Prefixes {
         return store.list(garbage.prefix(), garbage.startAfter(), Integer.MAX_VALUE)
                 .thenCompose(keys -> {
                     List<String> found = keys.stream().filter(garbage.test()).toList();
-                    return store.delete(found).thenRun(() -> tenure.counters().add(count, found.size()));
+                    return garbage.lastCheck()
+                            .get()
+                            .thenCompose(_ -> store.delete(found))
+                            .thenRun(() -> tenure.counters().add(count, found.size()));
                 });
     }
 }

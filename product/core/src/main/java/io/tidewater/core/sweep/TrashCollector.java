@@ -131,21 +131,21 @@ public final class TrashCollector {
                 .orElse(own);
     }
 
-    private CompletableFuture<Void> delete(List<String> garbage) {
+    private CompletableFuture<Void> delete(List<String> garbage, Permit permit) {
         List<String> keys = garbage.stream()
                 .filter(key -> TableFolders.named(key).isEmpty())
                 .toList();
         List<TableFolders> dropped = garbage.stream()
                 .flatMap(key -> TableFolders.named(key).stream())
                 .toList();
-        return store.delete(keys).thenCompose(_ -> {
+        return permit.confirm().thenCompose(_ -> store.delete(keys)).thenCompose(_ -> {
             tenure.counters().add(Counters.Count.DELETED_OBJECTS, keys.size());
-            return dropped.isEmpty() ? Futures.done() : deleteFolders(dropped);
+            return dropped.isEmpty() ? Futures.done() : deleteFolders(dropped, permit);
         });
     }
 
     /** While the first bucket is down the known folders go, and the list stays for any in a bucket that is not known. */
-    private CompletableFuture<Void> deleteFolders(List<TableFolders> dropped) {
+    private CompletableFuture<Void> deleteFolders(List<TableFolders> dropped, Permit permit) {
         CompletableFuture<Void> learnt = AddedBucket.learnAll(store);
         return tenure.resume(learnt.exceptionally(_ -> null))
                 .thenCompose(_ -> Prefixes.delete(
@@ -153,7 +153,7 @@ public final class TrashCollector {
                         Counters.Count.DELETED_OBJECTS,
                         dropped.stream()
                                 .flatMap(table -> table.all(store.buckets()).stream())
-                                .map(Prefixes.Garbage::allUnder)))
+                                .map(folder -> new Prefixes.Garbage(folder, "", _ -> true, permit::confirm))))
                 .thenCompose(_ -> learnt);
     }
 }

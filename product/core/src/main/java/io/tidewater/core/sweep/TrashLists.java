@@ -14,6 +14,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 
 /** Stores and removes trash lists, each with its {@link Filing#permitFor permit}. Runs on the loop. */
@@ -24,9 +25,9 @@ final class TrashLists {
     private final ObjectStore store;
 
     /** Deletes what a list names. */
-    private final Function<List<String>, CompletableFuture<Void>> delete;
+    private final BiFunction<List<String>, Permit, CompletableFuture<Void>> delete;
 
-    TrashLists(Tenure tenure, Function<List<String>, CompletableFuture<Void>> delete) {
+    TrashLists(Tenure tenure, BiFunction<List<String>, Permit, CompletableFuture<Void>> delete) {
         this.tenure = tenure;
         this.store = tenure.env().store();
         this.delete = delete;
@@ -64,14 +65,16 @@ final class TrashLists {
     }
 
     private CompletableFuture<Void> emptyIfPermitted(String list) {
+        // An earlier release's list is its own permit.
+        var leave = new Permit(tenure.env(), Filing.permitFor(list).orElse(list));
         return Filing.permitFor(list)
                 .map(permit -> store.find(permit)
-                        .thenCompose(found -> found.isPresent() ? deleteListed(list) : Futures.done())
+                        .thenCompose(found -> found.isPresent() ? deleteListed(list, leave) : Futures.done())
                         .thenCompose(_ -> store.delete(List.of(list, permit))))
-                .orElseGet(() -> deleteListed(list).thenCompose(_ -> store.delete(List.of(list))));
+                .orElseGet(() -> deleteListed(list, leave).thenCompose(_ -> store.delete(List.of(list))));
     }
 
-    private CompletableFuture<Void> deleteListed(String list) {
+    private CompletableFuture<Void> deleteListed(String list, Permit permit) {
         return store.find(list)
                 .thenApplyAsync(
                         found -> found.map(bytes -> Envelope.TRASH
@@ -79,7 +82,7 @@ final class TrashLists {
                                         .keys())
                                 .orElse(List.of()),
                         tenure.env().background())
-                .thenCompose(delete);
+                .thenCompose(garbage -> garbage.isEmpty() ? Futures.done() : delete.apply(garbage, permit));
     }
 
     private CompletableFuture<Void> upload(String key, List<String> keys) {
