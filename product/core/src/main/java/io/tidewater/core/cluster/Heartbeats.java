@@ -15,6 +15,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -38,6 +39,9 @@ final class Heartbeats {
     private final Timing timing;
     private final AtomicLongArray beatsTaken;
     private long nextFurtherCopiesNanos;
+
+    /** The addresses at which a node of the last release has answered, and none of this one since. */
+    private final Set<String> oldNodes = ConcurrentHashMap.newKeySet();
 
     /** This node's own key in the first bucket, while that may hold a last run's heartbeat that could not be read. */
     private volatile @Nullable String unread;
@@ -78,7 +82,7 @@ final class Heartbeats {
      * have it, and that is down, this succeeds meanwhile, and that copy is left alone until it has been kept.
      */
     CompletableFuture<Void> inherit(String address, Function<Heartbeat, CompletableFuture<Void>> keep) {
-        CompletableFuture<Void> kept = keepUnlessDamaged(newest(address), keep);
+        CompletableFuture<Void> kept = keepUnlessDamaged(newest(address, true), keep);
         if (beatsTaken.length() == 1) {
             return kept;
         }
@@ -119,11 +123,28 @@ final class Heartbeats {
                 .thenComposeAsync(last -> last.map(keep).orElseGet(Futures::done), loop);
     }
 
-    /** A node of the last release writes only the first copy, so only the first bucket can say that there is none. */
+    void noteRelease(String address, boolean old) {
+        if (old) {
+            oldNodes.add(address);
+        } else {
+            oldNodes.remove(address);
+        }
+    }
+
+    /**
+     * A node of the last release writes only the first copy, so it is for the first bucket to say that there is none. While
+     * that is down the second speaks for any other address, or a node that has stopped and left none would never be replaced.
+     */
     CompletableFuture<Optional<Heartbeat>> newest(String address) {
+        return newest(
+                address,
+                oldNodes.contains(address) || store.silences().getFirst().compareTo(timing.storeTimeout()) < 0);
+    }
+
+    private CompletableFuture<Optional<Heartbeat>> newest(String address, boolean onlyFirstDenies) {
         List<CompletableFuture<Optional<Heartbeat>>> copies = keysOf(address).stream()
                 .map(key -> read(key).thenApply(found -> {
-                    if (found.isEmpty() && !key.startsWith(Keys.NODES)) {
+                    if (onlyFirstDenies && found.isEmpty() && !key.startsWith(Keys.NODES)) {
                         throw new TidewaterException(ErrorCode.UNAVAILABLE, "there is no " + key);
                     }
                     return found;

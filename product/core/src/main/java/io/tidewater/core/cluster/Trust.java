@@ -80,6 +80,7 @@ public final class Trust implements Admission {
     public CompletableFuture<Void> admit(
             String address, Frame.Hello hello, Function<Call<?>, CompletableFuture<Reply>> ask) {
         String run = hello.routes().runOf(hello.node());
+        heartbeats.noteRelease(address, run == null);
         if (run == null) {
             return ask.apply(new Call.GetStatus())
                     .thenApply(reply -> statusIn(reply, hello.node()))

@@ -91,6 +91,25 @@ class SpareEvidenceTest {
         assertTakesARowWithin(table, 5);
     }
 
+    /** The logs' claims still name the nodes that stopped, which have left no heartbeat. */
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void aNewMachineReplacesStoppedOnesThatAreSilentWhileTheFirstBucketIsDown(Fate fate) {
+        TableName table = createIn("001");
+        List<Machine> gone = List.copyOf(story.cluster.machines());
+        gone.forEach(machine -> story.await(machine.stop()));
+        Machine fresh = story.cluster.addMachine();
+        fresh.kill();
+        for (Machine machine : gone) {
+            story.cluster.network().cut(fresh.address(), machine.address());
+            story.cluster.network().cut(machine.address(), fresh.address());
+        }
+        cut(0, fate);
+        fresh.start();
+
+        assertTakesARowWithin(table, 60);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"VANISHES", "FAILS"})
     void aSplitWaitsForTheBucketOfItsUpperChild(Fate fate) {
