@@ -136,17 +136,20 @@ public final class RetryingStore implements ObjectStore {
             String prefix,
             Supplier<CompletableFuture<Bucket.Page>> request,
             int limit) {
-        return run(new Plan<>(purpose, prefix, 0, request)).thenCompose(page -> {
-            // Consoles and copying tools leave an empty object to stand for each folder.
-            page.keys().stream()
-                    .filter(key -> !key.endsWith("/"))
-                    .limit((long) limit - keys.size())
-                    .forEach(keys::add);
-            var next = page.next();
-            return next != null && keys.size() < limit
-                    ? listInto(keys, purpose, prefix, next, limit)
-                    : completedFuture(keys);
-        });
+        var plan = new Plan<>(purpose, prefix, 0, request);
+        // Only the last slash tells a refused listing from a refused read.
+        return run(purpose == Purpose.LIST && prefix.endsWith("/") ? watched(plan) : plan)
+                .thenCompose(page -> {
+                    // Consoles and copying tools leave an empty object to stand for each folder.
+                    page.keys().stream()
+                            .filter(key -> !key.endsWith("/"))
+                            .limit((long) limit - keys.size())
+                            .forEach(keys::add);
+                    var next = page.next();
+                    return next != null && keys.size() < limit
+                            ? listInto(keys, purpose, prefix, next, limit)
+                            : completedFuture(keys);
+                });
     }
 
     @Override

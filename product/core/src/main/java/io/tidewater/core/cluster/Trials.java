@@ -26,10 +26,10 @@ public final class Trials {
         this.loop = loop;
     }
 
-    /** Reads a byte of the object, or writes as many zeros, once, and takes them away again. */
+    /** Reads a byte of the object, lists the folder, or writes as many zeros, once, and takes them away again. */
     public CompletableFuture<?> run(Call.TryRequest like) {
         if (!like.writes()) {
-            return store.peek(like.key(), 0, 1);
+            return like.key().endsWith("/") ? store.peekAfter(like.key(), "") : store.peek(like.key(), 0, 1);
         }
         var zeros = new byte[Math.clamp(like.sizeBytes(), 0, MOST_BYTES)];
         String key = siblingOf(like.key(), zeros.length);
