@@ -53,6 +53,11 @@ public final class Uploads {
         return withLot(TableFolders.uploadsIn(folderOf(table), uploadsOfEpoch), work);
     }
 
+    /** The bucket that the table's new files go to. */
+    public int bucketOf(TableDefinition table) {
+        return store.buckets().numberOf(folderOf(table)).orElseThrow();
+    }
+
     /** A table does not move into an added bucket that is lost. One that is known to be there already waits for it. */
     private String folderOf(TableDefinition table) {
         var folders = TableFolders.of(table);

@@ -3,6 +3,7 @@ package io.tidewater.core.merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply.Progress;
 import io.tidewater.core.Counters;
+import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Generations;
@@ -34,6 +35,7 @@ public final class Merger {
     private final ReadAhead reader;
     private final Publisher publisher;
     private final Offerer offerer;
+    private final Duration logStall;
     private final Map<Tablet, Work> works = new LinkedHashMap<>();
 
     public Merger(Tenure tenure, WorkerPool pool, ReadAhead reader, Waiters waiters, Publisher publisher) {
@@ -42,6 +44,7 @@ public final class Merger {
         this.reader = reader;
         this.publisher = publisher;
         this.offerer = new Offerer(tenure, waiters);
+        this.logStall = new Timing(tenure.settings().failureTimeout()).logStall();
         tenure.log().onClose(() -> works.values().forEach(pool::remove));
         tenure.manifest().tablets().forEach(this::passOnMerges);
     }
@@ -66,6 +69,22 @@ public final class Merger {
     /** Queues the tablet's sealed generations as background work. */
     void queue(Tablet tablet) {
         queue(tablet, 0, slackOf(tablet));
+    }
+
+    /**
+     * A log whose bucket is lost tries for ever, and passes that waited for it in the pool would keep out every other
+     * shard's. So while it is stuck, those that have only their commit left leave the pool, and no others begin.
+     */
+    void followLog() {
+        if (logIsStuck()) {
+            works.values().forEach(Work::leavePoolIfUploaded);
+        } else {
+            works.values().stream().filter(work -> work.putOff).toList().forEach(Work::enqueue);
+        }
+    }
+
+    private boolean logIsStuck() {
+        return tenure.log().waitingForStore().compareTo(logStall) > 0;
     }
 
     /** A tablet that has filled up is due at once, since more is on its way. One that is only old can let a burst pass. */
@@ -150,6 +169,8 @@ public final class Merger {
         Progress.State state = Progress.State.QUEUED;
         long triggeredThrough;
         boolean basePrefetched;
+        boolean putOff;
+        int bucket = ANY_BUCKET;
         int failures;
 
         @Nullable
@@ -163,6 +184,9 @@ public final class Merger {
 
         WorkerPool.@Nullable Worker worker;
 
+        @Nullable
+        Pass pass;
+
         Work(Tablet tablet, Due due) {
             this.tablet = tablet;
             this.due = due;
@@ -174,12 +198,23 @@ public final class Merger {
             return triggeredThrough > tablet.generations().mergedThrough();
         }
 
+        @Override
+        public int bucket() {
+            return bucket;
+        }
+
+        void leavePoolIfUploaded() {
+            if (state == Progress.State.COMMITTING && worker != null && pass != null && pass.isUploaded()) {
+                worker.end();
+            }
+        }
+
         void trigger(long through) {
             boolean promoted = !isTriggered();
             triggeredThrough = through;
             latestDue = latestStart(tablet);
             due = latestDue.isBefore(due) ? latestDue : due;
-            if (promoted && state == Progress.State.QUEUED) {
+            if (promoted && state == Progress.State.QUEUED && !putOff) {
                 prefetch();
                 pool.enqueue(this, due);
             } else if (worker != null) {
@@ -188,12 +223,16 @@ public final class Merger {
         }
 
         void enqueue() {
+            putOff = false;
             if (!isPassable(tablet, triggeredThrough)) {
                 works.remove(tablet);
                 return;
             }
             state = Progress.State.QUEUED;
             basePrefetched = false;
+            bucket = tenure.env().store().buckets().inUse() > 1
+                    ? tenure.uploads().bucketOf(tablet.definition())
+                    : ANY_BUCKET;
             if (isTriggered()) {
                 prefetch();
             }
@@ -215,16 +254,20 @@ public final class Merger {
                 works.remove(tablet);
                 return Futures.done();
             }
+            if (logIsStuck()) {
+                putOff = true;
+                return Futures.done();
+            }
             state = Progress.State.RUNNING;
             this.worker = worker;
             prefetchBase();
-            return new Pass(
-                            tenure,
-                            reader,
-                            publisher,
-                            tablet,
-                            Math.max(triggeredThrough, tablet.generations().sealedThrough()))
-                    .run(worker, () -> {
+            pass = new Pass(
+                    tenure,
+                    reader,
+                    publisher,
+                    tablet,
+                    Math.max(triggeredThrough, tablet.generations().sealedThrough()));
+            return pass.run(worker, () -> {
                         state = Progress.State.COMMITTING;
                         worker.encoded();
                     })
@@ -245,6 +288,7 @@ public final class Merger {
 
         private void ended(@Nullable Throwable failure) {
             worker = null;
+            pass = null;
             due = failure == null && isTriggered()
                     ? latestDue
                     : tenure.dueNow(tablet.ref().table()).plus(slackOf(tablet));

@@ -85,6 +85,11 @@ final class Pass {
                                 }));
     }
 
+    /** Whether the store has answered for every file so far. */
+    boolean isUploaded() {
+        return uploads.stream().allMatch(CompletableFuture::isDone);
+    }
+
     private CompletableFuture<Void> nextPiece(String keyPrefix, WorkerPool.Worker worker) {
         Piece piece = pieces.poll();
         if (piece == null) {

@@ -71,6 +71,7 @@ public final class Patrol {
             maintainer.consider(tablet);
         }
         oldestUnmergedAtMillis = oldest;
+        merger.followLog();
         return Futures.done();
     }
 

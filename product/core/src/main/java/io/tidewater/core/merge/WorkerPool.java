@@ -22,8 +22,19 @@ public final class WorkerPool {
     private static final double TURN_BYTES = 32 << 20;
 
     interface Job {
+        int ANY_BUCKET = -1;
+
         /** The memory that it will hold, until it ends or tells its worker better. */
         long bytes();
+
+        default double shareOfTurn() {
+            return (bytes() + FIXED_COST_BYTES) / TURN_BYTES;
+        }
+
+        /** The bucket that its files go to, if that is one of several. It must not change while the job is queued. */
+        default int bucket() {
+            return ANY_BUCKET;
+        }
 
         /** Whether a checkpoint waits for it. */
         default boolean isTriggered() {
@@ -41,15 +52,23 @@ public final class WorkerPool {
     /** A job's place among those that may read and encode at once. Its slices may be given to it on any thread. */
     final class Worker implements Executor {
         private final Slices.Series computing;
+        private final int bucket;
+        private final int checkpoints;
         private Due due;
         private Room room;
         private long memory;
+        private int encoding = 1;
         private boolean released;
+        private boolean ended;
 
-        private Worker(Due due, Room room) {
+        private Worker(Job job, Due due, Room room) {
             this.computing = slices.new Series(due);
+            this.bucket = job.bucket();
+            this.checkpoints = triggered.remove(job) ? 1 : 0;
             this.due = due;
             this.room = room;
+            room.count(bucket, 0, encoding);
+            triggeredStarted += checkpoints;
             running++;
         }
 
@@ -71,20 +90,38 @@ public final class WorkerPool {
 
         /** Corrects what the job is taken to hold. */
         void holds(long bytes) {
-            room.heldBytes -= memory;
+            room.count(bucket, -memory, -encoding);
             room = room.equals(maintenance) ? room : roomFor(bytes);
-            room.heldBytes += bytes;
+            room.count(bucket, bytes, encoding);
             memory = bytes;
             dispatchSoon();
         }
 
         /** Only uploads and commits remain. */
         void encoded() {
+            stopEncoding();
             if (settings.overlapCommits()) {
                 release();
                 // In a burst the loop's next turn is far off.
                 dispatch();
             }
+        }
+
+        /** Gives back all that the job has. The job's own end does so too. */
+        void end() {
+            if (!ended) {
+                ended = true;
+                stopEncoding();
+                release();
+                committing--;
+                triggeredStarted -= checkpoints;
+                holds(0);
+            }
+        }
+
+        private void stopEncoding() {
+            room.count(bucket, 0, -encoding);
+            encoding = 0;
         }
 
         private void release() {
@@ -96,29 +133,16 @@ public final class WorkerPool {
         }
     }
 
-    /** A part of the memory, and the jobs that wait for it. Jobs that fill one room keep none out of another. */
-    private static final class Room {
-        final DueQueue<Job> queue = new DueQueue<>();
-        final long sizeBytes;
-        long heldBytes;
-
-        Room(long sizeBytes) {
-            this.sizeBytes = sizeBytes;
-        }
-
-        boolean canStart() {
-            return !queue.isEmpty()
-                    && (heldBytes == 0 || heldBytes + queue.first().bytes() <= sizeBytes);
-        }
-    }
-
     private final Settings settings;
     private final Scheduler loop;
     private final Slices slices;
     private final Room small;
     private final Room large;
     private final Room maintenance;
+
+    /** Jobs that fill one room keep none out of another. */
     private final List<Room> rooms;
+
     private final Set<Job> triggered = new HashSet<>();
     private int workers;
     private int running;
@@ -163,7 +187,7 @@ public final class WorkerPool {
     }
 
     public NodeStatus.PoolStatus status(int failing) {
-        int queued = rooms.stream().mapToInt(room -> room.queue.size()).sum();
+        int queued = rooms.stream().mapToInt(Room::queued).sum();
         return new NodeStatus.PoolStatus(
                 workers, running, committing, triggered.size(), queued - triggered.size(), failing);
     }
@@ -171,9 +195,7 @@ public final class WorkerPool {
     /** Queues the job, or gives it another due time. */
     void enqueue(Job job, Due due) {
         remove(job);
-        long bytes = job.bytes();
-        Room room = job.isMaintenance() ? maintenance : roomFor(bytes);
-        room.queue.add(job, due, (bytes + FIXED_COST_BYTES) / TURN_BYTES);
+        (job.isMaintenance() ? maintenance : roomFor(job.bytes())).add(job, due);
         if (job.isTriggered()) {
             triggered.add(job);
         }
@@ -181,17 +203,17 @@ public final class WorkerPool {
     }
 
     void remove(Job job) {
-        rooms.forEach(room -> room.queue.remove(job));
+        rooms.forEach(room -> room.remove(job));
         triggered.remove(job);
     }
 
     /** About how many jobs are ahead of this one. */
     int placeOf(Job job) {
-        return rooms.stream().mapToInt(room -> room.queue.placeOf(job)).sum();
+        return rooms.stream().mapToInt(room -> room.placeOf(job)).sum();
     }
 
     private Room roomFor(long bytes) {
-        return bytes > small.sizeBytes / 8 ? large : small;
+        return bytes > small.sizeBytes() / 8 ? large : small;
     }
 
     private void dispatchSoon() {
@@ -206,30 +228,26 @@ public final class WorkerPool {
 
     private void dispatch() {
         while (running < workers) {
-            Room next = null;
+            Room chosen = null;
+            DueQueue<Job> next = null;
             for (Room room : rooms) {
-                if (room.canStart() && (next == null || room.queue.nextTurnNanos() < next.queue.nextTurnNanos())) {
-                    next = room;
+                DueQueue<Job> queue = room.next();
+                if (queue != null && (next == null || queue.nextTurnNanos() < next.nextTurnNanos())) {
+                    chosen = room;
+                    next = queue;
                 }
             }
-            if (next == null) {
+            if (chosen == null || next == null) {
                 return;
             }
-            start(next);
+            start(chosen, next);
         }
     }
 
-    private void start(Room room) {
-        var worker = new Worker(room.queue.firstDue(), room);
-        Job job = room.queue.take(loop.nanoTime());
-        int checkpoints = triggered.remove(job) ? 1 : 0;
-        triggeredStarted += checkpoints;
+    private void start(Room room, DueQueue<Job> queue) {
+        var worker = new Worker(queue.first(), queue.firstDue(), room);
+        Job job = queue.take(loop.nanoTime());
         worker.holds(job.bytes());
-        job.run(worker).whenComplete((_, _) -> {
-            worker.release();
-            committing--;
-            triggeredStarted -= checkpoints;
-            worker.holds(0);
-        });
+        job.run(worker).whenComplete((_, _) -> worker.end());
     }
 }

@@ -109,6 +109,38 @@ class WorkerPoolTest {
     }
 
     @Test
+    void aBucketThatTakesNoFilesLeavesHalfTheMemoryToTheOthers() {
+        WorkerPool pool = pool(Settings.builder().workers(64).memoryBytes(MEMORY));
+        List<Job> stuck =
+                IntStream.range(0, 20).mapToObj(_ -> new Job(2000).to(1)).toList();
+        stuck.forEach(job -> pool.enqueue(job, now("a")));
+        var sound = new Job(2000).to(0);
+        pool.enqueue(sound, now("a"));
+        settle();
+        assertThat(started).hasSize(7).contains(sound);
+        assertThat(pool.status(0).triggered()).isEqualTo(14);
+
+        pool.remove(stuck.getLast());
+        for (int i = 0; i < started.size(); i++) {
+            started.get(i).done.complete(null);
+            settle();
+        }
+        assertThat(started).filteredOn(stuck::contains).isEqualTo(stuck.subList(0, 19));
+    }
+
+    @Test
+    void aJobThatFillsTheMemoryWaitsForAnotherBucketsEncodingButNotForItsUploads() {
+        WorkerPool pool = pool(Settings.builder().workers(64).memoryBytes(MEMORY));
+        IntStream.range(0, 3).forEach(bucket -> pool.enqueue(new Job(MEMORY).to(bucket), now("a")));
+        settle();
+        assertThat(started).hasSize(1);
+        started.getFirst().worker.encoded();
+        assertThat(started).hasSize(2);
+        started.getLast().worker.encoded();
+        assertThat(started).hasSize(2);
+    }
+
+    @Test
     void aHugeJobsSlicesLetALaterSmallOnePassAndStillAllRun() {
         WorkerPool pool = pool(Settings.builder());
         var ran = new ArrayList<String>();
@@ -210,6 +242,7 @@ class WorkerPoolTest {
         final boolean maintenance;
         final CompletableFuture<Void> done = new CompletableFuture<>();
         WorkerPool.Worker worker;
+        int bucket = ANY_BUCKET;
 
         Job(long bytes) {
             this(bytes, false);
@@ -218,6 +251,16 @@ class WorkerPoolTest {
         Job(long bytes, boolean maintenance) {
             this.bytes = bytes;
             this.maintenance = maintenance;
+        }
+
+        Job to(int number) {
+            bucket = number;
+            return this;
+        }
+
+        @Override
+        public int bucket() {
+            return bucket;
         }
 
         @Override

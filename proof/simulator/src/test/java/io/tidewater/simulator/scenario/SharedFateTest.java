@@ -5,9 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.Settings;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardStriping;
+import io.tidewater.core.layout.TableFolders;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
@@ -15,10 +17,14 @@ import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** The promise TheRestFinishes: calls that never end hold up no call for anything else. */
 class SharedFateTest {
@@ -103,6 +109,77 @@ class SharedFateTest {
             assertThat(story.manifest().tablets())
                     .anyMatch(tablet -> tablet.definition().folderSalt() != null);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void passesThatWaitForALostLogKeepNoOtherShardsOutOfThePool(boolean overlapCommits) {
+        try (var story = new Story(cramped().workers(3).overlapCommits(overlapCommits), 1)) {
+            ShardId lost = story.manifest().shard();
+            List<TableName> unlucky = fill(story, 80, table -> lost.contains(HashSpace.positionOf(table, 0)));
+            TableName sound = fill(story, 1, table -> !lost.contains(HashSpace.positionOf(table, 0)))
+                    .getFirst();
+            var outage = story.when(request -> request.key().startsWith(Keys.logOf(lost)), Fate.FAILS);
+            var stuck = unlucky.stream().map(story.client::checkpoint).toList();
+            story.pass(2);
+
+            assertEndsWithinSeconds(story, story.newClient().checkpoint(sound), 10);
+
+            assertThat(stuck).noneMatch(CompletableFuture::isDone);
+            outage.stopMatching();
+            stuck.forEach(story::await);
+        }
+    }
+
+    @Test
+    void passesThatWaitForAThrottledBucketKeepNoOtherBucketsOutOfThePool() {
+        try (var story = new Story(cramped(), 1)) {
+            Map<Boolean, List<TableName>> bySlowness = fill(story, 160, _ -> true).stream()
+                    .collect(Collectors.partitioningBy(table -> isInSecondBucket(story.cluster
+                            .auditors()
+                            .history()
+                            .tablet(table, 0)
+                            .home()
+                            .base()
+                            .metadataKey())));
+            var outage = story.when(
+                    request -> request.key().startsWith(TableFolders.ALL) && isInSecondBucket(request.key()),
+                    Fate.THROTTLED);
+            var stuck =
+                    bySlowness.get(true).stream().map(story.client::checkpoint).toList();
+            story.pass(2);
+
+            assertEndsWithinSeconds(
+                    story, story.newClient().checkpoint(bySlowness.get(false).getFirst()), 2);
+
+            assertThat(stuck).anyMatch(checkpoint -> !checkpoint.isDone());
+            outage.stopMatching();
+            stuck.forEach(story::await);
+        }
+    }
+
+    /** A few dozen passes fill the pool's memory. */
+    private static Settings.Builder cramped() {
+        return Story.hasty().shards(6).memoryBytes(64 << 10);
+    }
+
+    /** Gives rows to so many new tables on the node that has {@link Story#ORDERS}. */
+    private static List<TableName> fill(Story story, int count, Predicate<TableName> wanted) {
+        List<TableName> tables = IntStream.range(0, 10_000)
+                .mapToObj(i -> new TableName("shop", "table" + i))
+                .filter(table -> story.cluster.ownerOf(table, 0).orElseThrow().equals(story.owner()))
+                .filter(wanted)
+                .limit(count)
+                .toList();
+        for (TableName table : tables) {
+            story.await(story.client.createTable(table, 1));
+            story.await(story.client.open(table, "job").thenCompose(writer -> writer.append(50)));
+        }
+        return tables;
+    }
+
+    private static boolean isInSecondBucket(String key) {
+        return ShardStriping.INSTANCE.stripeOf(key, SimulatedStore.STRIPES) == 1;
     }
 
     private static String firstOf(String prefix, Predicate<String> wanted) {
