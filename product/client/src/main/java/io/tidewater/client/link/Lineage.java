@@ -101,7 +101,7 @@ final class Lineage implements Admission {
 
     private CompletableFuture<Opinion> inquire(String address, Frame.Hello hello) {
         doubted.add(address);
-        Map.copyOf(questions).forEach((question, referee) -> {
+        new LinkedHashMap<>(questions).forEach((question, referee) -> {
             if (referee.equals(address)) {
                 question.cancel(false);
             }
