@@ -60,6 +60,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
             TimeUnit.MINUTES,
             new LinkedBlockingQueue<>(),
             Thread.ofPlatform().name("cache-flush").daemon().factory());
+    private final DiskCalls disk;
     private final LongAdder hits = new LongAdder();
     private final LongAdder misses = new LongAdder();
     private final LoadingCache<Path, FileChannel> channels = Caffeine.newBuilder()
@@ -82,11 +83,12 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
         this.directory = directory;
         this.lock = take(directory);
         this.capacity = lock == null ? -1 : capacity;
+        this.disk = new DiskCalls();
     }
 
     @Override
     public void put(String key, byte[] pack) {
-        put(key, List.of(pack), false);
+        disk.get(() -> put(key, List.of(pack), false), false);
     }
 
     @Override
@@ -101,12 +103,12 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
 
     @Override
     public boolean wantsSpare(String key, long sizeBytes) {
-        return !holds(key) && sizeBytes <= Math.min(capacity - sizeBytes(), freeOnDisk());
+        return !holds(key) && sizeBytes <= Math.min(capacity - sizeBytes(), disk.get(this::freeOnDisk, -1L));
     }
 
     @Override
     public boolean putSpare(String key, List<byte[]> pieces) {
-        return put(key, pieces, true);
+        return disk.get(() -> put(key, pieces, true), false);
     }
 
     private boolean put(String key, List<byte[]> pieces, boolean spare) {
@@ -144,20 +146,16 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     public Optional<byte[]> read(String key, long offset, int length) {
         Cached cached = find(key);
         boolean held = cached != null && offset >= 0 && length >= 0 && offset + length <= cached.size();
-        Optional<byte[]> bytes = cached != null && held ? read(key, cached.file(), offset, length) : Optional.empty();
+        Optional<byte[]> bytes = cached != null && held
+                ? disk.get(() -> read(key, cached.file(), offset, length), Optional.empty())
+                : Optional.empty();
         (bytes.isPresent() ? hits : misses).increment();
         return bytes;
     }
 
     @Override
     public void evict(String key) {
-        Cached cached;
-        synchronized (this) {
-            cached = packs.remove(key);
-        }
-        if (cached != null) {
-            release(cached);
-        }
+        forget(key).ifPresent(cached -> disk.run(() -> release(cached)));
     }
 
     public synchronized long sizeBytes() {
@@ -173,17 +171,26 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
     }
 
     @Override
-    public void close() throws IOException {
-        try (lock) {
-            channels.invalidateAll();
-            if (lock != null) {
-                deletePacks(directory);
+    public void close() {
+        disk.run(() -> {
+            try (lock) {
+                channels.invalidateAll();
+                if (lock != null) {
+                    deletePacks(directory);
+                }
+            } catch (IOException e) {
+                LOG.warn("Cannot empty the cache: {}", e.toString());
             }
-        }
+        });
+        disk.close();
     }
 
     private synchronized @Nullable Cached find(String key) {
         return packs.get(key);
+    }
+
+    private synchronized Optional<Cached> forget(String key) {
+        return Optional.ofNullable(packs.remove(key));
     }
 
     private synchronized boolean register(String key, Cached cached) {
@@ -246,7 +253,7 @@ public final class DiskPackCache implements PackCache, AutoCloseable {
             // Closed under us by an eviction or by another reader's interrupt. The file may still be good.
             channels.invalidate(file);
         } catch (IOException | UncheckedIOException | CompletionException e) {
-            evict(key);
+            forget(key).ifPresent(this::release);
         }
         return Optional.empty();
     }

@@ -12,6 +12,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import jdk.jfr.consumer.RecordingStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 class DiskPackCacheTest {
@@ -110,6 +111,29 @@ class DiskPackCacheTest {
             Thread.interrupted();
 
             assertThat(cache.read("pack", 0, 100)).contains(pack(0, 100));
+        }
+    }
+
+    /** To open a named pipe blocks until its other end is opened, like any call on a disk that hangs. */
+    @Test
+    @Timeout(value = 2, unit = TimeUnit.MINUTES, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void aDiskThatHangsOnlyMakesMissesUntilItAnswersAgain() throws Exception {
+        try (var cache = new DiskPackCache(dir, 1000)) {
+            cache.put("stuck", pack(0, 100));
+            Path file = dir.resolve("1.pack");
+            Files.delete(file);
+            assertThat(new ProcessBuilder("mkfifo", file.toString()).start().waitFor())
+                    .isZero();
+
+            assertThat(cache.read("stuck", 0, 1)).isEmpty();
+            cache.put("meanwhile", pack(1, 100));
+            assertThat(cache.holds("meanwhile")).isFalse();
+
+            Files.newOutputStream(file).close();
+            while (!cache.holds("later")) {
+                cache.put("later", pack(2, 100));
+            }
+            assertThat(cache.read("later", 0, 100)).contains(pack(2, 100));
         }
     }
 

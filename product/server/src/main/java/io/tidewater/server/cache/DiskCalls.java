@@ -1,0 +1,77 @@
+package io.tidewater.server.cache;
+
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import java.util.concurrent.TimeUnit;
+import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Makes the cache's calls to its disk on threads of its own. Nothing can end a call that hangs, so its caller goes on without
+ * it, and the disk is left alone until it has answered. Thread-safe.
+ */
+final class DiskCalls {
+    private static final Logger LOG = LoggerFactory.getLogger(DiskCalls.class);
+    private static final Duration PATIENCE = Duration.ofSeconds(5);
+    private static final int THREADS = 32;
+
+    private final ThreadPoolExecutor threads = new ThreadPoolExecutor(
+            THREADS,
+            THREADS,
+            0,
+            TimeUnit.SECONDS,
+            new LinkedBlockingQueue<>(),
+            Thread.ofPlatform().name("cache-", 0).daemon().factory(),
+            new ThreadPoolExecutor.DiscardPolicy());
+    private final AtomicInteger overdue = new AtomicInteger();
+
+    DiskCalls() {
+        // A thread inherits its maker's priority, so none is left to be made later by a worker.
+        threads.prestartAllCoreThreads();
+    }
+
+    /** The call's result, or {@code otherwise} if the disk hangs. */
+    <T> T get(Supplier<T> call, T otherwise) {
+        return overdue.get() > 0 || threads.isShutdown()
+                ? otherwise
+                : await(CompletableFuture.supplyAsync(call, threads), otherwise);
+    }
+
+    /** For a call that must be made even if the disk hangs, though it is then not waited for. */
+    void run(Runnable call) {
+        CompletableFuture<Boolean> made =
+                CompletableFuture.runAsync(call, threads).thenApply(_ -> true);
+        if (overdue.get() == 0 && !threads.isShutdown()) {
+            await(made, false);
+        }
+    }
+
+    /** Calls that were made before this still run. */
+    void close() {
+        threads.shutdown();
+    }
+
+    private <T> T await(CompletableFuture<T> call, T otherwise) {
+        try {
+            return call.get(PATIENCE.toMillis(), TimeUnit.MILLISECONDS);
+        } catch (TimeoutException e) {
+            if (overdue.getAndIncrement() == 0) {
+                LOG.warn(
+                        "The cache's disk has not answered for {} s, so packs are read from the store until it does",
+                        PATIENCE.toSeconds());
+            }
+            call.whenComplete((_, _) -> overdue.decrementAndGet());
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+        } catch (ExecutionException e) {
+            LOG.warn("A call to the cache's disk failed", e.getCause());
+        }
+        return otherwise;
+    }
+}
