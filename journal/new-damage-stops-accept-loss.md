@@ -11,6 +11,9 @@ were shut too. A damaged heartbeat stopped it, and `table locations`, at the sta
 lost: the plan names its position, and it is copied to `given-up/`.
 
 **Not done.** Catching every `corrupt` would have been shorter, but that is also the answer to a later release's record, which is sound and must not be
-given up. So only a failed checksum counts. A damaged snapshot still stops the command, before it changes anything.
+given up. So only a failed checksum counts.
+
+**A damaged snapshot** was at first left to stop the command. It now counts as lost too, and shows only how far its log had come. That costs the shard all that was trimmed,
+which the plan says before anything changes. A split shard's costs its children nothing. If the log that it stands for is still whole, the command says to delete it, and gives up nothing.
 
 **Test.** `SalvageTest`.

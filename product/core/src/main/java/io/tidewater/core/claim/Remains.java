@@ -59,7 +59,7 @@ final class Remains {
         return Stream.concat(unclosed.stream(), unsplit.stream()).filter(left -> !left.isBarred());
     }
 
-    /** The log objects that count as lost although something has their key. */
+    /** The log objects and snapshots that count as lost although something has their key. */
     List<String> damaged() {
         return Stream.concat(unclosed.stream(), unsplit.stream())
                 .flatMap(left -> left.damaged().stream())
@@ -82,6 +82,7 @@ final class Remains {
             long end = Math.max(
                     manifest.position(),
                     left.beyond().isEmpty() ? 0 : left.beyond().getLast().position());
+            end = left.damaged().stream().mapToLong(Keys::numberIn).reduce(end, Math::max);
             closings.add(Snapshot.marker(new Estate(shard, end, left.fences(), List.of())));
             unclosed.add(left);
         }
@@ -94,16 +95,26 @@ final class Remains {
 
     private Remnant read(ShardId shard, Start start, long witnessed) {
         while (true) {
-            Optional<String> newest = newestSnapshot(shard);
-            Optional<Remnant> left = newest.isEmpty()
-                    ? Optional.of(follow(start, witnessed))
-                    : await(store.find(newest.get()))
-                            .map(bytes -> follow(new Start(Snapshot.decode(newest.get(), bytes), true), witnessed));
+            List<String> snapshots = await(store.list(Keys.snapshotsOf(shard)));
+            Optional<Remnant> left = readFrom(snapshots, start, witnessed);
             // A running owner's trim looks like a hole, but comes only after a newer snapshot.
-            if (left.isPresent() && newestSnapshot(shard).equals(newest)) {
+            if (left.isPresent() && await(store.list(Keys.snapshotsOf(shard))).equals(snapshots)) {
                 return left.get();
             }
         }
+    }
+
+    /** Begins at the newest snapshot that is not damaged. Gives nothing if one has been deleted meanwhile. */
+    private Optional<Remnant> readFrom(List<String> snapshots, Start start, long witnessed) {
+        if (snapshots.isEmpty()) {
+            return Optional.of(follow(start, witnessed));
+        }
+        String newest = snapshots.getLast();
+        return await(store.find(newest))
+                .flatMap(bytes -> Envelope.isDamaged(bytes)
+                        ? readFrom(snapshots.subList(0, snapshots.size() - 1), start, witnessed)
+                                .map(left -> left.withoutSnapshot(newest))
+                        : Optional.of(follow(new Start(Snapshot.decode(newest, bytes), true), witnessed)));
     }
 
     private Remnant follow(Start start, long witnessed) {
@@ -149,9 +160,5 @@ final class Remains {
             return Optional.empty();
         }
         return found.map(bytes -> LogObject.decode(shard, position, bytes));
-    }
-
-    private Optional<String> newestSnapshot(ShardId shard) {
-        return await(store.list(Keys.snapshotsOf(shard))).stream().reduce((_, later) -> later);
     }
 }

@@ -1,6 +1,9 @@
 package io.tidewater.core.claim;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Mending;
@@ -15,7 +18,7 @@ import java.util.stream.Stream;
  * @param manifest its last whole state
  * @param reached how far its log is known to have come
  * @param beyond the stored objects that no replay gets to, in order
- * @param damaged the keys of those after its last whole state that are stored, but no longer as they were written
+ * @param damaged the keys of the log objects and snapshots after its last whole state that are stored, but no longer as they were written
  * @param fences the positions of all its claims that are still stored
  * @param lastEpoch the highest that anything stored shows
  */
@@ -35,6 +38,24 @@ record Remnant(
 
     ShardId shard() {
         return manifest.shard();
+    }
+
+    /** The same, given that this snapshot is damaged. It shows how far the log had come, and nothing else. */
+    Remnant withoutSnapshot(String key) {
+        long position = Keys.numberIn(key);
+        if (manifest.position() >= position) {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    "object " + key
+                            + " is damaged, but all that it stands for is still there. Delete it, and nothing is lost");
+        }
+        return new Remnant(
+                manifest,
+                Math.max(reached, position),
+                beyond,
+                Stream.concat(damaged.stream(), Stream.of(key)).toList(),
+                fences,
+                lastEpoch);
     }
 
     boolean isShort() {

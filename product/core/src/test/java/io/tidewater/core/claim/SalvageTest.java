@@ -39,6 +39,7 @@ import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -339,6 +340,60 @@ class SalvageTest {
         bucket.put(next, Envelope.LOG.write(List.of("of a later release")));
 
         assertThatThrownBy(() -> accept(store)).hasMessageContaining(next);
+    }
+
+    @Test
+    void aDamagedSnapshotCountsAsLostWithTheLogThatItReplaced() {
+        String snapshot = saveAndTrim(away);
+        damage(snapshot);
+
+        Salvage.Plan plan = new Salvage(store, false, NOW).plan();
+        accept(store);
+
+        assertThat(plan.losses()).containsExactly(new Salvage.Loss(away.shard().name(), 1, away.position()));
+        assertThat(plan.tables()).containsExactly(NAME);
+        assertThat(rowsAway()).isZero();
+        assertThat(bucket.objects())
+                .containsKey(Salvage.GIVEN_UP + NOW + "/" + snapshot)
+                .doesNotContainKey(snapshot);
+    }
+
+    @Test
+    void aDamagedSnapshotOfASplitShardCostsItsChildrenNothing() {
+        log(away, new LogRecord.Split());
+        for (ShardId child : away.shard().children()) {
+            Snapshot first = away.snapshot().childState(child);
+            bucket.put(first.key(), first.encode());
+        }
+        saveAndTrim(away);
+        String marker = Keys.snapshot(away.shard(), away.position() + 1);
+        bucket.put(marker, new byte[40]);
+        bucket.delete(List.of(away.snapshot().key()));
+
+        assertThat(new Salvage(store, false, NOW).plan().losses()).isEmpty();
+        accept(store);
+
+        assertThat(rowsAway()).isEqualTo(1);
+    }
+
+    @Test
+    void nothingIsGivenUpForADamagedSnapshotWhoseLogIsStillThere() {
+        String snapshot = away.snapshot().key();
+        bucket.put(snapshot, new byte[40]);
+
+        assertThatThrownBy(() -> accept(store)).hasMessageContainingAll(snapshot, "Delete it");
+
+        bucket.delete(List.of(snapshot));
+        assertThat(rowsAway()).isEqualTo(1);
+    }
+
+    private String saveAndTrim(Manifest manifest) {
+        Snapshot state = manifest.snapshot();
+        bucket.put(state.key(), state.encode());
+        bucket.delete(LongStream.range(2, manifest.position())
+                .mapToObj(position -> Keys.log(manifest.shard(), position))
+                .toList());
+        return state.key();
     }
 
     private void damage(String key) {
