@@ -61,6 +61,10 @@ public record Settings(
                 Stream.of(packInterval, mergeAge, retention, packRetention, sweepInterval, failureTimeout)
                         .allMatch(time -> time.toMillis() > 0),
                 "intervals must be at least 1 ms");
+        // Other intervals are multiples of these two.
+        require(
+                Stream.of(gather, failureTimeout).allMatch(time -> time.compareTo(Duration.ofDays(30)) <= 0),
+                "the gathering time and the failure timeout must not be over 30 days");
     }
 
     /** How many passes may read and encode at once in a cluster of this many nodes. */

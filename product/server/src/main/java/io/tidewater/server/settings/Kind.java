@@ -22,6 +22,9 @@ public record Kind<T>(String unit, String expected, Function<String, T> parser, 
     private static final Map<String, Long> BYTES =
             Map.of("B", 1L, "KiB", 1L << 10, "MiB", 1L << 20, "GiB", 1L << 30, "TiB", 1L << 40);
 
+    /** A century is as good as never, and twice that still fits a timer's nanoseconds. */
+    private static final long LONGEST_MILLIS = Duration.ofDays(36_500).toMillis();
+
     static final Kind<String> TEXT = new Kind<>("TEXT", "some text", text -> text);
     static final Kind<String> URL = new Kind<>("URL", "a URL without a user name or password", Kind::withoutPassword);
     static final Kind<Path> PATH = new Kind<>("PATH", "a path", Path::of);
@@ -38,7 +41,7 @@ public record Kind<T>(String unit, String expected, Function<String, T> parser, 
     public static final Kind<Duration> DURATION = new Kind<>(
             "DURATION",
             "a duration such as 250ms, 30s, 10m or 1h",
-            text -> Duration.ofMillis(quantity(text, MILLIS)),
+            text -> Duration.ofMillis(Math.min(quantity(text, MILLIS), LONGEST_MILLIS)),
             time -> inLargestUnit(time.toMillis(), MILLIS));
     static final Kind<HostAndPort> ADDRESS =
             new Kind<>("HOST:PORT", "an address such as 127.0.0.1:7400", Kind::address);

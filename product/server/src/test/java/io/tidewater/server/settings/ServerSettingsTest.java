@@ -112,4 +112,16 @@ class ServerSettingsTest {
                         .hasMessageStartingWith("--" + key + " has a bad value: write ")
                         .hasMessageNotContaining(value));
     }
+
+    /** Timers count nanoseconds, of which a long holds 292 years. */
+    @Test
+    void aDurationThatMeansNeverCountsAsACentury() {
+        Settings protocol = ServerSettings.resolve(Map.of("sweep-interval", "999999d"), Map.of())
+                .protocol();
+
+        assertThat(protocol.sweepInterval()).isEqualTo(Duration.ofDays(36_500));
+        assertThatThrownBy(() -> ServerSettings.resolve(Map.of("failure-timeout", "999999d"), Map.of())
+                        .protocol())
+                .hasMessageContaining("30 days");
+    }
 }
