@@ -6,9 +6,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.core.port.Lake.Rewrite;
+import io.tidewater.core.port.Lake.Sink;
 import java.math.BigDecimal;
+import java.util.ArrayDeque;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 /** PyIceberg and Polars read every bound as the column's present type. */
@@ -67,6 +72,40 @@ class WidenedBoundsTest {
         assertThat(wide.store.objects.values()).map(bytes -> bytes.length).allMatch(length -> length < 5 << 20);
         assertThat(wide.count(List.of(), null)).isEqualTo(400);
         assertThat(wide.lake.audit(wide.base.metadataKey()).problems()).isEmpty();
+    }
+
+    @Test
+    void manyWideningsAtOnceTakeTurns() {
+        var wide = new TestTable(
+                "n int"
+                        + IntStream.range(0, 200)
+                                .mapToObj(i -> ", d" + i + " decimal(9,2)")
+                                .collect(joining()),
+                "n");
+        wide.append(Rows.of(
+                wide.schema(),
+                100,
+                n -> Stream.concat(
+                                Stream.of((Object) n),
+                                Stream.generate(() -> (Object) BigDecimal.ONE.setScale(2))
+                                        .limit(200))
+                        .toList()));
+        var widened = wide.definition.withSchema(wide.schema().widen("n", Type.parse("long")));
+        var uploading = new ArrayDeque<CompletableFuture<Void>>();
+        Sink slowStore = _ -> {
+            uploading.add(new CompletableFuture<>());
+            return uploading.getLast();
+        };
+
+        var alters = IntStream.range(0, 200)
+                .mapToObj(_ -> wide.lake.alter(widened, wide.base, wide.nextPrefix(), wide.nowMillis, slowStore))
+                .toList();
+
+        assertThat(uploading).hasSizeBetween(2, 100);
+        while (!uploading.isEmpty()) {
+            uploading.remove().complete(null);
+        }
+        assertThat(alters).allMatch(alter -> alter.state() == Future.State.SUCCESS);
     }
 
     private void assertWide(int files) {

@@ -34,6 +34,9 @@ public final class Policy {
 
     private static final long RELISTED_BYTES = 16 * WORKING_MANIFEST_BYTES;
 
+    /** By all the tables of a node. Entries take many times their stored size while they are in memory. */
+    static final long RELISTED_AT_ONCE_BYTES = 4 * WORKING_MANIFEST_BYTES;
+
     /** Groups of files that each become one file; {@code more} if others had to wait for the next round. */
     record Plan(List<List<DataFile>> groups, boolean more) {
         List<DataFile> inputs() {
@@ -209,7 +212,7 @@ public final class Policy {
     }
 
     /** As they will be once they are written again. */
-    private static long bytesOf(TableDefinition table, List<Manifest> manifests) {
+    static long bytesOf(TableDefinition table, List<Manifest> manifests) {
         return manifests.stream()
                 .mapToLong(manifest -> manifest.length() + StaleManifests.growthOf(manifest, table))
                 .sum();

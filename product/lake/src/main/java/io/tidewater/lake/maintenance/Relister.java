@@ -3,6 +3,7 @@ package io.tidewater.lake.maintenance;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Iterators;
+import io.tidewater.core.connection.Budget;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.iceberg.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileSchemas;
@@ -35,6 +36,7 @@ final class Relister {
     private final String keyPrefix;
     private final Sink sink;
     private final Executor executor;
+    private final Budget memory;
     private final List<Manifest> stored = new ArrayList<>();
 
     Relister(
@@ -43,13 +45,15 @@ final class Relister {
             PartitionSpec spec,
             String keyPrefix,
             Sink sink,
-            Executor executor) {
+            Executor executor,
+            Budget memory) {
         this.manifests = manifests;
         this.table = table;
         this.spec = spec;
         this.keyPrefix = keyPrefix;
         this.sink = sink;
         this.executor = executor;
+        this.memory = memory;
     }
 
     /** Gives the new manifests, once they are stored. */
@@ -61,11 +65,21 @@ final class Relister {
             for (int from = 0; from < alike.size(); ) {
                 List<Manifest> some =
                         alike.subList(from, from + Policy.countToRead(table, alike.subList(from, alike.size())));
-                done = done.thenCompose(_ -> manifests.fetch(some, spec)).thenComposeAsync(this::store, executor);
+                done = done.thenCompose(_ -> relistInTurn(some));
                 from += some.size();
             }
         }
         return done.thenApply(_ -> List.copyOf(stored));
+    }
+
+    /** Any number of tables can be widened at once, so each step waits for its share of one budget. */
+    private CompletableFuture<Void> relistInTurn(List<Manifest> some) {
+        Budget.Share share = memory.shareOf(this);
+        var granted = new CompletableFuture<Void>();
+        share.ask(Policy.bytesOf(table, some), () -> granted.complete(null));
+        return granted.thenComposeAsync(_ -> manifests.fetch(some, spec), executor)
+                .thenComposeAsync(this::store, executor)
+                .whenComplete((_, _) -> share.release());
     }
 
     /** A round takes every working manifest whatever their size, and only as many fresh ones as fit. */

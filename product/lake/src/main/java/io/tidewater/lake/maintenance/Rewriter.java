@@ -4,6 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.Iterators;
+import io.tidewater.core.connection.Budget;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.commit.Commit;
@@ -41,6 +42,7 @@ public final class Rewriter {
     private final Commit.Factory commits;
     private final History history;
     private final Executor executor;
+    private final Budget relisting = new Budget(Policy.RELISTED_AT_ONCE_BYTES, 0);
 
     public Rewriter(LakeStore store, Manifests manifests, Commit.Factory commits, History history, Executor executor) {
         this.store = store;
@@ -76,7 +78,7 @@ public final class Rewriter {
             String keyPrefix,
             long nowMillis,
             Sink sink) {
-        return new Relister(manifests, table, spec, keyPrefix, sink, executor)
+        return new Relister(manifests, table, spec, keyPrefix, sink, executor, relisting)
                 .relist(old)
                 .thenApply(stored -> new PreparedRewrite(
                         commits,
