@@ -179,6 +179,12 @@ public final class Budget {
             }
         }
 
+        public boolean isOf(Object candidate) {
+            synchronized (Budget.this) {
+                return owner.equals(candidate);
+            }
+        }
+
         /** Only looks, because a sender who announces a body and then stalls must not hold memory for it. */
         public void expect(long more) {
             synchronized (Budget.this) {
@@ -195,6 +201,21 @@ public final class Budget {
                     expect(more);
                     hold(open(), more);
                 }
+            }
+        }
+
+        /** Takes any amount, if the budget would be nearly empty but for its largest holder, who may be stuck. */
+        public boolean addBesideLargest(long more) {
+            synchronized (Budget.this) {
+                long largest = accounts.values().stream()
+                        .mapToLong(other -> other.bytes)
+                        .max()
+                        .orElse(0);
+                boolean fits = !released && bytes - largest <= maxBytes / 4;
+                if (fits) {
+                    hold(open(), more);
+                }
+                return fits;
             }
         }
 

@@ -92,10 +92,15 @@ public final class ReplyMemory {
         }
     }
 
-    /** A peer stops at a quarter, because beside that the budget still takes one reply of any size. */
+    /**
+     * A peer stops at a quarter, because beside that the budget still takes one reply of any size. A frozen one may hold just
+     * such a reply, so another peer can have a second.
+     */
     static boolean tryAdd(Budget.Share share, Object connection, long bytes) {
         long unsent = BUDGET.bytesOf(connection);
-        return (unsent == 0 || unsent + bytes <= MOST_BYTES / 4) && tryAdd(share, bytes);
+        return unsent == 0
+                ? tryAdd(share, bytes) || (share.isOf(connection) && share.addBesideLargest(bytes))
+                : unsent + bytes <= MOST_BYTES / 4 && tryAdd(share, bytes);
     }
 
     /** Whether the share got the bytes by a call's deadline. For a reply that many share, and that is cheap to keep waiting. */

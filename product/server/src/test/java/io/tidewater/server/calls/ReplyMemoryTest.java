@@ -13,7 +13,6 @@ import java.util.Map;
 import java.util.function.Supplier;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Replies that their readers do not take leave room for others of the same token. */
 class ReplyMemoryTest {
@@ -49,13 +48,11 @@ class ReplyMemoryTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a frozen peer's one very large reply leaves no room for another",
-            withExceptions = AssertionError.class)
     void aFrozenPeersVeryLargeReplyLeavesRoomForAnother() {
         fitsForPeer("frozen", ReplyMemory.MOST_BYTES * 2 / 5);
 
         assertThat(fitsForPeer("healthy", ReplyMemory.MOST_BYTES * 2 / 5)).isTrue();
+        assertThat(fitsForPeer("third", ReplyMemory.MOST_BYTES * 2 / 5)).isFalse();
     }
 
     @Test
