@@ -17,3 +17,6 @@ wrong clock, and the history check still takes `--clock-error` as slack.
 **Cost.** `readable_until` is a time on the store's clock, which is assumed right. A store that sends no `Date` leaves
 the node's own to decide. A node whose clock is ahead puts deletion in its shards off by as much. Deletion is up to a
 second later.
+
+**A clock that is behind** also brought forward the deletion of a version that a look-up had given, so trash now falls due by the store's time too.
+`ReceiptLifeTest.aClockThatHasLongBeenBehindDeletesNothingEarlyOnceItIsSetRight` fails without that.

@@ -22,7 +22,10 @@ If it relapses all the same, the wait is 5 minutes and doubles to 80, unless mos
 
 **Tests.** `HandicapTest`. Three of its cases were expected failures, and are unchanged. Others cover a refused folder, large bodies, refused reads, the return, and trouble that all nodes share.
 
-**What remains.** A fault that no trial repeats is still tried with real shards, though seldom, and a refusal of one shard's log moves nothing (`KnownHandicapsTest`). Trials other than the plain probe wait until no node of an earlier release is about.
+**One shard's log.** No trial was written into a log's folder, since replays list it. They list only after a position, so position 0 is free, and a log's write is now tried
+there. The test is `aNodeThatIsRefusedOneShardsLogGivesThatShardUp`, a former expected failure. A node that dies during a trial can leave that one object until the next trial, so `verify` passes over it.
+
+**What remains.** A fault that no trial repeats is still tried with real shards, though seldom (`KnownHandicapsTest`). Trials other than the plain probe wait until no node of an earlier release is about.
 
 **Cost.** A node that is out uploads one trial every 10 s, as does one peer, and so does a node with a table that is broken for all. A trial whose nodes both die before deleting it can stay as an orphan.
 A node that stalls for 6 s twice in five minutes stands idle for five.

@@ -12,7 +12,8 @@ first and the second only closed the channel.
 
 **Test.** `BrokenWebSocketTest`. Without the fix one case meets the end of the stream, and the other times out.
 
-**Still open.** Appends that wait for credit are not counted in `tidewater_stalled`. An attempt at a test failed: with the log or the
-workers stuck, no append in the simulator was still waiting for credit after the 30 s that make a stall.
+**Appends that wait for credit** were not counted in `tidewater_stalled`. A first attempt at a test failed, because stuck work frees its memory within 30 s. It takes busy tables that
+never leave room for another's large batch. That call is refused after 30 s and asks again, so the wait is now kept by table, and ends when one of its appends is let in.
+The test is `StallTest.aLargeAppendForWhichOtherTablesLeaveNoRoom`.
 
 **Cost.** A client that sent text as a keep-alive is now closed.

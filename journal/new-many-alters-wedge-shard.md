@@ -12,9 +12,7 @@ running when the stack ran out never finished. The tester confirmed it by passin
 **Fix.** A turn that others wait for ends through the loop. The same mistake was in
 [the queue behind a large batch](new-queue-behind-large-batch-overflows.md). `SlowLane` already went through the loop, and `CallsApi` through an executor.
 
-**Not done.** An `Error` inside any other future on the loop is still swallowed if nobody waits for that future (`KnownErrorsTest`). The log's own
-steps close the shard on one, so a half-changed manifest answers nothing. `CompletableFuture` has no hook for the rest: a subclass would have to add a step to every
-step. Stopping the node wherever a failure is reported was rejected, since an `Error` in one table's pass would then end each node in turn.
+The log's own steps close the shard on an `Error`, so a half-changed manifest answers nothing. The other futures on the loop were [mended later](new-errors-vanish-in-futures.md).
 
 **Test.** `LongQueueTest.everyJobThatAddsTheSameColumnIsAnswered`. Before the fix, 1,282 of 20,000 alters were answered.
 

@@ -83,10 +83,10 @@ final class LogCheck {
             reportedPositions.merge(Keys.shardOfMark(key), Keys.numberIn(key), Math::max);
         } else if (!name.matches()) {
             faults.add("object %s is not one that Tidewater writes", key);
-        } else if (name.group(2).equals("log")) {
-            LogObject.decode(ShardId.parse(name.group(1), roots), Keys.numberIn(key), fetch(key));
-        } else {
+        } else if (name.group(2).equals("snapshots")) {
             Snapshot.decode(key, fetch(key));
+        } else if (!Keys.isLogTrial(key)) {
+            LogObject.decode(ShardId.parse(name.group(1), roots), Keys.numberIn(key), fetch(key));
         }
     }
 

@@ -25,6 +25,13 @@ public final class Futures {
     }
 
     public static CompletableFuture<Void> done() {
-        return CompletableFuture.completedFuture(null);
+        CompletableFuture<Void> done = pending();
+        done.complete(null);
+        return done;
+    }
+
+    /** A new future for a loop. An {@link Error} in a step that follows from it counts as uncaught there. */
+    public static <T> CompletableFuture<T> pending() {
+        return new WatchedFuture<>();
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.api.time;
 
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
 import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 
@@ -28,7 +29,7 @@ public interface Scheduler extends Executor {
 
     /** Completes on this scheduler after the delay. */
     default CompletableFuture<Void> sleep(Duration delay) {
-        var done = new CompletableFuture<Void>();
+        CompletableFuture<Void> done = Futures.pending();
         schedule(delay, () -> done.complete(null));
         return done;
     }
@@ -42,6 +43,17 @@ public interface Scheduler extends Executor {
 
     /** The same outcome, delivered on this scheduler. */
     default <T> CompletableFuture<T> resume(CompletableFuture<T> elsewhere) {
-        return elsewhere.whenCompleteAsync((value, failure) -> {}, this);
+        CompletableFuture<T> here = Futures.pending();
+        elsewhere.whenCompleteAsync(
+                (value, failure) -> {
+                    if (failure == null) {
+                        here.complete(value);
+                    } else {
+                        here.completeExceptionally(
+                                failure instanceof CompletionException ? failure : new CompletionException(failure));
+                    }
+                },
+                this);
+        return here;
     }
 }

@@ -7,6 +7,7 @@ import java.util.concurrent.ThreadPoolExecutor;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** A {@link Scheduler} on one daemon thread of its own, with the machine's clocks. */
 public final class ThreadScheduler implements Scheduler, AutoCloseable {
@@ -16,13 +17,26 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
     // Table ids and writer ids are drawn from it, so two processes must never share a sequence.
     private final RandomGenerator random = new SecureRandom();
 
-    /** {@code onUncaught} gets whatever a task throws, on the scheduler's thread. Later tasks still run. */
+    static final class LoopThread extends Thread {
+        /** What a {@link WatchedFuture}'s step has thrown during the present task. */
+        @Nullable
+        Error swallowed;
+
+        LoopThread(Runnable task, String name) {
+            super(task, name);
+        }
+    }
+
+    /**
+     * {@code onUncaught} gets whatever a task throws, and any {@link Error} that a step of a {@link Futures#pending} future
+     * throws, on the scheduler's thread. Later tasks still run.
+     */
     public ThreadScheduler(String threadName, Consumer<Throwable> onUncaught) {
         this.onUncaught = onUncaught;
         this.executor = new ScheduledThreadPoolExecutor(
                 1,
                 task -> {
-                    var thread = new Thread(task, threadName);
+                    var thread = new LoopThread(task, threadName);
                     thread.setDaemon(true);
                     return thread;
                 },
@@ -47,6 +61,11 @@ public final class ThreadScheduler implements Scheduler, AutoCloseable {
                 task.run();
             } catch (Throwable thrown) {
                 onUncaught.accept(thrown);
+            }
+            if (Thread.currentThread() instanceof LoopThread thread && thread.swallowed != null) {
+                Error swallowed = thread.swallowed;
+                thread.swallowed = null;
+                onUncaught.accept(swallowed);
             }
         };
     }

@@ -1,11 +1,18 @@
 package io.tidewater.api.time;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.MethodSource;
 
 class ThreadSchedulerTest {
     @Test
@@ -24,5 +31,66 @@ class ThreadSchedulerTest {
         }
 
         assertThat(events).containsExactly("failed", "ran");
+    }
+
+    @ParameterizedTest
+    @MethodSource("steps")
+    void anErrorInAStepThatNobodyWaitsForReachesTheHandler(BiConsumer<CompletableFuture<Void>, Runnable> addStep) {
+        var uncaught = new CopyOnWriteArrayList<Throwable>();
+        try (var loop = new ThreadScheduler("test", uncaught::add)) {
+            Runnable broken = () -> {
+                throw new StackOverflowError();
+            };
+
+            loop.execute(() -> addStep.accept(loop.resume(CompletableFuture.completedFuture(null)), broken));
+            loop.execute(() -> addStep.accept(Futures.done().thenRun(() -> {}), broken));
+            loop.execute(() -> addStep.accept(loop.sleep(Duration.ZERO), broken));
+
+            loop.sleep(Duration.ZERO).join();
+            loop.sleep(Duration.ZERO).join();
+        }
+        assertThat(uncaught).hasSize(3);
+    }
+
+    /** Such an error has left none of the loop's state half changed, and whoever waits for it has been told. */
+    @Test
+    void neitherAnErrorOnAnotherThreadNorAnExceptionDoes() {
+        var uncaught = new CopyOnWriteArrayList<Throwable>();
+        try (var loop = new ThreadScheduler("test", uncaught::add)) {
+            var failed = loop.resume(Futures.done().thenRun(() -> {
+                throw new StackOverflowError();
+            }));
+            var refused = failed.exceptionally(ignored -> {
+                throw new IllegalStateException();
+            });
+
+            assertThatThrownBy(failed::join).hasCauseInstanceOf(StackOverflowError.class);
+            assertThatThrownBy(refused::join).hasCauseInstanceOf(IllegalStateException.class);
+            loop.sleep(Duration.ZERO).join();
+        }
+        assertThat(uncaught).isEmpty();
+    }
+
+    static Stream<BiConsumer<CompletableFuture<Void>, Runnable>> steps() {
+        return Stream.of(
+                CompletableFuture::thenRun,
+                (before, step) -> before.thenAccept(ignored -> step.run()),
+                (before, step) -> before.whenComplete((first, second) -> step.run()),
+                (before, step) -> before.thenApply(ignored -> run(step)),
+                (before, step) -> before.thenCompose(ignored -> run(step)),
+                (before, step) -> before.handle((first, second) -> run(step)),
+                (before, step) -> before.thenCombine(Futures.done(), (first, second) -> run(step)),
+                (before, step) ->
+                        fail(before).exceptionally(ignored -> run(step).join()),
+                (before, step) -> fail(before).exceptionallyCompose(ignored -> run(step)));
+    }
+
+    private static CompletableFuture<Void> run(Runnable step) {
+        step.run();
+        return Futures.done();
+    }
+
+    private static CompletableFuture<Void> fail(CompletableFuture<Void> before) {
+        return before.thenCompose(ignored -> CompletableFuture.failedFuture(new IllegalStateException()));
     }
 }

@@ -44,6 +44,15 @@ public final class Replay {
             long snapshotPosition,
             @Nullable Snapshot inherited) {}
 
+    /** Says when a replay may fetch more, by the rows that it holds. */
+    public interface Pacer {
+        default CompletableFuture<Void> turnOf(ShardId shard) {
+            return Futures.done();
+        }
+
+        default void holds(ShardId shard, long bytes) {}
+    }
+
     /** What was read does not fit together, which is harmless if a newer snapshot explains it. */
     private static final class Torn extends TidewaterException {
         private static final long serialVersionUID = 1;
@@ -56,12 +65,18 @@ public final class Replay {
     private final ObjectStore store;
     private final Executor background;
     private final int roots;
+    private final Pacer pacer;
 
     /** The manifest is built on {@code background}, by one task at a time. */
     public Replay(ObjectStore store, Executor background, int roots) {
+        this(store, background, roots, new Pacer() {});
+    }
+
+    public Replay(ObjectStore store, Executor background, int roots, Pacer pacer) {
         this.store = store;
         this.background = background;
         this.roots = roots;
+        this.pacer = pacer;
     }
 
     public CompletableFuture<Result> load(ShardId shard) {
@@ -227,6 +242,7 @@ public final class Replay {
         for (long position = from; position <= last; position++) {
             long at = position;
             CompletableFuture<LogObject> fetched = turns.remove()
+                    .thenCompose(_ -> pacer.turnOf(shard))
                     .thenCompose(_ -> fetch(Keys.log(shard, at)))
                     .thenApplyAsync(bytes -> LogObject.decode(shard, at, bytes), background);
             // On whichever thread brings the later of the two, since a change of thread for each would wait for a core.
@@ -235,6 +251,7 @@ public final class Replay {
                     throw new Torn(Keys.log(shard, at), "does not follow from the object before it");
                 }
                 manifest.apply(object);
+                pacer.holds(shard, manifest.holdings().loggedBytes());
                 return manifest;
             });
             turns.add(applied);

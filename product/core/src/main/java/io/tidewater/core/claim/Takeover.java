@@ -97,7 +97,7 @@ public final class Takeover {
     /** Goes on from a replay that was begun elsewhere. */
     public CompletableFuture<Outcome> runFrom(CompletableFuture<Replay.Result> loaded) {
         CompletableFuture<Replay.Result> replayed = marksRead.thenCompose(_ -> loaded);
-        var outcome = new CompletableFuture<Outcome>();
+        CompletableFuture<Outcome> outcome = Futures.pending();
         Scheduler.Timer stuck = env.loop().schedule(STUCK, () -> {
             if (!replayed.isDone()) {
                 hasDescendant().thenAccept(split -> {

@@ -89,37 +89,32 @@ public final class BucketWatch {
         String peer = peers.get(doubt.turn % peers.size());
         CompletableFuture<List<Reply>> asked = loop.cancelAfter(
                 timing.failureTimeout(), env.transport().send(peer, List.of(new Call.ProbeBucket(bucket))));
-        asked.whenCompleteAsync(
-                (replies, failure) -> {
-                    if (failure != null || !(replies.getFirst() instanceof Reply.Done)) {
-                        doubt.turn++;
-                    } else if (doubt.witnessed) {
-                        doubt.witnessedNanos = loop.nanoTime();
-                    } else {
-                        confirm(bucket, doubt, peer);
-                    }
-                },
-                loop);
+        loop.resume(asked).whenComplete((replies, failure) -> {
+            if (failure != null || !(replies.getFirst() instanceof Reply.Done)) {
+                doubt.turn++;
+            } else if (doubt.witnessed) {
+                doubt.witnessedNanos = loop.nanoTime();
+            } else {
+                confirm(bucket, doubt, peer);
+            }
+        });
     }
 
     /** The peer may only have been the first to see an outage end, so this node must fail once more after it. */
     private void confirm(int bucket, Doubt doubt, String peer) {
-        loop.cancelAfter(timing.failureTimeout(), env.store().probe(bucket))
-                .whenCompleteAsync(
-                        (_, failure) -> {
-                            if (failure != null && !doubt.witnessed && doubt.equals(doubts.get(bucket))) {
-                                LOG.warn(
-                                        "bucket number {} works for {} but not for this node, which gives way: {}",
-                                        bucket,
-                                        peer,
-                                        failure instanceof CancellationException
-                                                ? "no answer"
-                                                : TidewaterException.from(failure)
-                                                        .getMessage());
-                                doubt.witnessed = true;
-                                doubt.witnessedNanos = loop.nanoTime();
-                            }
-                        },
-                        loop);
+        loop.resume(loop.cancelAfter(timing.failureTimeout(), env.store().probe(bucket)))
+                .whenComplete((_, failure) -> {
+                    if (failure != null && !doubt.witnessed && doubt.equals(doubts.get(bucket))) {
+                        LOG.warn(
+                                "bucket number {} works for {} but not for this node, which gives way: {}",
+                                bucket,
+                                peer,
+                                failure.getCause() instanceof CancellationException
+                                        ? "no answer"
+                                        : TidewaterException.from(failure).getMessage());
+                        doubt.witnessed = true;
+                        doubt.witnessedNanos = loop.nanoTime();
+                    }
+                });
     }
 }

@@ -239,12 +239,10 @@ public final class Directory {
         }
         doubters.put(reply, call.doubted());
         Scheduler.Timer expiry = loop.schedule(Duration.ofMillis(call.waitMillis()), () -> reply.complete(routes));
-        reply.whenCompleteAsync(
-                (_, _) -> {
-                    expiry.cancel();
-                    doubters.remove(reply);
-                },
-                loop);
+        loop.resume(reply).whenComplete((_, _) -> {
+            expiry.cancel();
+            doubters.remove(reply);
+        });
     }
 
     private boolean replaces(List<Route> doubted) {

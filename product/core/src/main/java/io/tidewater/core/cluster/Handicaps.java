@@ -191,7 +191,8 @@ public final class Handicaps {
 
     private CompletableFuture<Outcome> timed(CompletableFuture<?> trial) {
         long began = loop.nanoTime();
-        return trial.handleAsync((_, failure) -> new Outcome(Duration.ofNanos(loop.nanoTime() - began), failure), loop);
+        return loop.resume(trial)
+                .handle((_, failure) -> new Outcome(Duration.ofNanos(loop.nanoTime() - began), failure));
     }
 
     private boolean isBad(Kind kind, Outcome mine) {
@@ -227,7 +228,7 @@ public final class Handicaps {
                     "the store serves {} but not this node, which {}: {}",
                     peer,
                     doubt.kind == Kind.NARROW ? "takes no more shards" : "gives way",
-                    mine.failure() == null || mine.failure() instanceof CancellationException
+                    mine.failure() == null || mine.failure().getCause() instanceof CancellationException
                             ? "a trial took at least " + mine.took().toMillis() + " ms"
                             : TidewaterException.from(mine.failure()).getMessage());
         }

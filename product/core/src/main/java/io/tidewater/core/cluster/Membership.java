@@ -49,6 +49,7 @@ public final class Membership {
     private final Heartbeats heartbeats;
     private final Trust trust;
     private final Lag lag;
+    private final Twins twins;
     private final TreeMap<String, Peer> peers = new TreeMap<>();
     private @Nullable CompletableFuture<?> inherited;
     private int restarts;
@@ -86,6 +87,7 @@ public final class Membership {
         this.heartbeats = new Heartbeats(env.store(), loop, timing);
         this.trust = new Trust(loop, timing, heartbeats, ownStatus, this::beat);
         this.lag = new Lag(loop, timing);
+        this.twins = new Twins(loop, timing, heartbeats);
         this.rollEndsNanos = loop.nanoTime();
         this.inTouchMillis = loop.wallMillis();
     }
@@ -212,7 +214,12 @@ public final class Membership {
         if (!left
                 && now - lastHeartbeatNanos
                         >= (anySuspect ? timing.quickHeartbeat() : timing.slowHeartbeat()).toNanos()) {
-            beat();
+            if (twins.isDue()) {
+                // The heartbeat waits for the next tick, or it could overwrite what is looked for.
+                twins.look(ownStatus.get());
+            } else {
+                beat();
+            }
         }
         if (now - nextDiscoveryNanos >= 0) {
             discover();
@@ -330,6 +337,11 @@ public final class Membership {
         return isIsolated()
                 ? Optional.of(new NodeStatus.Stall("reaching most other nodes", inTouchMillis, lastPingFailure))
                 : Optional.empty();
+    }
+
+    /** Set while another process runs under this node's address. */
+    public Optional<NodeStatus.Stall> twin() {
+        return twins.stall();
     }
 
     /** Whether this run has at some time been in touch with most live nodes. May be called from any thread. */
@@ -454,40 +466,37 @@ public final class Membership {
         // Even a late answer shows that there is no cut.
         CompletableFuture<List<Reply>> sent = loop.cancelAfter(
                 timing.isolation(), env.transport().send(peer.address, List.of(new Call.Ping(ownStatus.get()))));
-        sent.whenCompleteAsync(
-                (replies, failure) -> {
-                    peer.pinging = false;
-                    peer.ticksUnanswered = Math.max(1, peer.ticksUnanswered);
-                    if (failure != null && !peer.dead) {
-                        lastPingFailure = sent.isCancelled()
-                                ? peer.address + " does not answer"
-                                : String.valueOf(
-                                        TidewaterException.from(failure).getMessage());
-                    }
-                    if (failure == null
-                            && replies.getFirst() instanceof Reply.Pong pong
-                            && pong.status().address().equals(peer.address)) {
-                        peer.everReached = true;
-                        peer.watching = peer.watched;
-                        peer.reachedNanos = loop.nanoTime();
-                        heard(pong.status());
-                    } else if (failure != null
-                            && TidewaterException.from(failure) instanceof Transport.ConnectionRefused
-                            && peer.movedHeartbeats < 2) {
-                        // A firewall can refuse too, which shows when the heartbeat goes on moving.
-                        declareDead(peer, "nothing is listening there");
-                    } else if (failure != null && TidewaterException.from(failure) instanceof Trust.Stranger stranger) {
-                        metStranger(peer, stranger);
-                    } else if (failure != null
-                            && !peer.dead
-                            && loop.nanoTime() - peer.reachedNanos
-                                    < timing.failureTimeout().toNanos()) {
-                        // A dying process closes its connections one by one, and its port may be the last.
-                        boolean due = loop.nanoTime() - peer.nextPingNanos >= 0;
-                        loop.schedule(due ? Duration.ZERO : timing.tick().dividedBy(8), () -> pingUnlessPinging(peer));
-                    }
-                },
-                loop);
+        loop.resume(sent).whenComplete((replies, failure) -> {
+            peer.pinging = false;
+            peer.ticksUnanswered = Math.max(1, peer.ticksUnanswered);
+            if (failure != null && !peer.dead) {
+                lastPingFailure = sent.isCancelled()
+                        ? peer.address + " does not answer"
+                        : String.valueOf(TidewaterException.from(failure).getMessage());
+            }
+            if (failure == null
+                    && replies.getFirst() instanceof Reply.Pong pong
+                    && pong.status().address().equals(peer.address)) {
+                peer.everReached = true;
+                peer.watching = peer.watched;
+                peer.reachedNanos = loop.nanoTime();
+                heard(pong.status());
+            } else if (failure != null
+                    && TidewaterException.from(failure) instanceof Transport.ConnectionRefused
+                    && peer.movedHeartbeats < 2) {
+                // A firewall can refuse too, which shows when the heartbeat goes on moving.
+                declareDead(peer, "nothing is listening there");
+            } else if (failure != null && TidewaterException.from(failure) instanceof Trust.Stranger stranger) {
+                metStranger(peer, stranger);
+            } else if (failure != null
+                    && !peer.dead
+                    && loop.nanoTime() - peer.reachedNanos
+                            < timing.failureTimeout().toNanos()) {
+                // A dying process closes its connections one by one, and its port may be the last.
+                boolean due = loop.nanoTime() - peer.nextPingNanos >= 0;
+                loop.schedule(due ? Duration.ZERO : timing.tick().dividedBy(8), () -> pingUnlessPinging(peer));
+            }
+        });
     }
 
     private void metStranger(Peer peer, Trust.Stranger stranger) {
@@ -512,25 +521,22 @@ public final class Membership {
                                 timing.slowHeartbeat().toNanos(),
                                 timing.heartbeatReadSpacing(peers.size(), farSuspects)
                                         .toNanos()));
-        heartbeats
-                .newest(peer.address)
-                .whenCompleteAsync(
-                        (found, failure) -> {
-                            peer.reading = false;
-                            peer.everRead = true;
-                            if (failure != null
-                                    && TidewaterException.from(failure).code() != ErrorCode.CORRUPT) {
-                                return;
-                            }
-                            if (failure == null
-                                    && found.isPresent()
-                                    && isNews(peer, found.get().status())) {
-                                heartbeatMoved(peer, found.get());
-                            } else if (began - peer.aliveNanos > silenceNanos(peer)) {
-                                declareDead(peer, "it is silent and its heartbeat has stopped");
-                            }
-                        },
-                        loop);
+        loop.resume(heartbeats.newest(peer.address)).whenComplete((found, failure) -> {
+            peer.reading = false;
+            peer.everRead = true;
+            if (failure != null && TidewaterException.from(failure).code() != ErrorCode.CORRUPT) {
+                return;
+            }
+            if (failure == null) {
+                // One of format 1 is never news, but it too shows how far its logs had come.
+                found.ifPresent(beat -> witness.saw(beat.status()));
+            }
+            if (failure == null && found.isPresent() && isNews(peer, found.get().status())) {
+                heartbeatMoved(peer, found.get());
+            } else if (began - peer.aliveNanos > silenceNanos(peer)) {
+                declareDead(peer, "it is silent and its heartbeat has stopped");
+            }
+        });
     }
 
     /**
@@ -543,11 +549,9 @@ public final class Membership {
         if (status.run().equals(peer.foreignRun) || (++peer.movedHeartbeats < 2 && peer.dead)) {
             declareDead(peer, "it runs on another copy of this store");
             peer.note(status);
-            witness.saw(status);
         } else if (peer.isUnseen()) {
             peer.see(status);
             peer.aliveNanos = loop.nanoTime();
-            witness.saw(status);
         } else {
             hear(peer, status);
         }
@@ -575,20 +579,14 @@ public final class Membership {
 
     private CompletableFuture<Void> discover() {
         nextDiscoveryNanos = loop.nanoTime() + timing.discovery().toNanos();
-        return heartbeats
-                .addresses()
-                .thenAcceptAsync(
-                        listed -> {
-                            listed.stream()
-                                    .filter(other -> !other.equals(address))
-                                    .forEach(this::peerAt);
-                            ringChanged |= peers.values().removeIf(peer -> peer.dead && !listed.contains(peer.address));
-                            peers.values().stream()
-                                    .filter(peer -> peer.dead
-                                            && loop.nanoTime() - peer.aliveNanos
-                                                    > timing.oblivion().toNanos())
-                                    .forEach(peer -> heartbeats.delete(peer.address));
-                        },
-                        loop);
+        return loop.resume(heartbeats.addresses()).thenAccept(listed -> {
+            listed.stream().filter(other -> !other.equals(address)).forEach(this::peerAt);
+            ringChanged |= peers.values().removeIf(peer -> peer.dead && !listed.contains(peer.address));
+            peers.values().stream()
+                    .filter(peer -> peer.dead
+                            && loop.nanoTime() - peer.aliveNanos
+                                    > timing.oblivion().toNanos())
+                    .forEach(peer -> heartbeats.delete(peer.address));
+        });
     }
 }

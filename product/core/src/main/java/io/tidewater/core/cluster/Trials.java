@@ -2,6 +2,7 @@ package io.tidewater.core.cluster;
 
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
+import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.Origin;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.Striping;
@@ -9,6 +10,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** Requests that change nothing, by which two nodes find out whether the store treats them alike. Runs on the loop. */
@@ -32,6 +34,10 @@ public final class Trials {
             return like.key().endsWith("/") ? store.peekAfter(like.key(), "") : store.peek(like.key(), 0, 1);
         }
         var zeros = new byte[Math.clamp(like.sizeBytes(), 0, MOST_BYTES)];
+        Optional<String> inLog = Keys.trialBeside(like.key());
+        if (inLog.isPresent()) {
+            return write(inLog.get(), zeros);
+        }
         String key = siblingOf(like.key(), zeros.length);
         if (Origin.of(like.key()).isEmpty() || key.equals(like.key())) {
             // The protocol lists its other folders, which must hold nothing foreign.
@@ -39,6 +45,10 @@ public final class Trials {
                     Striping.PROBES + store.buckets().numberOf(like.key()).orElse(0);
             return store.overwrite(probe, zeros).thenRun(() -> store.overwrite(probe, new byte[0]));
         }
+        return write(key, zeros);
+    }
+
+    private CompletableFuture<?> write(String key, byte[] zeros) {
         return store.overwrite(key, zeros).whenCompleteAsync((_, _) -> delete(key, FIRST_REPEAT), loop);
     }
 

@@ -4,6 +4,9 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
+import java.util.Optional;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
 
 /** The name of every object in the bucket. Numbers are padded so that keys list in their order. */
 public final class Keys {
@@ -25,6 +28,7 @@ public final class Keys {
     private static final String MARKS = "/marks/";
     private static final int DIGITS = 12;
     private static final int TIME_DIGITS = 15;
+    private static final Pattern LOG_OBJECT = Pattern.compile("(?<folder>" + SHARDS + "\\d{3}[ab]*/log/)\\d+");
 
     private Keys() {}
 
@@ -58,6 +62,16 @@ public final class Keys {
 
     public static String log(ShardId shard, long position) {
         return logOf(shard) + padded(position, DIGITS);
+    }
+
+    /** For a log object's key, position 0 of that log. No log has it and no replay lists it, so writes are tried there. */
+    public static Optional<String> trialBeside(String key) {
+        Matcher log = LOG_OBJECT.matcher(key);
+        return log.matches() ? Optional.of(log.group("folder") + padded(0, DIGITS)) : Optional.empty();
+    }
+
+    public static boolean isLogTrial(String key) {
+        return trialBeside(key).filter(key::equals).isPresent();
     }
 
     /** The marks of a first shard and all its descendants, given the name of any of them. */

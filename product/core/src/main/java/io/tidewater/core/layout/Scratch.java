@@ -47,7 +47,9 @@ final class Scratch extends ByteArrayOutputStream {
     byte[] compress(int level, int before, int after) {
         int bound = Math.toIntExact(Zstd.compressBound(count));
         if (compressed.length < before + bound + after) {
-            compressed = new byte[before + Math.toIntExact(Zstd.compressBound(buf.length)) + after];
+            // One that is kept gets room for all that the buffer holds. Past 1 GiB, that would not fit in an array.
+            int room = buf.length > MOST_KEPT_BYTES ? bound : Math.toIntExact(Zstd.compressBound(buf.length));
+            compressed = new byte[before + room + after];
         }
         int length = zstd.setLevel(level).compressByteArray(compressed, before, bound, buf, 0, count);
         return Arrays.copyOf(compressed, before + length + after);

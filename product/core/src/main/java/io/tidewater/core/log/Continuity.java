@@ -10,6 +10,7 @@ import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
+import io.tidewater.store.ObjectStore;
 import java.time.Duration;
 import java.util.Arrays;
 import java.util.Optional;
@@ -29,12 +30,12 @@ final class Continuity {
     /** More than any claim takes. */
     private static final int CLAIM_BYTES = 16 << 10;
 
-    /** An object that was stored is gone or replaced, and no snapshot has taken its place. */
+    /** An object that was stored is gone or replaced, and no snapshot of this owner's has taken its place. */
     static final class Broken extends TidewaterException {
         private static final long serialVersionUID = 1;
 
-        Broken(String key) {
-            super(ErrorCode.CORRUPT, "the store has lost " + key + ", which it had taken");
+        private Broken(ErrorCode code, String message) {
+            super(code, message);
         }
     }
 
@@ -123,22 +124,29 @@ final class Continuity {
         return env.loop().nanoTime() - nanos >= INTERVAL.toNanos();
     }
 
+    private CompletableFuture<Void> check(Mark mark, long end) {
+        return env.store()
+                .peek(Keys.log(shard, mark.position()), mark.offset(), mark.length())
+                .thenCompose(found -> found.filter(mark.matches()).isPresent()
+                        ? Futures.done()
+                        : requireTrimmed(env.store(), shard, mark.position(), end));
+    }
+
     /**
      * A trim explains a missing object, and a stray claim in its place, but a snapshot beyond the log's end is not this
      * owner's.
      */
-    private CompletableFuture<Void> check(Mark mark, long end) {
-        String key = Keys.log(shard, mark.position());
-        return env.store()
-                .peek(key, mark.offset(), mark.length())
-                .thenCompose(found -> found.filter(mark.matches()).isPresent()
-                        ? Futures.done()
-                        : env.store()
-                                .peekAfter(Keys.snapshotsOf(shard), Keys.snapshot(shard, mark.position()))
-                                .thenAccept(later -> {
-                                    if (later.isEmpty() || Keys.numberIn(later.get()) > end) {
-                                        throw new Broken(key);
-                                    }
-                                }));
+    static CompletableFuture<Void> requireTrimmed(ObjectStore store, ShardId shard, long position, long end) {
+        return store.peekAfter(Keys.snapshotsOf(shard), Keys.snapshot(shard, position))
+                .thenAccept(later -> {
+                    if (later.isEmpty()) {
+                        throw new Broken(
+                                ErrorCode.CORRUPT,
+                                "the store has lost " + Keys.log(shard, position) + ", which it had taken");
+                    }
+                    if (Keys.numberIn(later.get()) > end) {
+                        throw new Broken(ErrorCode.MOVED, "a later owner has stored " + later.get());
+                    }
+                });
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.core.log;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
@@ -51,7 +52,7 @@ public final class ShardLog {
     private final Duration retention;
     private final Supplier<Duration> gather;
     private final Deque<Entry> waiting = new ArrayDeque<>();
-    private final CompletableFuture<Void> closed = new CompletableFuture<>();
+    private final CompletableFuture<Void> closed = Futures.pending();
     private List<Entry> sending = List.of();
     private Scheduler.@Nullable Timer wakeUp;
     private String whyClosed = "";
@@ -59,6 +60,7 @@ public final class ShardLog {
     private boolean flushQueued;
     private int urgent;
     private long heldBytes;
+    private long latestWrittenAtMillis;
     private long sentNanos;
     private long nextSendNanos;
 
@@ -69,6 +71,7 @@ public final class ShardLog {
         this.counters = counters;
         this.continuity = new Continuity(env, manifest);
         this.retention = retention;
+        this.latestWrittenAtMillis = manifest.writtenAtMillis();
         this.gather = gather;
         this.nextSendNanos = env.loop().nanoTime();
     }
@@ -160,6 +163,11 @@ public final class ShardLog {
         closed.thenRun(action);
     }
 
+    /** No receipt that this owner has given lasts longer, whatever its clock has done. */
+    public long promisedUntilMillis() {
+        return latestWrittenAtMillis + retention.toMillis();
+    }
+
     /** The memory held by records that are not applied yet. */
     public long heldBytes() {
         return heldBytes;
@@ -179,7 +187,7 @@ public final class ShardLog {
             return CompletableFuture.failedFuture(moved());
         }
         long bytes = RECORD_OVERHEAD_BYTES + (record instanceof LogRecord.Append append ? append.batch().length : 0);
-        var entry = new Entry(record, pace, bytes, new CompletableFuture<>());
+        var entry = new Entry(record, pace, bytes, Futures.pending());
         waiting.add(entry);
         heldBytes += bytes;
         urgent += pace == Pace.NOW ? 1 : 0;
@@ -277,6 +285,7 @@ public final class ShardLog {
 
     private void counted(LogObject object) {
         Iterator<Reply> outcomes = manifest.apply(object).iterator();
+        latestWrittenAtMillis = Math.max(latestWrittenAtMillis, object.writtenAtMillis());
         counters.increment(Counters.Count.LOG_OBJECTS);
         List<Entry> stored = sending;
         sending = List.of();

@@ -111,10 +111,9 @@ public final class Tenure {
 
     /** The outcome of work done elsewhere, or {@link ErrorCode#MOVED} if the log has closed meanwhile. */
     public <T> CompletableFuture<T> resume(CompletableFuture<T> elsewhere) {
-        return elsewhere
-                .handleAsync(
-                        (_, _) -> log.isClosed() ? CompletableFuture.<T>failedFuture(log.moved()) : elsewhere,
-                        env.loop())
+        return env.loop()
+                .resume(elsewhere)
+                .handle((_, _) -> log.isClosed() ? CompletableFuture.<T>failedFuture(log.moved()) : elsewhere)
                 .thenCompose(outcome -> outcome);
     }
 

@@ -56,6 +56,19 @@ public final class Trimmer {
         });
     }
 
+    /** Whether any of what the snapshot at this position makes needless is still stored. */
+    public CompletableFuture<Boolean> isUnfinished(ShardId shard, long position, List<Long> fences) {
+        long from = Math.max(0, position - LOOK_BACK);
+        return env.store()
+                .list(Keys.logOf(shard), Keys.log(shard, from), Integer.MAX_VALUE)
+                .thenCombine(
+                        env.store().list(Keys.snapshotsOf(shard), Keys.snapshot(shard, from), 1),
+                        (log, oldest) -> Stream.concat(
+                                        log.stream().filter(key -> !fences.contains(Keys.numberIn(key))),
+                                        oldest.stream())
+                                .anyMatch(key -> Keys.numberIn(key) < position));
+    }
+
     /**
      * In a bucket that has been restored, a snapshot would hide the loss, and name objects that are gone. If another owner
      * has filled the position since, it would replace that owner's rows too.
@@ -66,16 +79,16 @@ public final class Trimmer {
         }
         String key = Keys.log(snapshot.shard(), snapshot.position());
         return env.store()
-                .get(key)
-                .thenAcceptAsync(
-                        bytes -> {
-                            LogObject stored = LogObject.decode(snapshot.shard(), snapshot.position(), bytes);
-                            if (stored.epoch() != snapshot.epoch()
-                                    || stored.writtenAtMillis() != snapshot.writtenAtMillis()) {
-                                throw new Continuity.Broken(key);
-                            }
-                        },
-                        env.chores());
+                .find(key)
+                .thenApplyAsync(
+                        found -> found.map(bytes -> LogObject.decode(snapshot.shard(), snapshot.position(), bytes))
+                                .filter(stored -> stored.epoch() == snapshot.epoch()
+                                        && stored.writtenAtMillis() == snapshot.writtenAtMillis()),
+                        env.chores())
+                .thenCompose(own -> own.isPresent()
+                        ? Futures.done()
+                        : Continuity.requireTrimmed(
+                                env.store(), snapshot.shard(), snapshot.position(), snapshot.position()));
     }
 
     /** Once for each owner, for what landed later still. It may take minutes, so nothing waits for it. */

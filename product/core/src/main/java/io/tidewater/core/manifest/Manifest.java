@@ -423,6 +423,11 @@ public final class Manifest {
         return writtenAtMillis;
     }
 
+    /** The positions of claims and of a split, which trimming must leave. */
+    public List<Long> fences() {
+        return List.copyOf(fences);
+    }
+
     /** No receipt that any owner has given so far lasts longer, whatever that owner's clock and settings were. */
     public long promisedUntilMillis() {
         return promisedUntilMillis == null ? 0 : promisedUntilMillis;

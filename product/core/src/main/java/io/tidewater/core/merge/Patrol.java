@@ -30,6 +30,8 @@ public final class Patrol {
         this.tenure = tenure;
         this.merger = merger;
         this.maintainer = new Maintainer(tenure, pool, publisher);
+        // A table can have dozens of commits between two walks, or under owners that last for none.
+        publisher.onAppend(maintainer::consider);
         tenure.repeat(
                 Collections.min(List.of(LONGEST_INTERVAL, tenure.settings().mergeAge())), this::walk);
     }

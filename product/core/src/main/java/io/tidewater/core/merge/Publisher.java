@@ -29,6 +29,7 @@ import java.util.TreeMap;
 import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -80,11 +81,18 @@ public final class Publisher {
     /** The generation of each tablet through which a checkpoint or a compaction is waiting for merges. */
     private final Map<Tablet, Long> wanted = new WeakHashMap<>();
 
+    private Consumer<Tablet> onAppend = _ -> {};
+
     public Publisher(Tenure tenure, Waiters waiters) {
         this.tenure = tenure;
         this.lake = tenure.env().lake();
         this.waiters = waiters;
         new Unattended(tenure, this).start();
+    }
+
+    /** Names who is told of each base table that has gained merges. */
+    void onAppend(Consumer<Tablet> listener) {
+        onAppend = listener;
     }
 
     /** Sees to it that the tablet's generations through this one are published as soon as they are merged. */
@@ -340,13 +348,17 @@ public final class Publisher {
             tenure.counters().increment(Counters.Count.PUBLISHES);
             tenure.counters().add(Counters.Count.MERGED_ROWS, rows);
             waiters.changed(home);
+            if (!added.isEmpty()) {
+                // In a turn of its own, so that the checkpoints which waited for this version are answered first.
+                tenure.after(Duration.ZERO, () -> onAppend.accept(home));
+            }
         });
     }
 
     private CompletableFuture<Void> inTurn(Tablet home, Supplier<CompletableFuture<Void>> commit) {
         Line line = lineOf(home);
         CompletableFuture<?> previous = line.last;
-        var ended = new CompletableFuture<Void>();
+        CompletableFuture<Void> ended = Futures.pending();
         line.last = ended;
         line.commits++;
         return previous.thenCompose(_ -> home.isDropped()

@@ -31,7 +31,7 @@ public final class Waiters {
 
     /** Completes once the condition holds or the table is dropped. Completing it sooner, on the loop, ends the wait. */
     public CompletableFuture<Void> until(Tablet tablet, BooleanSupplier condition) {
-        var waiter = new Waiter(() -> tablet.isDropped() || condition.getAsBoolean(), new CompletableFuture<>());
+        var waiter = new Waiter(() -> tablet.isDropped() || condition.getAsBoolean(), Futures.pending());
         if (log.isClosed()) {
             return CompletableFuture.failedFuture(log.moved());
         }

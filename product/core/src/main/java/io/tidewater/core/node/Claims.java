@@ -11,6 +11,7 @@ import io.tidewater.client.routing.Transport;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Stalls;
 import io.tidewater.core.claim.Replay;
+import io.tidewater.core.claim.ReplayMemory;
 import io.tidewater.core.claim.Takeover;
 import io.tidewater.core.cluster.Membership;
 import io.tidewater.core.layout.ShardId;
@@ -87,6 +88,7 @@ final class Claims {
     private final Duration timeout;
     private final ShardMap map;
     private final Membership membership;
+    private final ReplayMemory replayMemory;
     private final Replay replay;
     private final Standby standby;
     private final Transport peers;
@@ -110,11 +112,16 @@ final class Claims {
         this.timeout = node.settings().failureTimeout();
         this.map = map;
         this.membership = membership;
-        this.replay = new Replay(node.env().store(), node.env().background(), map.roots());
+        this.replayMemory = new ReplayMemory(loop, node.settings().memoryBytes());
+        this.replay = new Replay(node.env().store(), node.env().background(), map.roots(), replayMemory);
         this.standby = new Standby(
                 mine.address(), node, map, membership, replay, () -> node.pool().isInBurst() || !isQuiet());
         this.peers = peers;
         this.listener = listener;
+    }
+
+    void tick() {
+        replayMemory.served(node.backlog().packableBytes());
     }
 
     Standby standby() {
@@ -202,7 +209,9 @@ final class Claims {
                 mine,
                 servedEpochs.getOrDefault(id, 0L),
                 new Rivals(mine, id, membership, timeout));
+        replayMemory.begin(id);
         start.run(takeover).whenComplete((outcome, failure) -> {
+            replayMemory.end(id);
             if (failure != null) {
                 refuse(id, TidewaterException.from(failure));
                 return;
@@ -239,6 +248,7 @@ final class Claims {
         servedEpochs.put(id, manifest.epoch());
         node.counters().increment(Counters.Count.TAKEOVERS);
         var shard = new Shard(manifest, won.snapshotPosition(), node, this::gather);
+        tick();
         shard.load().inherit(listener.lastLoadOf(id));
         shard.log().onClose(() -> closed(id, shard));
         enter(id, new Serving(shard));
@@ -255,15 +265,13 @@ final class Claims {
             String successor = leaving.successor();
             LOG.info("handed shard {} to {}: {}", id, successor, shard.log().whyClosed());
             node.counters().increment(Counters.Count.HANDOVERS);
-            loop.cancelAfter(timeout, peers.send(successor, List.of(new Call.AdoptShard(id.name()))))
-                    .whenCompleteAsync(
-                            (replies, failure) -> {
-                                if (failure == null && replies.getFirst() instanceof Reply.Pong pong) {
-                                    membership.heard(pong.status());
-                                }
-                                enter(id, null);
-                            },
-                            loop);
+            loop.resume(loop.cancelAfter(timeout, peers.send(successor, List.of(new Call.AdoptShard(id.name())))))
+                    .whenComplete((replies, failure) -> {
+                        if (failure == null && replies.getFirst() instanceof Reply.Pong pong) {
+                            membership.heard(pong.status());
+                        }
+                        enter(id, null);
+                    });
         } else {
             LOG.warn("no longer serving shard {}: {}", id, shard.log().whyClosed());
             node.counters().increment(Counters.Count.CLAIMS_LOST);

@@ -4,6 +4,7 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -46,7 +47,7 @@ final class Steward implements Claims.Listener {
     private final Succession succession;
     private final Balancer balancer;
     private final long startedAtMillis;
-    private final CompletableFuture<Void> drained = new CompletableFuture<>();
+    private final CompletableFuture<Void> drained = Futures.pending();
     private Survey survey;
     private long beat;
     private long reviewDueNanos;
@@ -129,7 +130,7 @@ final class Steward implements Claims.Listener {
                 standing.capacity(),
                 claims.statuses(),
                 node.pool().status(failing),
-                node.stalls().found().after(membership.isolation()),
+                node.stalls().found().after(membership.isolation()).after(membership.twin()),
                 Envelope.FORMAT_VERSION);
     }
 
@@ -212,6 +213,7 @@ final class Steward implements Claims.Listener {
         if (survey.live().size() <= NODES_SURVEYED_AT_ONCE || loop.nanoTime() - reviewDueNanos >= 0) {
             review();
         }
+        claims.tick();
         claims.standby().tick(survey.heirs(), directory, claims.served());
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.core.node;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.cluster.Directory;
 import io.tidewater.core.cluster.Membership;
@@ -17,7 +18,7 @@ final class Succession {
     /** After every node has died they come back within about this many failure timeouts of each other. */
     private static final int TIMEOUTS_TO_REASSEMBLE = 3;
 
-    private final CompletableFuture<Void> recovered = new CompletableFuture<>();
+    private final CompletableFuture<Void> recovered = Futures.pending();
     private final Scheduler loop;
     private final Duration timeout;
     private final ShardMap map;

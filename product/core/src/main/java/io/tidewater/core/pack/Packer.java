@@ -1,5 +1,7 @@
 package io.tidewater.core.pack;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Environment;
@@ -31,6 +33,7 @@ public final class Packer {
     private static final int IDLE_LOG_OBJECTS = 32;
 
     private static final long SHORT_LOG_BYTES = 1 << 20;
+    private static final long MOST_SPLIT_BYTES = 1 << 30;
 
     /** A pack takes rows up to this fraction of the node's memory for them: 16 MiB, or about 50 ms of encoding. */
     private static final int PACKS_IN_MEMORY = 128;
@@ -54,6 +57,7 @@ public final class Packer {
     private long dueNanos;
     private long shortUntilNanos;
     private boolean saving;
+    private boolean mayBeUntrimmed;
 
     /** From a snapshot's first attempt until one is stored. */
     private Stalls.@Nullable Work trimming;
@@ -64,6 +68,7 @@ public final class Packer {
         this.env = tenure.env();
         this.trimmer = new Trimmer(env, tenure.counters());
         this.snapshotPosition = snapshotPosition;
+        this.mayBeUntrimmed = snapshotPosition > 0;
         this.memoryIsShort = memoryIsShort;
         this.pool = pool;
         tenure.log().onClose(this::endTrimming);
@@ -90,6 +95,16 @@ public final class Packer {
             pack();
         }
         return isShort;
+    }
+
+    /** A split cannot be undone, and copies the logged rows into two snapshots, of which neither may reach 2 GiB. */
+    public void requireFewRows() {
+        long bytes = manifest.holdings().loggedBytes() + tenure.log().heldBytes();
+        if (bytes > Math.min(MOST_SPLIT_BYTES, tenure.settings().memoryBytes())) {
+            pack();
+            throw new TidewaterException(
+                    ErrorCode.BUSY, "shard " + manifest.shard() + " cannot split until its rows are packed");
+        }
     }
 
     /** Packs the logged rows, unless that is under way. */
@@ -120,7 +135,16 @@ public final class Packer {
             return pack();
         }
         dueNanos += due ? interval : 0;
-        return Futures.done();
+        return due && mayBeUntrimmed ? finishTrim() : Futures.done();
+    }
+
+    /** An earlier owner may have died between its snapshot and its trim, and an idle shard makes no other. */
+    private CompletableFuture<Void> finishTrim() {
+        return tenure.resume(trimmer.isUnfinished(manifest.shard(), snapshotPosition, manifest.fences()))
+                .thenCompose(unfinished -> {
+                    mayBeUntrimmed = unfinished;
+                    return unfinished ? pack() : Futures.done();
+                });
     }
 
     private CompletableFuture<Void> packNext(Queue<Tablet> tablets, Due latest) {
@@ -188,6 +212,7 @@ public final class Packer {
             saving = false;
             if (failure == null) {
                 endTrimming();
+                mayBeUntrimmed = false;
                 snapshotPosition = snapshot.position();
                 shortUntilNanos = env.loop().nanoTime()
                         + 2 * tenure.settings().packInterval().toNanos() / CHECKS_PER_INTERVAL;

@@ -25,12 +25,14 @@ final class Arrears {
 
     private final Tenure tenure;
     private final Merger merger;
+    private final WaitingAppends waiting;
     private Map<String, Debt> debts = new LinkedHashMap<>();
     private Map<String, Debt> earlier = new LinkedHashMap<>();
 
-    Arrears(Tenure tenure, Merger merger) {
+    Arrears(Tenure tenure, Merger merger, WaitingAppends waiting) {
         this.tenure = tenure;
         this.merger = merger;
+        this.waiting = waiting;
     }
 
     void start() {
@@ -45,6 +47,8 @@ final class Arrears {
         if (tenure.log().waitingForStore().isPositive()) {
             owe("the log of shard " + manifest.shard(), manifest.position(), "the store has not taken its next object");
         }
+        waiting.forEachTable((table, letIn) ->
+                owe("appending to " + table, letIn, "other calls leave no room in the node (request-memory)"));
         for (Tablet tablet : manifest.tablets()) {
             long retired = tablet.generations().retiredThrough();
             if (tablet.hasIntent()) {

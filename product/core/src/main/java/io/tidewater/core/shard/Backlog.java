@@ -55,6 +55,14 @@ public final class Backlog {
         return memoryBytes() > settings.memoryBytes() / 2;
     }
 
+    /** The logged rows of the shards whose bucket answers. */
+    public long packableBytes() {
+        return tenures.stream()
+                .filter(tenure -> !isStranded(tenure, tenure.env().store().silences()))
+                .mapToLong(tenure -> tenure.manifest().holdings().loggedBytes())
+                .sum();
+    }
+
     /** Whether a log's write is taking so long that it may need the bandwidth that other transfers take. */
     public boolean aLogIsSlow() {
         return tenures.stream()

@@ -47,7 +47,7 @@ final class Intents {
         }
         CompletableFuture<Void> done = underWay.get(home);
         if (done == null) {
-            done = new CompletableFuture<>();
+            done = Futures.pending();
             underWay.put(home, done);
             step(home, 0);
         }

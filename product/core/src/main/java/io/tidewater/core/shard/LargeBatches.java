@@ -60,7 +60,7 @@ final class LargeBatches {
         if (!large && (turns.isEmpty() || !turns.containsKey(key))) {
             return tenure.log().submit(append, ShardLog.Pace.GATHER);
         }
-        var submitted = new CompletableFuture<Void>();
+        CompletableFuture<Void> submitted = Futures.pending();
         CompletableFuture<Void> turn = Objects.requireNonNullElseGet(turns.put(key, submitted), Futures::done);
         submitted.thenRun(() -> turns.remove(key, submitted));
         // Not at once, or a long queue behind one batch would nest as deep as it is long.

@@ -33,7 +33,7 @@ final class Opens {
 
     CompletableFuture<Reply> submit(TabletRef ref, Call.OpenStream call) {
         var key = new StreamKey(ref, call.stream());
-        var settled = new CompletableFuture<Void>();
+        CompletableFuture<Void> settled = Futures.pending();
         CompletableFuture<Void> before = turns.put(key, settled);
         settled.thenRun(() -> turns.remove(key, settled));
         CompletableFuture<Void> turn = before == null

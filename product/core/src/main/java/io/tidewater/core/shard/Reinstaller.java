@@ -3,6 +3,7 @@ package io.tidewater.core.shard;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.log.ShardLog.Pace;
@@ -89,7 +90,7 @@ final class Reinstaller {
         if (shared != null) {
             return shared;
         }
-        var done = new CompletableFuture<Boolean>();
+        CompletableFuture<Boolean> done = Futures.pending();
         asking.put(ref, done);
         tenure.call(new Call.ReadTablet(ref.table(), ref.tableId(), 0, false))
                 .thenCompose(home ->

@@ -69,7 +69,7 @@ public final class Shard {
         new OrphanSweeper(tenure).start();
         tenure.repeat(tenure.settings().sweepInterval(), tenure::lookForSuccessor);
         new EstateSettler(tenure).start();
-        new Arrears(tenure, merger).start();
+        new Arrears(tenure, merger, waiting).start();
         lacks = new Lacks(tenure);
         lacks.start();
 
@@ -123,6 +123,7 @@ public final class Shard {
     public CompletableFuture<Void> split() {
         if (splitting == null || splitting.isCompletedExceptionally()) {
             splitting = probeUpperChildsBucket()
+                    .thenRun(packer::requireFewRows)
                     .thenCompose(_ -> log().end(new LogRecord.Split()))
                     .thenRun(() -> tenure.counters().increment(Counters.Count.SPLITS));
         }

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.record.TabletRef;
@@ -45,7 +46,7 @@ public final class SlowLane {
 
     /** Whoever is given the turn must end it. */
     CompletableFuture<Void> awaitTurn(Call.Append call) {
-        var place = new Place(call, new CompletableFuture<>());
+        var place = new Place(call, Futures.pending());
         if (queues.isEmpty()) {
             place.turn().complete(null);
         }

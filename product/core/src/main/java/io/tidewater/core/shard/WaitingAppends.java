@@ -1,12 +1,15 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import java.time.Duration;
 import java.util.LinkedHashMap;
+import java.util.Map;
 import java.util.Optional;
 import java.util.SequencedMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ObjLongConsumer;
 
 /**
  * A shard's appends that the node's port has no room for. They are load like any other, or a node that chokes would look
@@ -19,9 +22,20 @@ public final class WaitingAppends {
 
     private record Waiting(Call.Append stream, long sinceNanos) {}
 
+    /** A call that has waited out its deadline is refused, and its client takes less than this to ask again. */
+    private static final Duration LONGEST_PAUSE = Duration.ofSeconds(5);
+
+    /** One table's appends, for as long as some are waiting. */
+    private static final class Line {
+        int waiting;
+        long letIn;
+        long askedAgainByNanos;
+    }
+
     private final Scheduler loop;
     private final OfferedLoad load;
     private final SequencedMap<CompletableFuture<Boolean>, Waiting> oldestFirst = new LinkedHashMap<>();
+    private final Map<TableName, Line> lines = new LinkedHashMap<>();
 
     WaitingAppends(Scheduler loop, OfferedLoad load) {
         this.loop = loop;
@@ -32,14 +46,26 @@ public final class WaitingAppends {
     public void add(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
         load.offered(stream.position(), bytes);
         oldestFirst.put(letIn, new Waiting(stream, loop.nanoTime()));
-        letIn.thenAcceptAsync(
-                comes -> {
-                    oldestFirst.remove(letIn);
-                    if (comes) {
-                        load.countedAlready(bytes);
-                    }
-                },
-                loop);
+        Line line = lines.computeIfAbsent(stream.table(), _ -> new Line());
+        long since = loop.nanoTime();
+        line.waiting++;
+        loop.resume(letIn).thenAccept(comes -> {
+            oldestFirst.remove(letIn);
+            line.waiting--;
+            long now = loop.nanoTime();
+            line.askedAgainByNanos =
+                    now + (!comes && now - since > WORTH_TELLING.toNanos() ? LONGEST_PAUSE.toNanos() : 0);
+            if (comes) {
+                line.letIn++;
+                load.countedAlready(bytes);
+            }
+        });
+    }
+
+    /** Gives each table that has appends waiting, with a count that rises whenever one is let in. */
+    void forEachTable(ObjLongConsumer<TableName> action) {
+        lines.values().removeIf(line -> line.waiting == 0 && loop.nanoTime() - line.askedAgainByNanos >= 0);
+        lines.forEach((table, line) -> action.accept(table, line.letIn));
     }
 
     Optional<String> problem() {

@@ -41,7 +41,7 @@ final class Prefixes {
     /** Succeeds only if every listing and deletion did. */
     static CompletableFuture<Void> delete(Tenure tenure, Counters.Count count, Stream<Garbage> garbage) {
         var prefixes = new Prefixes(tenure, count, garbage.iterator());
-        return CompletableFuture.allOf(Stream.generate(() -> prefixes.deleteRest(new CompletableFuture<>()))
+        return CompletableFuture.allOf(Stream.generate(() -> prefixes.deleteRest(Futures.pending()))
                 .limit(AT_ONCE)
                 .toArray(CompletableFuture[]::new));
     }

@@ -1,5 +1,8 @@
 package io.tidewater.core.sweep;
 
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
+
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.claim.Witness;
@@ -7,6 +10,7 @@ import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.core.layout.Filing;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.Origin;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.log.ShardLog;
@@ -17,6 +21,7 @@ import java.time.Duration;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -70,17 +75,28 @@ public final class TrashCollector {
         // A clock that is behind must not bring deletion forward.
         long now = Math.max(tenure.env().loop().wallMillis(), tenure.commitTimeMillis());
         long retention = tenure.settings().retention().toMillis();
-        long readUntil = Math.max(now + retention, tenure.manifest().promisedUntilMillis());
+        long ownReadUntil = Math.max(now + retention, tenure.log().promisedUntilMillis());
+        long readUntil = Math.max(ownReadUntil, tenure.manifest().promisedUntilMillis());
         long position = tenure.manifest().position();
         var listsByKey = new LinkedHashMap<String, List<String>>();
         add(listsByKey, packs, now + tenure.settings().packRetention().toMillis());
-        add(listsByKey, files, readUntil + retention / MARGIN_DIVISOR);
+        files.stream()
+                .collect(groupingBy(file -> isOwnUpload(file) ? ownReadUntil : readUntil, TreeMap::new, toList()))
+                .forEach((until, alike) -> add(listsByKey, alike, until + retention / MARGIN_DIVISOR));
         // A log that lost this position would use these objects again. With the mark it is refused instead.
         return tenure.resume(witness.keep(shard.name(), position))
                 .thenCompose(_ -> lists.file(listsByKey))
                 .thenCompose(permitted -> permitted
                         ? tenure.log().commit(new LogRecord.Filed(packs.size(), files.size()), ShardLog.Pace.GATHER)
                         : Futures.done());
+    }
+
+    /** No earlier owner's receipt can reach such a file, however long that owner's retention was. */
+    private boolean isOwnUpload(String key) {
+        return Origin.of(key)
+                .filter(origin -> origin.shard().equals(shard.name())
+                        && origin.epoch() == tenure.manifest().epoch())
+                .isPresent();
     }
 
     private void add(Map<String, List<String>> listsByKey, List<String> keys, long dueMillis) {

@@ -2,7 +2,9 @@ package io.tidewater.core.layout;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
+import com.github.luben.zstd.Zstd;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import java.nio.ByteBuffer;
@@ -58,6 +60,20 @@ class EnvelopeTest {
     @Test
     void anObjectOfAnotherKindIsRefused() {
         assertCorrupt(Envelope.LOG.write(VALUE), "is not a Tidewater trash object");
+    }
+
+    /** The buffer doubles, so any payload over 1 GiB gives it this size. */
+    @Test
+    void aBufferOfTheLargestSizeIsStillCompressed() {
+        assumeTrue(Runtime.getRuntime().maxMemory() > 4L << 30);
+
+        byte[] frame = Scratch.using(scratch -> {
+            scratch.room(Integer.MAX_VALUE - 8);
+            scratch.writeBytes(new byte[8 << 20]);
+            return scratch.compress(1, 0, 0);
+        });
+
+        assertThat(Zstd.getFrameContentSize(frame)).isEqualTo(8 << 20);
     }
 
     private static void assertCorrupt(byte[] stored, String message) {

@@ -42,12 +42,12 @@ class ReadBackTest {
     private final MemoryBucket bucket = new MemoryBucket();
     private final ObjectStore store = new RetryingStore(withStuckScans(), loop);
     private final Manifest manifest = new Manifest(Snapshot.empty(SHARD));
+    private final Environment env = new Environment(loop, loop, loop, loop, 1, store, null, null, null, null);
     private ShardLog log;
 
     @BeforeEach
     void claim() {
         manifest.apply(putClaim(1, 1, "owner"));
-        var env = new Environment(loop, loop, loop, loop, 1, store, null, null, null, null);
         log = new ShardLog(manifest, env, new Counters(), Duration.ofDays(1), () -> Duration.ZERO);
     }
 
@@ -89,6 +89,15 @@ class ReadBackTest {
         write(1);
 
         assertThat(scans).noneMatch(CompletableFuture::isDone);
+    }
+
+    @Test
+    void aSnapshotThatASuccessorHasOvertakenIsNotTakenForALoss() {
+        write(2);
+        trim();
+
+        assertThatThrownBy(() -> await(new Trimmer(env, new Counters()).saveAndTrim(manifest.snapshot())))
+                .hasMessageContaining("a later owner");
     }
 
     private void write(int objects) {

@@ -64,7 +64,7 @@ public final class TrueHistory {
 
     /** The shard that a key under {@code shards/} belongs to. */
     public Optional<ShardId> shardOf(String key) {
-        return key.startsWith(Keys.SHARDS) && !Keys.isMark(key)
+        return key.startsWith(Keys.SHARDS) && !Keys.isMark(key) && !Keys.isLogTrial(key)
                 ? Optional.of(ShardId.parse(key.split("/", 3)[1], map.roots()))
                 : Optional.empty();
     }

@@ -21,13 +21,13 @@ public final class Cluster {
     private static final double QUICK_TASK_MILLIS = 1;
 
     private final World world;
-    private final Settings settings;
     private final SimulatedStore store;
     private final Network network;
     private final Auditors auditors;
     private final List<Machine> machines = new ArrayList<>();
     private final Set<TableName> unencodable = new HashSet<>();
     private final List<Runnable> starvedChores = new ArrayList<>();
+    private Settings settings;
     private long budgetBytes = 256 << 20;
     private int allowanceBytes = Sessions.ALLOWANCE_BYTES;
     private boolean choresStarve;
@@ -73,6 +73,23 @@ public final class Cluster {
         var machine = new Machine(this, "node-" + machines.size());
         machines.add(machine);
         return machine;
+    }
+
+    /** Starts a second machine under the same address, which leads to the new one from now on. */
+    public Machine addTwinOf(Machine first) {
+        var twin = new Machine(this, first.address());
+        machines.add(twin);
+        return twin;
+    }
+
+    /** A dead machine that nothing will start again. */
+    public void forget(Machine machine) {
+        machines.remove(machine);
+    }
+
+    /** For each node that starts from now on. */
+    public void setSettings(Settings changed) {
+        settings = changed;
     }
 
     /** The machine that the last claim in the tablet's shard names. */

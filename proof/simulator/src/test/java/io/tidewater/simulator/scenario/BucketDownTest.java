@@ -3,6 +3,7 @@ package io.tidewater.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.Counters.Count;
 import io.tidewater.core.cluster.Heartbeat;
 import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
@@ -115,6 +116,21 @@ class BucketDownTest {
 
         assertThat(beatsTaken().getFirst()).isGreaterThan(before.getFirst());
         assertThat(beatsTaken().getLast()).isPositive().isEqualTo(before.getLast());
+    }
+
+    /** Were its peers only silent, it would be the smaller side of a cut. */
+    @ParameterizedTest
+    @CsvSource({"0, FAILS", "1, VANISHES", "2, FAILS", "2, VANISHES"})
+    void theOnlyNodeThatStillRunsServesWithoutTheFirstBucket(int number, Fate fate) {
+        TableName table = createIn(1);
+        Machine survivor = story.cluster.machines().get(number);
+        story.cluster.store().cutBucket(0, Cut.EVERYTHING, story.cluster.addresses(), fate);
+        story.peersOf(survivor).forEach(Machine::pause);
+        story.pass(30);
+
+        story.await(writeAndCheckpoint(table));
+
+        assertThat(survivor.count(Count.CLAIMS_LOST)).isZero();
     }
 
     private List<Long> beatsTaken() {

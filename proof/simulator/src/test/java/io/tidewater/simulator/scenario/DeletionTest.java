@@ -9,6 +9,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.Counters.Count;
 import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.Trash;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;
@@ -153,5 +154,30 @@ class DeletionTest {
 
         assertThat(resumed.exceptionNow()).hasMessageContaining("no table");
         assertThat(story.rows()).isZero();
+    }
+
+    @Test
+    void theNextOwnerOfAnIdleShardFinishesATrimThatWasCutShort() {
+        ShardId shard = story.manifest().shard();
+        var trim = story.when(
+                Story.sentBy(story.owner())
+                        .and(request ->
+                                request.verb() == Verb.DELETE && request.key().startsWith(Keys.logOf(shard))),
+                Fate.FAILS);
+        story.write(5);
+        story.untilHit(trim);
+        long snapshot =
+                story.cluster.auditors().history().newestSnapshotOf(shard).orElseThrow();
+
+        story.restartOwner();
+        story.pass(10);
+
+        assertThat(story.cluster
+                        .store()
+                        .objects()
+                        .subMap(Keys.logOf(shard), Keys.log(shard, snapshot))
+                        .keySet())
+                .map(Keys::numberIn)
+                .isSubsetOf(story.manifest().snapshot().fences());
     }
 }

@@ -15,7 +15,9 @@ import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.StoreRequest;
+import io.tidewater.simulator.world.World;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -282,5 +284,27 @@ class FencingTest {
         story.pass(5);
 
         assertThat(story.rows()).isEqualTo(5);
+    }
+
+    @Test
+    void anOwnerThatWakesAfterItsSuccessorHasTrimmedDoesNotSayThatTheStoreLostAnything() {
+        var told = new ArrayList<String>();
+        try (var traced = new Story(Story.hasty(), 1, new World(1, told::add))) {
+            traced.write(1);
+            Client.Writer writer = traced.open("job");
+            long before = traced.manifest().position();
+            writer.append(1);
+            traced.until(() -> traced.manifest().position() > before);
+            Machine old = traced.freezeOwner();
+            traced.estrange(old);
+            traced.cleanUp();
+
+            old.wake();
+            traced.until(() -> old.count(Count.CLAIMS_LOST) > 0);
+        }
+        assertThat(told)
+                .filteredOn(line -> line.contains("no longer serving"))
+                .isNotEmpty()
+                .noneMatch(line -> line.contains("the store has lost"));
     }
 }

@@ -172,6 +172,41 @@ class HandicapTest {
         }
     }
 
+    @Test
+    void aNodeThatIsRefusedOneShardsLogGivesThatShardUp() {
+        try (var story = new Story(Settings.builder(), 1)) {
+            Client.Writer writer = story.open("job");
+            String log = Keys.logOf(story.manifest().shard());
+            story.when(
+                    sentBy(story.owner())
+                            .and(request -> request.puts() && request.key().startsWith(log)),
+                    Fate.FAILS);
+
+            var appended = writer.append(1);
+            story.pass(60);
+
+            assertThat(appended).as("an append that either peer could store").isCompleted();
+            story.cluster.heal();
+            story.pass(120);
+            assertThat(story.cluster.store().objects().keySet()).noneMatch(Keys::isLogTrial);
+        }
+    }
+
+    @Test
+    void aLogThatEveryNodeIsRefusedMovesNothing() {
+        try (var story = new Story(Story.hasty().shards(12), 1)) {
+            Client.Writer writer = story.open("job");
+            String log = Keys.logOf(story.manifest().shard());
+            long takeovers = story.count(Counters.Count.TAKEOVERS);
+            story.when(request -> request.puts() && request.key().startsWith(log), Fate.FAILS);
+
+            writer.append(1);
+            story.pass(60);
+
+            assertThat(story.count(Counters.Count.TAKEOVERS)).isEqualTo(takeovers);
+        }
+    }
+
     private static void writeEveryFiveSeconds(Story story, List<Client.Writer> writers, int rounds) {
         for (int round = 0; round < rounds; round++) {
             writers.forEach(writer -> writer.append(1));

@@ -5,11 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
-import io.tidewater.core.layout.Keys;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
-import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -18,23 +16,6 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** Open bugs in which one node's trouble is of a kind that it cannot prove to be its own. */
 class KnownHandicapsTest {
-    @Test
-    @ExpectedToFail(value = "K19: no trial is written into a log's folder", withExceptions = AssertionError.class)
-    void aNodeThatIsRefusedOneShardsLogGivesThatShardUp() {
-        var story = new Story(Settings.builder(), 1);
-        Client.Writer writer = story.open("job");
-        String log = Keys.logOf(story.manifest().shard());
-        story.when(
-                sentBy(story.owner())
-                        .and(request -> request.puts() && request.key().startsWith(log)),
-                Fate.FAILS);
-
-        var appended = writer.append(1);
-        story.pass(60);
-
-        assertThat(appended).as("an append that either peer could store").isCompleted();
-    }
-
     @Test
     @ExpectedToFail(value = "K19: most nodes' lag excuses any silence", withExceptions = AssertionError.class)
     void aCutInALargerClusterThatLagsIsActedOn() {

@@ -3,6 +3,7 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.BatchCodec;
@@ -10,6 +11,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.Counters;
+import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.Rows;
@@ -102,6 +104,28 @@ class LostLogTest {
             assertThat(idle.count(Counters.Count.SNAPSHOTS)).isEqualTo(snapshots);
             log.forEach(idle.cluster.store().direct()::put);
         }
+    }
+
+    @Test
+    void theHeartbeatOfANodeOfFormatOneShowsAShortLogToo() {
+        long kept = writeTwice();
+        String key = Keys.heartbeat(story.owner().address());
+        story.cluster.machines().forEach(Machine::kill);
+        story.pass(1);
+        var heartbeat =
+                Envelope.HEARTBEAT.read(key, story.cluster.store().objects().get(key), ObjectNode.class);
+        heartbeat.withObject("status").put("address", "old-node").remove("format");
+        var store = story.cluster.store().direct();
+        store.delete(story.cluster.store().objects().keySet().stream()
+                .filter(Keys::isHeartbeat)
+                .toList());
+        store.put(Keys.heartbeat("old-node"), Envelope.HEARTBEAT.write(heartbeat));
+        loseAfter(kept);
+
+        story.cluster.machines().forEach(Machine::start);
+
+        assertRefusedWith("ends at position " + kept);
+        assertAllComesBack(10);
     }
 
     /** Gives the position between the writes. */

@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
@@ -35,6 +36,54 @@ class ReceiptLifeTest {
         story.pass(3);
 
         assertThat(story.cluster.store().objects().keySet()).contains(version);
+    }
+
+    /** A look-up in the catalog has no receipt, and its reader too has the retention from when the version is replaced. */
+    @Test
+    void aClockThatHasLongBeenBehindDeletesNothingEarlyOnceItIsSetRight() {
+        String version = checkpoint();
+        setClocks(Duration.ofMinutes(-10));
+        story.pass(30);
+        checkpoint();
+        story.pass(2);
+
+        setClocks(Duration.ZERO);
+        story.pass(10);
+
+        assertThat(story.cluster.store().objects().keySet()).contains(version);
+    }
+
+    @Test
+    void aClockThatWasAheadKeepsWhatItPromised() {
+        setClocks(Duration.ofMinutes(1));
+        String version = checkpoint();
+        setClocks(Duration.ZERO);
+        checkpoint();
+
+        story.pass(70);
+
+        assertThat(story.cluster.store().objects().keySet()).contains(version);
+    }
+
+    @Test
+    void aLongRetentionThatWasLoweredKeepsItsOwnFilesAndNotTheLaterOnes() {
+        restartWithRetention(Duration.ofMinutes(4));
+        String promised = checkpoint();
+        restartWithRetention(Duration.ofSeconds(20));
+        String later = checkpoint();
+        checkpoint();
+
+        story.pass(10);
+        assertThat(story.cluster.store().objects().keySet()).contains(promised, later);
+        story.pass(60);
+        assertThat(story.cluster.store().objects().keySet()).contains(promised).doesNotContain(later);
+    }
+
+    private void restartWithRetention(Duration retention) {
+        story.cluster.setSettings(Story.hasty().retention(retention).build());
+        story.cluster.machines().forEach(Machine::kill);
+        story.cluster.machines().forEach(Machine::start);
+        story.pass(10);
     }
 
     private String checkpoint() {

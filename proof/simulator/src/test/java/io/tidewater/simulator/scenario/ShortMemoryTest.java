@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.wire.Call;
 import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
@@ -43,5 +44,22 @@ class ShortMemoryTest {
         story.pass(PACK_INTERVAL_SECONDS / 4);
 
         assertThat(packs.hits()).isPositive();
+    }
+
+    /** A child's first snapshot holds the rows that are not packed, and a snapshot cannot pass 2 GiB. */
+    @Test
+    void aShardThatIsToldToSplitPacksItsRowsFirstIfTheyAreMany() {
+        var packs = story.hold(Story.uploading(".pack"));
+        story.write(25);
+        story.write(63);
+        var shard = story.manifest().shard();
+
+        var split = story.client.router().call(new Call.SplitShard(shard.start(), shard.name()));
+        story.pass(5);
+        assertThat(story.manifest().shard()).isEqualTo(shard);
+
+        packs.lift();
+        story.await(split);
+        assertThat(story.rows()).isEqualTo(88);
     }
 }

@@ -4,12 +4,17 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.Counters;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.record.LogRecord;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 /** Whatever makes no progress shows in the status with its cause, and leaves it when it gets on. */
@@ -84,6 +89,62 @@ class StallTest {
             story.until(() -> story.count(Counters.Count.REWRITES) > 0);
             story.pass(5);
             assertThat(stalls(story)).isEmpty();
+        }
+    }
+
+    @Test
+    void aLargeAppendForWhichOtherTablesLeaveNoRoom() {
+        try (var story = new Story()) {
+            story.cluster.setBudget(900, 0);
+            story.cluster.machines().forEach(Machine::kill);
+            story.cluster.machines().getFirst().start();
+            var busy = new AtomicBoolean(true);
+            for (int number = 0; number < 4; number++) {
+                var table = new TableName("shop", "t" + number);
+                story.await(story.client.createTable(table, 1));
+                Client.Writer writer = story.await(story.newClient().open(table, "job"));
+                IntStream.range(0, 16).forEach(_ -> keepWriting(writer, busy));
+            }
+            story.pass(1);
+
+            var large = story.open("large").append(63);
+            story.pass(20);
+            assertThat(stalls(story)).isEmpty();
+            story.pass(20);
+            assertThat(large).isNotDone();
+            assertThat(stalls(story)).singleElement().satisfies(stall -> {
+                assertThat(stall.what()).isEqualTo("appending to shop.orders");
+                assertThat(stall.cause()).contains("request-memory");
+            });
+
+            busy.set(false);
+            story.await(large);
+            story.pass(5);
+            assertThat(stalls(story)).isEmpty();
+        }
+    }
+
+    @Test
+    void twoNodesOnOneAddress() {
+        try (var story = new Story(Story.hasty().shards(6), 6)) {
+            Machine first = story.owner();
+            Machine twin = story.cluster.addTwinOf(first);
+
+            story.pass(90);
+            assertThat(stalls(story)).anyMatch(stall -> stall.cause().contains("another process"));
+
+            first.kill();
+            twin.kill();
+            twin.start();
+            story.pass(90);
+            assertThat(stalls(story)).isEmpty();
+            story.cluster.forget(first);
+        }
+    }
+
+    private static void keepWriting(Client.Writer writer, AtomicBoolean busy) {
+        if (busy.get()) {
+            writer.append(3).thenRun(() -> keepWriting(writer, busy));
         }
     }
 

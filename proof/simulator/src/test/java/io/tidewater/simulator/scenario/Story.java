@@ -51,7 +51,11 @@ final class Story implements AutoCloseable {
     }
 
     Story(Settings.Builder settings, int tablets, long seed) {
-        world = new World(seed, Boolean.getBoolean("trace") ? System.out::println : null);
+        this(settings, tablets, new World(seed, Boolean.getBoolean("trace") ? System.out::println : null));
+    }
+
+    Story(Settings.Builder settings, int tablets, World world) {
+        this.world = world;
         cluster = new Cluster(world, settings.build());
         ending = new Ending(cluster);
         for (int i = 0; i < 3; i++) {
