@@ -12,6 +12,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.core.Projections;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Block;
+import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.parquet.ParquetWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -43,6 +44,26 @@ class WideTablesTest {
         assertThat(table.summary().get("total-data-files")).isEqualTo("2");
         assertThat(Long.parseLong(table.summary().get("total-files-size"))).isLessThan(2 << 20);
         assertThat(idsIn(table)).containsExactlyElementsOf(range(40_009));
+    }
+
+    @Test
+    void aRoundDoesNotHoldAllTheJoinedFilesThatAddedColumnsSwell() {
+        var table = new TestTable("id long, part int", "part");
+        table.append(Rows.of(table.schema(), 50, part -> List.of(part, part)));
+        table.append(Rows.of(table.schema(), 50, part -> List.of(50 + part, part)));
+        table.alter(Schema.parse("id long, part int, " + columns(2000, 200)));
+
+        Rewrite round = table.startRewrite();
+        table.finish(round);
+
+        assertThat(table.summary().get("total-data-files")).isEqualTo("50");
+        assertThat(Long.parseLong(table.summary().get("total-files-size"))).isGreaterThan(40 << 20);
+        assertThat(round.uploads().stream()
+                        .mapToLong(held -> held.bytes().length)
+                        .sum())
+                .isLessThan(20 << 20);
+        assertThat(idsIn(table)).containsExactlyElementsOf(range(100));
+        assertThat(table.stock().reachableKeys()).isEqualTo(table.icebergKeys());
     }
 
     @Test

@@ -80,21 +80,33 @@ final class Compaction {
     CompletableFuture<Result> run(DataFileEncoder encoder, Sink sink, Executor executor) {
         var widths = new Widths(file ->
                 table.schemaId() == 0 ? 0 : FileSchemas.widthOf(open(file).storedSchema()));
-        plan.groups().forEach(planned -> widths.divide(planned).forEach(group -> join(group, encoder)));
-        boolean more = plan.more() && !removed.isEmpty();
+        var uploads = new EarlyUploads(encoder, sink);
+        CompletableFuture<Void> joined = Futures.done();
+        for (List<DataFile> planned : plan.groups()) {
+            for (List<DataFile> group : widths.divide(planned)) {
+                joined =
+                        joined.thenCompose(_ -> uploads.storeHeld()).thenRunAsync(() -> join(group, encoder), executor);
+            }
+        }
+        return joined.thenCompose(_ -> {
+            boolean more = plan.more() && !removed.isEmpty();
+            return renewTheRest(new Renewal(table, encoder, uploads, executor), executor)
+                    .thenApply(_ -> {
+                        contents.clear();
+                        return new Result(removed, encoder.finish(), encoder.taken(), encoder.wasted(), unfit, more);
+                    });
+        });
+    }
 
+    private CompletableFuture<Void> renewTheRest(Renewal renewal, Executor executor) {
         var chosen = new HashSet<>(renewed);
         chosen.addAll(plan.inputs());
         removed.forEach(chosen::remove);
-        var renewal = new Renewal(table, encoder, sink, executor);
         CompletableFuture<Void> done = Futures.done();
         for (DataFile file : outdated.stream().filter(chosen::contains).toList()) {
             done = done.thenCompose(_ -> renew(file, renewal, executor));
         }
-        return done.thenApply(_ -> {
-            contents.clear();
-            return new Result(removed, encoder.finish(), encoder.taken(), encoder.wasted(), unfit, more);
-        });
+        return done;
     }
 
     private void join(List<DataFile> files, DataFileEncoder encoder) {

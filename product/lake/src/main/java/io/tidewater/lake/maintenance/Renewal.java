@@ -4,7 +4,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.iceberg.FileSchemas;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.parquet.ParquetReader;
@@ -20,18 +19,15 @@ import java.util.concurrent.Executor;
  * so memory is bounded however large a file is.
  */
 final class Renewal {
-    /** Less than this goes up with the round's other objects. */
-    private static final long HELD_BYTES = 16 << 20;
-
     private final TableDefinition table;
     private final DataFileEncoder encoder;
-    private final Sink sink;
+    private final EarlyUploads uploads;
     private final Executor executor;
 
-    Renewal(TableDefinition table, DataFileEncoder encoder, Sink sink, Executor executor) {
+    Renewal(TableDefinition table, DataFileEncoder encoder, EarlyUploads uploads, Executor executor) {
         this.table = table;
         this.encoder = encoder;
-        this.sink = sink;
+        this.uploads = uploads;
         this.executor = executor;
     }
 
@@ -46,7 +42,7 @@ final class Renewal {
         ParquetReader reader = file.parseFooter();
         FileSchemas.Shape shape = FileSchemas.shapeOf(table, List.of(reader.storedSchema()));
         DataFileEncoder.Output output = encoder.begin(Policy.partitionOf(file.file()), shape);
-        return storeHeld()
+        return uploads.storeHeld()
                 .thenComposeAsync(_ -> copy(file, reader.rowGroups(shape.filled()), output), executor)
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
@@ -65,21 +61,9 @@ final class Renewal {
                 .thenComposeAsync(
                         batches -> {
                             output.write(batches.get());
-                            return storeHeld();
+                            return uploads.storeHeld();
                         },
                         executor)
                 .thenComposeAsync(_ -> copy(file, groups, output), executor);
-    }
-
-    /** A failed upload must fail the round whatever its code, since it may be of an earlier file's rows. */
-    private CompletableFuture<Void> storeHeld() {
-        return encoder.heldBytes() < HELD_BYTES
-                ? Futures.done()
-                : sink.store(encoder.take()).exceptionally(failure -> {
-                    TidewaterException cause = TidewaterException.from(failure);
-                    throw isUnfit(cause)
-                            ? new TidewaterException(ErrorCode.UNAVAILABLE, String.valueOf(cause.getMessage()), cause)
-                            : cause;
-                });
     }
 }
