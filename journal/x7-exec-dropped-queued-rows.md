@@ -12,3 +12,6 @@ An audit hook would also see a function that was bound before the import. It was
 **Tests.** The two `exec` cases of `test_exits.py` failed before the fix.
 
 **Cost.** An exec waits, for up to `connect_timeout` if the cluster is down. One that was bound before the import is like [K6](k6-writers-left-open.md)'s `_exit`.
+
+**Found afterwards,** by an independent model-run test. Only `os` had the wrappers. So `posix.execv` still lost rows with exit 0, `pickle` refused `os.execv` for not being
+that function, and `os.execve` was no longer in `os.supports_fd`. The platform's module now gets the same wrappers. Two cases of `test_unheard_exits.py` failed first.

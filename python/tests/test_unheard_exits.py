@@ -1,6 +1,7 @@
 """Ends of a process at which nobody would hear that rows were lost."""
 
 import os
+import pickle
 import signal
 from pathlib import Path
 from uuid import uuid4
@@ -144,6 +145,7 @@ def test_but_callbacks_that_never_stop_cannot_keep_the_process(cluster: Cluster,
 
 ENDS = {
     "posix._exit": "import posix; posix._exit(0)",
+    "posix.execv": "import posix; posix.execv(sys.executable, [sys.executable, '-V'])",
     "Ctrl-C is caught outside": "try:\n  with stream: raise KeyboardInterrupt\nexcept KeyboardInterrupt: pass",
     "a handler exits during the last wait": (
         "signal.signal(signal.SIGALRM, lambda *_: sys.exit(0))\natexit.register(signal.alarm, 1)"
@@ -156,6 +158,11 @@ def test_rows_that_are_not_stored_fail_the_process(cluster: Cluster, table: str,
     said = run_on_frozen_nodes(cluster, FREEZE + ENDS[name], tmp_path, table)
 
     assert "stored at least up to offset 0" in said and said.endswith("exit 1"), said
+
+
+def test_the_wrapped_exec_functions_pass_for_the_originals() -> None:
+    assert pickle.loads(pickle.dumps(os.execv)) is os.execv
+    assert (os.execve in os.supports_fd) == any(each.__name__ == "execve" for each in os.supports_fd)
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="K6: nothing runs in an _exit bound before the import")

@@ -54,7 +54,11 @@ def _exit_once_stored(status: int) -> NoReturn:
 def _wrap_exec() -> None:
     """An exec runs no handlers either. The other functions of its family call these two."""
     for name in ("execv", "execve"):
-        vars(os)[name] = _once_stored(getattr(os, name))
+        execute = getattr(os, name)
+        wrapped = _once_stored(execute)
+        vars(os)[name] = vars(sys.modules[os.name])[name] = wrapped
+        if execute in os.supports_fd:
+            os.supports_fd.add(wrapped)
 
 
 def _once_stored(execute: Callable[..., NoReturn]) -> Callable[..., NoReturn]:
