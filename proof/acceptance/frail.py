@@ -137,6 +137,7 @@ class FrailCluster(Cluster):
         self.directory = directory
         self.on_minio = on_minio
         self.heap_mib = HEAP_MIB
+        self.launcher = LAUNCHER
         self.nodes: list[subprocess.Popen] = []
         self.urls = [f"http://127.0.0.1:{free_port()}" for _ in range(2)]
         self.proxy = StoreProxy(free_port())
@@ -245,5 +246,5 @@ class FrailCluster(Cluster):
         # The count of processors fixes the size of the pools, and so how many requests are decoded at once.
         options = {"TIDEWATER_JAVA_OPTS": f"-Xmx{self.heap_mib}m -XX:ActiveProcessorCount=8"}
         with (self.directory / f"{role}.log").open("ab") as log:
-            command = [LAUNCHER, role, *map(str, arguments)]
+            command = [self.launcher, role, *map(str, arguments)]
             return subprocess.Popen(command, env={**CLEAN_ENV, **self.env, **options}, stdout=log, stderr=log)

@@ -111,7 +111,10 @@ def test_nodes_start_while_a_bucket_is_down(frail: FrailCluster, down: str):
     fill(frail, TWO)
     wait_until(lambda: listing(frail, "second/mirrors/1/cluster"), "the copy of the cluster's object")
     frail.kill_nodes()
+    assert_nodes_start_without(frail, down)
 
+
+def assert_nodes_start_without(frail: FrailCluster, down: str) -> None:
     def refuse(request: StoreRequest) -> int | None:
         in_second = "second" in request.path or b"<Key>second/" in request.body
         return 500 if in_second == (down == "second") else None
