@@ -103,6 +103,10 @@ its day. [The manual](../README.md#docs) describes the product as it is.
 | [spec-review](spec-review.md) | Does the code follow the specifications? | |
 | [soak](soak.md) | Does anything grow with time? | |
 | [bugs-found](bugs-found.md) | What have the checks found? | |
+| [leads](leads.md) | How was each lead about nodes, the log and the store settled? | |
+| [leads-of-clients](leads-of-clients.md) | And each about clients, values and readers? | |
+| [contradictions](contradictions.md) | Where did the manual disagree with itself, and which side won? | |
+| [reading-the-specifications](reading-the-specifications.md) | Do the catalog and the tables follow Iceberg's specifications? | |
 
 ## Measuring
 
@@ -214,21 +218,31 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | K11 | [Some values were treated differently by the way in](k11-values-by-way-in.md) |
 | K12 | [A stale open fenced a live writer](k12-stale-open-fences-live-writer.md) |
 | K13 | [Clocks that differed shortened the life of a receipt](k13-wrong-clocks-shorten-receipts.md) |
+| K14, K15 | [Two failures that never came back](k14-k15-failures-that-never-came-back.md) |
+| K15 | [One history check failed, and its record was lost unread](k15-a-failure-whose-record-was-lost.md) |
 | K16 and N57 | [One survivor took every shard, and a full node was given a dead node's](k16-one-survivor-takes-every-shard.md) |
+| K17 and K22 | [Does trouble end when its cause does?](k22-does-overload-end.md) |
 | K19 | [K19, and parts of K18 and K21: a node that the store served worse than its peers kept its shards](k19-a-node-that-the-store-serves-worse.md) |
 | K20 | [A broken table that was still written to stopped the healthy ones](k20-broken-table-fills-the-backlog.md) |
 | K21 | [At three quarters of capacity, shards went on splitting and moving](k21-placement-does-not-rest.md) |
-| K17 and K22 | [Does trouble end when its cause does?](k22-does-overload-end.md) |
+| K23 | [Stalls with no fault on were not reproduced](k23-unexplained-stalls.md) |
 | K24 | [A scan with over 64 MiB of unmerged rows could not carry on](k24-scans-of-many-unmerged-rows.md) |
+| K25 | [A node kept the schemas of tables that were long gone](k25-slow-leak.md) |
 | K26 | [Idle connections' stream bindings filled a node's heap](k26-bindings-fill-the-heap.md) |
 | K27 | [A client that pinged held its credit for good, and starved every table](k27-credit-held-by-pings.md) |
 | K28 | [The key of TLS session tickets never changed, and commands mapped their cache at a fixed address](k28-lasting-keys-and-addresses.md) |
 | K29 | [Readers missed files in other buckets and at other endpoints](k29-tables-in-several-places.md) |
 | K30 | [PyIceberg and Polars failed on legal tables](k30-stock-readers-fail-loudly.md) |
+| K31 | [An upload that lands very late is never deleted (open)](k31-late-uploads-stay.md) |
 | K32 | [A WebSocket that broke the rules was closed without a word, and text was ignored](k32-websocket-closed-without-a-word.md) |
 | K33 | [A test's MinIO did not start, and two test clusters could pick one port](k33-test-ports.md) |
 | K34 and K36 | [Tests that had been loosened, deleted or skipped](k34-limits-that-were-loosened.md) |
+| K35 | [In CI the history check met few faults, and judged neither deletion nor waits](k35-history-check-in-ci.md) |
+| X7 | [A Python job that called `exec` lost its queued rows](x7-exec-dropped-queued-rows.md) |
 | X9 | [Loads left out rows of empty cells and hidden names without a word](x9-rows-left-out-in-silence.md) |
+| X17 | [PyIceberg still missed rows in the files of 0.1.0](x17-files-of-the-first-release.md) |
+| X32 | [A node whose clock was 15 minutes wrong could not use the store](x32-wrong-clock-cut-off.md) |
+| X36 | [Checkpoints from the command line could not trip the alert for slow ones](x36-short-polls-hid-slow-checkpoints.md) |
 | | [A node with an absolute name refused its own certificate](new-absolute-name-refuses-its-certificate.md) |
 | | [Log writes waited in the queue of scans' reads](new-appends-queue-behind-scans.md) |
 | | [A plain `multiprocessing.Process` could append only five batches a second](new-appends-wait-in-a-plain-process.md) |
@@ -236,6 +250,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A future that was wrapped for asyncio and never awaited made a job exit 0 without its rows](new-asyncio-hides-a-failed-stream.md) |
 | | [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](new-bar-passes-for-own-object.md) |
 | | [A node that could not read the store blocked takeovers and hung scans, once its peers had restarted](new-blind-node-holds-every-shard.md) |
+| | [What a Python callback appended during the exit was not waited for](new-callback-appends-at-the-exit.md) |
 | | [A done-callback that called `result()` made a Python job exit 0 without its rows](new-callback-hides-a-failed-stream.md) |
 | | [A client waited for ever when another cluster had taken its addresses](new-client-waits-for-a-replaced-cluster.md) |
 | | [Commands overlooked the heartbeats in other buckets](new-commands-overlook-spare-heartbeats.md) |
@@ -245,61 +260,85 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [DuckDB's filters on a receipt missed rows that hold NaN or -0.0](new-duckdb-filters-lose-nan.md) |
 | | [A job that ran a DuckDB `LIMIT` on a receipt never exited](new-duckdb-limit-hangs-the-exit.md) |
 | | [DuckDB read a Python scan as garbage when a column was widened](new-duckdb-misreads-a-widened-scan.md) |
+| | [An `Error` in a step that nobody waited for vanished, and its work hung](new-errors-vanish-in-futures.md) |
 | | [Escaping the dots in Parquet's names changed exports, and made PyIceberg read nulls](new-escaped-dots-went-too-far.md) |
 | | [The Java client's exit hook cost rows in programs that had a hook of their own](new-exit-hook-fights-the-programs-own.md) |
 | | [`System.exit` in a Java callback hung for 30 s and lost its status](new-exit-in-a-callback.md) |
 | | [A log that could not be trimmed, and maintenance that always failed, showed as healthy](new-failing-upkeep-looks-healthy.md) |
+| | [PyIceberg's `in` missed a file in which a float column was all zeros](new-file-of-zeros.md) |
 | | [A forwarded request with many appends to one stream had no deadline](new-forwarded-appends-have-no-deadline.md) |
+| | [A frozen node's one very large reply left no room for another](new-frozen-peer-holds-a-large-reply.md) |
 | | [Rows from a generator were stored as they stood after its last row](new-generators-read-late.md) |
 | | [Going back in the middle of a roll fenced live writers](new-going-back-fences-writers.md) |
 | | [The fixes for wrong loads refused five kinds of sound input](new-good-inputs-refused.md) |
 | | [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](new-hook-appends-after-a-temporary-file.md) |
+| | [One Java hook's last appends went unchecked while another added a temporary file](new-hooks-race-past-the-check.md) |
+| | [A cache disk that hung stopped packs, large appends and merges](new-hung-cache-disk.md) |
 | | [Python stored a `map()` or a generator as an empty list in a large batch](new-iterators-stored-empty.md) |
 | | [The Java client's exit check blocked a hook's join, and halted a hook in its catch](new-java-hooks-joined-and-halted.md) |
 | | [Arrow or Parquet files that were joined loaded in part](new-joined-files-load-in-part.md) |
+| | [Adding thousands of columns to partitioned tables ran a node out of memory](new-joins-held-swollen-files.md) |
+| | [A JSON batch of too many rows was refused only after it had been built](new-json-over-the-limit-is-refused-slowly.md) |
 | | [A killed `accept-loss --restored`, finished without the flag, left old tickets valid](new-killed-restore-finished-plainly.md) |
 | | [A snapshot's count of left-out rows overflowed](new-left-out-rows-overflow.md) |
 | | [Smaller faults of loading, from a tester's leads](new-loading-leads.md) |
 | | [`table locations` and `manifest --store` read a log that was known to be short](new-locations-of-a-short-log.md) |
+| | [One run with a long `retention` stopped the deletion of all later files](new-long-retention-holds-later-files.md) |
 | | [A look-up that met a hand-over or a split answered without the merged rows](new-look-up-stale-during-hand-over.md) |
 | | [A look-up of a busy table on a slow store chased ever newer merges](new-look-ups-chase-a-busy-table.md) |
 | | [A lost `buckets/N` was not named, and `status TABLE` named another table's file](new-lost-bucket-record-unnamed.md) |
 | | [Thousands of jobs that added the same column hung the whole shard](new-many-alters-wedge-shard.md) |
+| | [Widenings of many tables at once had no shared bound on memory](new-many-widenings-at-once.md) |
 | | [A node with the wrong certificate or `node` token looked healthy, and gave good tokens a 401](new-misfit-node-looks-healthy.md) |
 | | [NaN in a pandas Series of dicts was no longer null](new-nan-in-a-series-of-dicts.md) |
+| | [NaN inside a cell of a pandas frame was not null](new-nan-inside-a-frames-cell.md) |
+| | [`sweep-interval=999999d` kept a node from serving](new-never-as-a-duration.md) |
 | | [After `accept-loss`, a table of several tablets never checkpointed again](new-no-checkpoint-after-accept-loss.md) |
 | | [While the first or second bucket was down, no shard deleted anything](new-no-deletion-with-a-bucket-down.md) |
+| | [A table had 40 commits without a round of maintenance](new-no-maintenance-under-churn.md) |
 | | [A node with one live bucket and one copied bucket joined the cluster, and rows were lost](new-node-on-one-copied-bucket.md) |
+| | [A node that was refused only listings was handed shards that it could not open](new-node-that-may-not-list.md) |
 | | [PyIceberg's `not like` skips a truncated partition](new-not-like-skips-a-truncated-partition.md) |
 | | [A null struct or map given as a pyarrow scalar was stored as a value](new-null-arrow-struct.md) |
 | | [Python could not append a batch whose lists of structs with a uuid were all null](new-null-lists-of-uuids.md) |
 | | [Spark and PyIceberg gave the rows of a null partition for `!=`](new-null-partition-is-unequal.md) |
 | | [Restoring a backup from before the upgrade hung every running client](new-old-backup-gets-a-new-id.md) |
 | | [A clean restore of an old backup left its trash for ever, as the "last copy" of rows](new-old-trash-called-last-copy.md) |
+| | [Passes that waited for one bucket kept all others out of the pool](new-one-bucket-fills-the-pool.md) |
+| | [One seed of the simulator gave two histories](new-one-seed-two-histories.md) |
+| | [A pandas column of fixed-width bytes was cut at each value's first zero](new-pandas-bytes-cut-at-zero.md) |
 | | [`to_pandas()` failed on a list of uuids](new-pandas-fails-on-lists-of-uuids.md) |
 | | [Large ids in a pandas frame's named index were rounded when one was missing](new-pandas-index-rounds-ids.md) |
 | | [`probes/0` was both an object and a folder](new-probe-hides-marks.md) |
 | | [A split under a long queue of batches took part of a node's row memory for good](new-queue-behind-large-batch-overflows.md) |
 | | [A quiet table's metadata file grew with every round of a rewrite](new-quiet-table-metadata-grows.md) |
+| | [Python mishandled three rarer layouts of Arrow](new-rare-arrow-layouts.md) |
 | | [A Python reader that had raised ended cleanly when it was read on](new-reader-ends-cleanly-after-an-error.md) |
 | | [Refusing `routes` could end a node's own feed of routes](new-refused-routes-end-the-feed.md) |
 | | [Two fixes overlooked that release 0.1 listed required fields in optional structs](new-required-fields-of-release-01.md) |
 | | [`accept-loss --restored` accepted a torn copy, and dropped whole tables](new-restored-accepts-a-torn-copy.md) |
 | | [A Java job that timed out and resumed was told that its rows might be lost](new-resume-after-a-deadline.md) |
 | | [After K21's fix, a node that came back to a busy cluster got no shard](new-returning-node-gets-nothing.md) |
+| | [Nodes ignored what release 0.1's heartbeats showed of a short log](new-short-log-unseen-at-the-upgrade.md) |
 | | [A scan of 300 rows waited 18 s behind other readers, if its table had a list](new-small-scans-wait-for-tables-with-lists.md) |
+| | [A split of a shard with over 1 GiB of rows in memory could not be finished](new-snapshot-over-a-gibibyte.md) |
 | | [A deposed owner could store its snapshot over a restored log](new-snapshot-over-anothers-log.md) |
+| | [A running Spark stream gives null for the new digits of a widened decimal](new-spark-stream-nulls-widened-decimals.md) |
 | | [A PySpark job that left its stream open succeeded without its rows](new-spark-task-drops-its-rows.md) |
 | | [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](new-split-in-a-heartbeat.md) |
 | | [A split moved sound tables into a bucket that was down](new-split-into-a-lost-bucket.md) |
 | | [A starting node refused catalog requests in Tidewater's own form](new-starting-node-catalog-error.md) |
 | | [A stranger with other tokens, at a dead node's address, ended open writers](new-strangers-401-ends-writers.md) |
+| | [The last survivor of many nodes replayed all their rows at once](new-survivor-replays-everything.md) |
 | | [Five ways in which unusual files changed values, with exit 0](new-text-files-change-values.md) |
 | | [With every node down, no example alert paged](new-total-outage-pages-nobody.md) |
+| | [A crash between a snapshot and its trim left an idle shard's old log](new-trim-cut-short.md) |
+| | [Two nodes on one address looked healthy](new-two-nodes-on-one-address.md) |
 | | [One node with a typo in the first bucket's URL damaged the running cluster](new-typo-in-first-bucket.md) |
 | | [Unread replies held up every other large reply of their token](new-unread-replies-hold-up-the-token.md) |
 | | [A change of owner made an unread table miss its version](new-unread-version-skipped-by-restart.md) |
 | | [`verify` found faults that were none](new-verify-finds-false-faults.md) |
 | | [`verify` read none of a table's data while a history segment was missing](new-verify-stops-at-a-history-segment.md) |
 | | [A paused node that woke after a restore or `accept-loss` had live files deleted](new-woken-node-files-trash.md) |
+| | [An owner that woke late said that the store had lost an object](new-woken-owner-blames-the-store.md) |
 | | [A node with a wrong clock emptied a table's history](new-wrong-clock-empties-history.md) |
