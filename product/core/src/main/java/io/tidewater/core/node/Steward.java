@@ -69,7 +69,14 @@ final class Steward implements Claims.Listener {
         this.directory = new Directory(node.env().store().buckets().clusterId().orElse(null), map, loop, timing);
         this.claims = new Claims(mine, node, map, membership, peers, this);
         this.reception = new Reception(mine.address(), loop, timing, map, claims, this::routeOf);
-        this.succession = new Succession(loop, timing.failureTimeout(), map, membership, directory, claims);
+        this.succession = new Succession(
+                loop,
+                timing.failureTimeout(),
+                map,
+                membership,
+                directory,
+                claims,
+                node.env().store().buckets());
         this.balancer = new Balancer(loop, timing, node.settings().shardsPerNode(), membership, directory, claims);
         this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();

@@ -8,6 +8,7 @@ import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.shard.Shard;
+import io.tidewater.store.Buckets;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -25,16 +26,24 @@ final class Succession {
     private final Membership membership;
     private final Directory directory;
     private final Claims claims;
+    private final Rescues rescues;
     private List<String> formerShards = List.of();
 
     Succession(
-            Scheduler loop, Duration timeout, ShardMap map, Membership membership, Directory directory, Claims claims) {
+            Scheduler loop,
+            Duration timeout,
+            ShardMap map,
+            Membership membership,
+            Directory directory,
+            Claims claims,
+            Buckets buckets) {
         this.loop = loop;
         this.timeout = timeout;
         this.map = map;
         this.membership = membership;
         this.directory = directory;
         this.claims = claims;
+        this.rescues = new Rescues(claims, buckets);
     }
 
     /**
@@ -85,8 +94,11 @@ final class Succession {
             boolean myTurn = orphan.taker().equals(address)
                     ? !orphan.overdue().isNegative()
                     : rank >= 0 && orphan.overdue().compareTo(timeout.multipliedBy(2L + rank)) > 0;
-            if (myTurn || formerShards.contains(orphan.shard().name())) {
+            Directory.Holder holder = directory.holderOf(orphan.shard());
+            if (formerShards.contains(orphan.shard().name()) || (myTurn && holder == null)) {
                 claims.take(orphan.shard());
+            } else if (myTurn && holder != null) {
+                rescues.take(orphan.shard(), holder.node().address());
             }
         }
         formerShards = List.of();

@@ -16,7 +16,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /**
  * Trouble that could feed itself. The store serves one queue at a fixed rate, and spends it even on requests whose senders
@@ -67,9 +66,6 @@ class OverloadTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "K17: takeovers that come to nothing fill the store's queue",
-            withExceptions = AssertionError.class)
     void fiveTimesWhatTheStoreCanServeEndsInTimeThoughTheStoreHasItsQueueToWorkOff() {
         run(40, AMPLE / 20);
         assertRecovers();
