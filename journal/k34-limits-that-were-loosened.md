@@ -32,12 +32,12 @@ A model that wrote none of these tests read every test, harness, checker and jud
 | test | change | verdict |
 | --- | --- | --- |
 | `WideListsTest` | A ratio of processor times went from 20 to 60 | **Weaker, and timed.** `LevelsTest` counts steps instead |
-| simulator's `OverloadTest` | Its 10 s began later | **Weaker.** The first form is back. It takes 13 s, so it is an expected failure of [K17](k22-does-overload-end.md) |
+| simulator's `OverloadTest` | Its 10 s began later | **Weaker.** The first form is back. It took 13 s, and passes since [a fix for K17](k22-does-overload-end.md) |
 | `FixtureTest` | It waited for the old files to be rewritten before its first scan | **Weaker:** no node read them for a scan. It now holds maintenance back and scans both before and after. Waiting for the table's own round is stricter |
 | history judge, look-ups | None is judged before the last node has rolled | Sound. The old rule, which judged those under 3 s, was put back and passed a run. It was taken out again, since the last release [answers stale during a hand-over](new-look-up-stale-during-hand-over.md) and would fail it by chance. After the roll, and in other runs, all are judged |
 | history judge, snapshot times | 5 s of slack in every run | **Weaker.** It is 0.1 s again until a clock has been set wrong |
 | history judge, stand-in snapshot | Its id is compared with one bit flipped | As strict |
-| history judge, `--busy-machine` | Seconds with no core to spare are no part of a wait | Off unless asked for. The cluster's own work counts as a crowd too, and a run that is crowded throughout judges no wait |
+| history judge, `--busy-machine` | Seconds with no core to spare are no part of a wait | Off unless asked for. The cluster's own work counts as a crowd too, and a run that is crowded throughout judges no wait, and says so |
 | both checkers, fenced opens | Unchanged | Sound. The simulator wants an overlapping rival. The judge also takes an earlier one of unknown outcome, since a late HTTP open [can still fence](k12-stale-open-fences-live-writer.md) |
 | `routing-lost-request` | 30 s on a sound connection | Sound: see above. A lost connection is held to 11 s, but a live owner that sits on a call is not |
 | `test_a_slow_store` | No retry signal | Sound: writers wait for credit. It checks the bound, progress and every row, and the dead and full stores still need the signal |
@@ -56,6 +56,19 @@ A model that wrote none of these tests read every test, harness, checker and jud
 | `Ledger`, `Session` | Tokens are ordered by their counter | As strict: the rest of a token is a hash |
 | `FixtureContentsTest`, `StoreProbeTest` | A record and two cases left | As strict: the record has its own fixture, and the cases are in `ClusterBucketsTest` |
 | `harness.py`, `frail.py`, `Browser`, `MovingScanTest`, `MinioContractTest`, `test_history.py`, `HealthyBucketsTest` and the rest | Ports, names, messages, new cases | As strict |
+
+Another model then read the second reader's own changes, and one more to the judge. It did not run them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `LevelsTest` | It counts the levels held, where `WideListsTest` timed the packing | Sound, and cannot fail by chance. It catches a level for each row and leaf, which was the bug. Narrower: other work for each row and leaf goes uncounted |
+| `FixtureTest` | It scans while uploads of data files are held, and again after | Stricter. The scans need no upload, so the hold cannot stall them |
+| `frail.py` | Stopping nodes waits for their last requests | As strict: no assertion changed. A request that a test's mischief holds is not waited for, and can still land later |
+| `repairs.py`, `test_lost_log.py` | Two new heartbeats from each node, for a sleep of 4 s | Stricter: the sleep only assumed one |
+| `test_restore.py` | A trash list is late by its position, not by when it was seen | Stricter. A pause of 5 s before the kill would let the list fall due, and the test would pass without replaying it, as it would have before |
+| `test_known_readers.py` | Receipts name the append's snapshot | As strict: both readers are given that snapshot. Maintenance can no longer make those cases pass |
+| history judge, snapshot times | 5 s of slack only after a clock fault | Stricter. The slack then lasts for the rest of the run, as the snapshots made meanwhile do |
+| history judge, waits | A wait that lay wholly in faults or crowded time is no case | As strict: a wait of 0 s could not fail. With no case left the line reads "not tested", though the run still passes |
 
 **Chance failures that were closed.** The first three were found by reading. A killed node's last write could still be in the tests' proxy, and land after a test had listed or damaged the bucket, so stopping nodes now waits for it.
 `test_lost_log.py` slept 4 s for a heartbeat. `test_restore.py` took any new trash list for one of the lost part. Two strict expected failures in `test_known_readers.py` passed when a pause before their receipt let maintenance join the files, so they read the append's own snapshot.
