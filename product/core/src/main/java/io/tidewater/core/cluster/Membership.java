@@ -183,7 +183,10 @@ public final class Membership {
         long now = loop.nanoTime();
         if (now - lastTickNanos > timing.suspicion().toNanos()) {
             // It was this node that stood still, so the others' silence means nothing.
-            peers.values().stream().filter(peer -> !peer.dead).forEach(peer -> peer.aliveNanos = now);
+            peers.values().stream().filter(peer -> !peer.dead).forEach(peer -> {
+                peer.aliveNanos = now;
+                peer.calledNanos = now;
+            });
         }
         latenessNanos = Math.max(0, now - lastTickNanos - timing.tick().toNanos());
         slownessNanos = Math.max(
@@ -232,7 +235,7 @@ public final class Membership {
      * silence counts towards a cut only while both ends say, in their heartbeats, that a ping would not wait there.
      */
     private void judgeCut() {
-        metPeers = metPeers || isMost(peer -> peer.everReached);
+        metPeers = metPeers || isMost(peer -> peer.everReached && peer.everCalled);
         List<Peer> near = peers.values().stream().filter(peer -> peer.watched).toList();
         long unanswered = near.stream()
                 .filter(peer ->
@@ -241,11 +244,11 @@ public final class Membership {
         if (unanswered == 0 || 2 * unanswered < near.size()) {
             answeredNanos = lastTickNanos;
         }
-        if (isMost(peer -> !isSuspect(peer))) {
+        if (isMost(this::isInTouch)) {
             cutNanos = 0;
             inTouchMillis = loop.wallMillis();
         } else if (!ownStatus.get().lagging()
-                && !isMost(peer -> !isSuspect(peer) || (peer.status != null && peer.status.lagging()))) {
+                && !isMost(peer -> isInTouch(peer) || (peer.status != null && peer.status.lagging()))) {
             cutNanos += timing.tick().toNanos() + latenessNanos;
         }
     }
@@ -334,9 +337,17 @@ public final class Membership {
 
     /** The same for an operator, who would otherwise take this for a node that is stopping. */
     public Optional<NodeStatus.Stall> isolation() {
-        return isIsolated()
-                ? Optional.of(new NodeStatus.Stall("reaching most other nodes", inTouchMillis, lastPingFailure))
-                : Optional.empty();
+        if (!isIsolated()) {
+            return Optional.empty();
+        }
+        return Optional.of(
+                peers.values().stream().anyMatch(this::onlyAnswers)
+                        ? new NodeStatus.Stall(
+                                "being reached by other nodes",
+                                inTouchMillis,
+                                "they answer, but their own pings do not arrive. Check this node's certificate, its"
+                                        + " advertised address and its firewall")
+                        : new NodeStatus.Stall("reaching most other nodes", inTouchMillis, lastPingFailure));
     }
 
     /** Set while another process runs under this node's address. */
@@ -352,6 +363,16 @@ public final class Membership {
     /** Whether the node at the address is known to be dead. An unknown one is watched from now on. */
     public boolean isDead(String peerAddress) {
         return peerAt(peerAddress).dead;
+    }
+
+    /** The same as {@link #heard}, on a connection that the peer opened, which shows that this node can be reached. */
+    public void pingedBy(NodeStatus status) {
+        heard(status);
+        Peer peer = peers.get(status.address());
+        if (peer != null) {
+            peer.everCalled = true;
+            peer.calledNanos = loop.nanoTime();
+        }
     }
 
     /** A peer that is trusted has spoken directly. */
@@ -397,6 +418,20 @@ public final class Membership {
                         - timing.tick().toNanos();
     }
 
+    private boolean isInTouch(Peer peer) {
+        return !isSuspect(peer) && !onlyAnswers(peer);
+    }
+
+    /** Whether this node reaches the peer, and the peer has long not reached this node. It may not be watching it. */
+    private boolean onlyAnswers(Peer peer) {
+        return !peer.dead
+                && !isSuspect(peer)
+                && loop.nanoTime() - peer.calledNanos
+                        > timing.isolation()
+                                .plus(timing.farPingInterval(peers.size()))
+                                .toNanos();
+    }
+
     private Duration pingInterval(Peer peer) {
         return peer.watched ? timing.tick() : timing.farPingInterval(peers.size());
     }
@@ -406,13 +441,20 @@ public final class Membership {
         return (peer.watching ? timing.failureTimeout() : timing.strangerTimeout()).toNanos() + 4 * slownessNanos;
     }
 
-    /** Of two equal sides of a cut, the one with the lowest address counts as the larger. */
+    /**
+     * Of two equal sides of a cut, the one with the lowest address counts as the larger. That node gives way if the other
+     * side cannot reach it, since clients may not either.
+     */
     private boolean isMost(Predicate<Peer> onThisSide) {
         List<Peer> live = peers.values().stream().filter(peer -> !peer.dead).toList();
         long side = 1 + live.stream().filter(onThisSide).count();
-        boolean withLowest =
-                live.isEmpty() || address.compareTo(live.getFirst().address) < 0 || onThisSide.test(live.getFirst());
-        return 2 * side + (withLowest ? 1 : 0) > live.size() + 1;
+        if (2 * side != live.size() + 1) {
+            return 2 * side > live.size() + 1;
+        }
+        Peer lowest = live.getFirst();
+        return address.compareTo(lowest.address) < 0
+                ? live.stream().noneMatch(this::onlyAnswers)
+                : onThisSide.test(lowest) || (lowest.status != null && lowest.status.draining());
     }
 
     /** A node that does not know the cluster's format is never heard, so it is given no shard and keeps none. */
@@ -432,6 +474,7 @@ public final class Membership {
             peer.dead = false;
             ringChanged = true;
             peer.nextPingNanos = peer.aliveNanos;
+            peer.calledNanos = peer.aliveNanos;
         }
         if (before == null || !sameClaims(before, status)) {
             onChange.run();
@@ -477,6 +520,10 @@ public final class Membership {
             if (failure == null
                     && replies.getFirst() instanceof Reply.Pong pong
                     && pong.status().address().equals(peer.address)) {
+                if (isSuspect(peer)) {
+                    // When a cut mends, the peer's pings may take a little longer to get through.
+                    peer.calledNanos = loop.nanoTime();
+                }
                 peer.everReached = true;
                 peer.watching = peer.watched;
                 peer.reachedNanos = loop.nanoTime();

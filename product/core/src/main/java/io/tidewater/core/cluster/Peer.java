@@ -23,6 +23,7 @@ final class Peer {
 
     boolean dead;
     boolean everReached;
+    boolean everCalled;
 
     /** It is a neighbour on the ring, and is pinged at every tick. */
     boolean watched;
@@ -35,6 +36,9 @@ final class Peer {
 
     /** When it last answered a ping. */
     long reachedNanos;
+
+    /** When its last ping arrived, or this node last began to expect one. */
+    long calledNanos;
 
     /** When it last showed any sign of life. */
     long aliveNanos;
@@ -57,6 +61,7 @@ final class Peer {
     Peer(String address, long now) {
         this.address = address;
         this.reachedNanos = now;
+        this.calledNanos = now;
         this.aliveNanos = now;
         this.pingedNanos = now;
         this.nextPingNanos = now;

@@ -245,7 +245,7 @@ public final class Node {
                                 reply.complete(failure == null ? known : Reply.Failure.of(failure)));
             case Call.Ping ping -> {
                 membership.trust().check(ping.sender());
-                membership.heard(ping.sender());
+                membership.pingedBy(ping.sender());
                 reply.complete(new Reply.Pong(status()));
             }
             case Call.AdoptShard adopt -> {

@@ -31,7 +31,7 @@ final class Health {
         }
         // It learns from heartbeats that the others serve every shard, even if they refuse its token.
         if (!hasMetPeers.getAsBoolean()) {
-            return Optional.of("the node has not reached the other nodes yet");
+            return Optional.of("the node has not reached the other nodes yet, or they have not reached it");
         }
         if (!status.routes().isEmpty() && unservedShards(status) == 0) {
             sawAllServed = true;

@@ -2,6 +2,9 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
 import io.tidewater.simulator.cluster.Machine;
@@ -11,7 +14,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node that reaches the store, but whose pings go unanswered. */
+/** A node that reaches the store, but whose pings go unanswered, or that gets none. */
 class IsolationTest {
     @ParameterizedTest
     @ValueSource(ints = {1, 2})
@@ -70,6 +73,55 @@ class IsolationTest {
             story.pass(7);
             assertThat(story.count(Counters.Count.CLAIMS_LOST)).isEqualTo(4);
         }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2})
+    void aNodeThatNobodyCanReachSaysSoAndInheritsNothing(int number) {
+        try (var story = new Story(Story.hasty().shards(6), 1)) {
+            Machine hidden = story.cluster.machines().get(number);
+            Machine survivor = story.peersOf(hidden).getFirst();
+            var firewall =
+                    story.cluster.network().hold(request -> request.address().equals(hidden.address()));
+            story.pass(20);
+            assertThat(statusAt(story, survivor, hidden).stalled().oldest())
+                    .extracting(NodeStatus.Stall::what)
+                    .containsExactly("being reached by other nodes");
+
+            story.peersOf(hidden).getLast().kill();
+            story.pass(30);
+            assertThat(statusAt(story, survivor, survivor).shards()).hasSize(6);
+
+            firewall.lift();
+            story.until(() -> !statusAt(story, survivor, hidden).shards().isEmpty());
+            assertThat(statusAt(story, survivor, hidden).stalled().count()).isZero();
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void ofTwoNodesTheOneThatCanBeReachedGetsTheShards(int number) {
+        try (var story = new Story(Story.hasty().shards(6), 1)) {
+            story.cluster.machines().getLast().kill();
+            story.pass(10);
+            Machine hidden = story.cluster.machines().get(number);
+            Machine other = story.cluster.machines().get(1 - number);
+            story.cluster.network().hold(request -> request.address().equals(hidden.address()));
+            story.pass(30);
+            long lost = story.count(Counters.Count.CLAIMS_LOST);
+            story.pass(30);
+
+            assertThat(statusAt(story, other, other).shards()).hasSize(6);
+            assertThat(story.count(Counters.Count.CLAIMS_LOST)).isEqualTo(lost);
+        }
+    }
+
+    private static NodeStatus statusAt(Story story, Machine asked, Machine subject) {
+        return ((Reply.Status) story.await(story.ask(asked, new Call.GetStatus())))
+                .nodes().stream()
+                        .filter(node -> node.address().equals(subject.address()))
+                        .findFirst()
+                        .orElseThrow();
     }
 
     private static void cutOff(Story story, Machine machine) {
