@@ -69,6 +69,16 @@ def test_a_node_whose_certificate_names_another_host_does_not_become_ready(frail
     assert "tls-cert is not for this node's address" in frail.log()
 
 
+def test_a_node_whose_key_is_not_its_certificates_does_not_start(frail: FrailCluster):
+    flags, _ = certify(frail, "127.0.0.1")
+    trustme.CA().issue_cert("127.0.0.1").private_key_pem.write_to_path(frail.directory / "key.pem")
+
+    frail.launch_nodes(*flags)
+
+    wait_until(lambda: not frail.nodes_are_alive() or "Listening at" in frail.log(), "a verdict")
+    assert "tls-key is not the key of" in frail.log()
+
+
 def test_a_certificate_for_a_name_serves_for_its_absolute_form(frail: FrailCluster):
     flags, trust = certify(frail, "node.example")
     hosts = frail.directory / "hosts"

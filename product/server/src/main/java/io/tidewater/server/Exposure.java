@@ -11,6 +11,7 @@ import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.HostAndPort;
 import io.vertx.core.net.PemKeyCertOptions;
 import java.net.InetSocketAddress;
+import java.net.URI;
 import java.nio.file.Path;
 import org.jspecify.annotations.Nullable;
 
@@ -67,6 +68,10 @@ final class Exposure {
         String url = (given.contains("://") ? given : scheme + given).replaceFirst("/$", "");
         if (!url.matches("https?://([\\w.-]+|\\[[\\p{XDigit}:.]+])(:\\d{1,5})?")) {
             throw invalid("write --advertise as HOST:PORT, or as a URL without a path");
+        }
+        if (URI.create(url).getHost() == null) {
+            throw invalid("clients and peers cannot connect to " + url
+                    + ": set --advertise to an IP address, or to a host name of letters, digits, hyphens and dots");
         }
         return url.matches(".*:\\d+") || given.contains("://") ? url : url + ":" + boundPort;
     }

@@ -119,7 +119,7 @@ public final class HttpListener implements AutoCloseable {
     /** Refuses a certificate with which nobody could reach this port at that URL. */
     public void requireCertifiedFor(String url) {
         URI address = URI.create(url);
-        if (encryption == null || !"https".equals(address.getScheme()) || address.getHost() == null) {
+        if (encryption == null || !"https".equals(address.getScheme())) {
             return;
         }
         try {

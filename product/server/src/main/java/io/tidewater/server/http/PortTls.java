@@ -16,7 +16,9 @@ import io.netty.handler.ssl.SslProvider;
 import io.netty.util.ReferenceCountUtil;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
+import java.security.GeneralSecurityException;
 import java.security.PrivateKey;
+import java.security.Signature;
 import java.security.cert.X509Certificate;
 import java.util.List;
 import java.util.Objects;
@@ -59,6 +61,7 @@ final class PortTls implements AutoCloseable {
                 .orElseThrow(() -> new SSLException("tls-key must be an RSA or an EC key"));
         PrivateKey key = keys.getPrivateKey(alias);
         certificate = keys.getCertificateChain(alias)[0];
+        requirePair(key, certificate);
         var builder = SslContextBuilder.forServer(key, keys.getCertificateChain(alias))
                 .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK);
         current = builder.protocols("TLSv1.3").build();
@@ -101,6 +104,23 @@ final class PortTls implements AutoCloseable {
         signers.shutdownNow();
         ReferenceCountUtil.release(current);
         ReferenceCountUtil.release(older);
+    }
+
+    /** With another key the port would open, and every handshake would fail. */
+    private static void requirePair(PrivateKey key, X509Certificate certificate) throws SSLException {
+        String refusal = "tls-key is not the key of the first certificate in tls-cert";
+        try {
+            var signature =
+                    Signature.getInstance(key.getAlgorithm().equals("EC") ? "SHA256withECDSA" : "SHA256withRSA");
+            signature.initSign(key);
+            byte[] signed = signature.sign();
+            signature.initVerify(certificate.getPublicKey());
+            if (!signature.verify(signed)) {
+                throw new SSLException(refusal);
+            }
+        } catch (GeneralSecurityException e) {
+            throw new SSLException(refusal + ": " + e.getMessage());
+        }
     }
 
     private @Nullable Begun begin(byte[] hello, ByteBufAllocator allocator) {
