@@ -6,10 +6,13 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Environment;
+import io.tidewater.core.Stalls;
+import io.tidewater.store.Striping;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
@@ -36,14 +39,17 @@ public final class BucketWatch {
     private final Scheduler loop;
     private final Timing timing;
     private final Membership membership;
+    private final Stalls stalls;
     private final Map<Integer, Doubt> doubts = new TreeMap<>();
+    private final Map<Integer, Stalls.Work> outages = new TreeMap<>();
     private long nextLookNanos;
 
-    public BucketWatch(Environment env, Timing timing, Membership membership) {
+    public BucketWatch(Environment env, Timing timing, Membership membership, Stalls stalls) {
         this.env = env;
         this.loop = env.loop();
         this.timing = timing;
         this.membership = membership;
+        this.stalls = stalls;
         this.nextLookNanos = loop.nanoTime();
     }
 
@@ -54,6 +60,7 @@ public final class BucketWatch {
     public void tick() {
         List<Duration> silences = env.store().silences();
         doubts.keySet().removeIf(bucket -> silences.get(bucket).compareTo(timing.storeTimeout()) < 0);
+        reportOutages(silences);
         long now = loop.nanoTime();
         if (Collections.max(silences).compareTo(timing.failureTimeout()) < 0 || now - nextLookNanos < 0) {
             return;
@@ -67,6 +74,21 @@ public final class BucketWatch {
                 doubt.witnessed &=
                         now - doubt.witnessedNanos < timing.isolation().toNanos();
                 askAPeer(bucket, doubt);
+            }
+        }
+    }
+
+    /** A node that reaches any bucket counts as reaching the store, and an idle table has no work that would stall. */
+    private void reportOutages(List<Duration> silences) {
+        for (int bucket = 0; bucket < silences.size(); bucket++) {
+            if (!doubts.containsKey(bucket)) {
+                Optional.ofNullable(outages.remove(bucket)).ifPresent(Stalls.Work::end);
+            } else if (silences.size() > 1 && !outages.containsKey(bucket)) {
+                String probe = env.store().locationOf(Striping.PROBES + bucket);
+                Stalls.Work outage = stalls.begin(
+                        "using the bucket " + probe.substring(0, probe.lastIndexOf("/" + Striping.PROBES)));
+                outage.blame("it refuses this node's reads or writes, or does not answer");
+                outages.put(bucket, outage);
             }
         }
     }

@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
 
@@ -167,13 +168,21 @@ public final class Tenure {
      * hangs, or keeps failing, shows as a stall.
      */
     public void repeat(Duration interval, Supplier<CompletableFuture<Void>> round) {
+        repeatInSteps(interval, _ -> round.get());
+    }
+
+    /** The same for rounds that may be long. Each is given a task to run whenever it has got a step further. */
+    public void repeatInSteps(Duration interval, Function<Runnable, CompletableFuture<Void>> round) {
         int chore = chores++;
         after(spread(interval), () -> runRound(chore, interval, round));
     }
 
-    private void runRound(int chore, Duration interval, Supplier<CompletableFuture<Void>> round) {
+    private void runRound(int chore, Duration interval, Function<Runnable, CompletableFuture<Void>> round) {
+        // A round that follows a failure may only be taking the same first steps again.
+        boolean again = rounds.containsKey(chore);
         Stalls.Work work = rounds.computeIfAbsent(chore, _ -> stalls.begin(upkeep));
-        Futures.done().thenCompose(_ -> round.get()).whenComplete((_, failure) -> {
+        Runnable stepped = again ? () -> {} : work::progressed;
+        Futures.done().thenCompose(_ -> round.apply(stepped)).whenComplete((_, failure) -> {
             if (failure == null) {
                 rounds.remove(chore);
                 work.end();

@@ -63,7 +63,7 @@ final class Steward implements Claims.Listener {
         this.timing = new Timing(node.settings().failureTimeout());
         this.map = map;
         this.membership = membership;
-        this.buckets = new BucketWatch(node.env(), timing, membership);
+        this.buckets = new BucketWatch(node.env(), timing, membership, node.stalls());
         this.handicaps = new Handicaps(node.env(), timing, membership);
         this.standing = new Standing(loop, timing, node.env().cores());
         this.directory = new Directory(node.env().store().buckets().clusterId().orElse(null), map, loop, timing);

@@ -36,6 +36,7 @@ public final class OrphanSweeper {
     private final Duration grace;
     private Set<Uploads.Lot> abandonedBefore = Set.of();
     private long ownDueNanos;
+    private Runnable stepped = () -> {};
 
     public OrphanSweeper(Tenure tenure) {
         this.tenure = tenure;
@@ -44,10 +45,11 @@ public final class OrphanSweeper {
     }
 
     public void start() {
-        tenure.repeat(tenure.settings().sweepInterval(), this::round);
+        tenure.repeatInSteps(tenure.settings().sweepInterval(), this::round);
     }
 
-    private CompletableFuture<Void> round() {
+    private CompletableFuture<Void> round(Runnable onStep) {
+        stepped = onStep;
         return CompletableFuture.allOf(tenure.manifest().ledger().epochs().stream()
                 .map(epoch ->
                         epoch.endedAtMillis() == null ? sweepOwn(epoch) : sweepEnded(epoch, epoch.endedAtMillis()))
@@ -112,7 +114,7 @@ public final class OrphanSweeper {
     }
 
     private CompletableFuture<Void> sweep(Stream<Garbage> orphans, LogRecord.Swept record) {
-        return Prefixes.delete(tenure, Counters.Count.DELETED_ORPHANS, orphans)
+        return Prefixes.delete(tenure, Counters.Count.DELETED_ORPHANS, orphans, stepped)
                 .thenCompose(_ -> tenure.log().commit(record, ShardLog.Pace.GATHER));
     }
 }

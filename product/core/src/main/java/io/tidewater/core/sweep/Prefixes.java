@@ -31,16 +31,19 @@ final class Prefixes {
     private final Tenure tenure;
     private final Counters.Count count;
     private final Iterator<Garbage> left;
+    private final Runnable stepped;
 
-    private Prefixes(Tenure tenure, Counters.Count count, Iterator<Garbage> left) {
+    private Prefixes(Tenure tenure, Counters.Count count, Iterator<Garbage> left, Runnable stepped) {
         this.tenure = tenure;
         this.count = count;
         this.left = left;
+        this.stepped = stepped;
     }
 
     /** Succeeds only if every listing and deletion did. */
-    static CompletableFuture<Void> delete(Tenure tenure, Counters.Count count, Stream<Garbage> garbage) {
-        var prefixes = new Prefixes(tenure, count, garbage.iterator());
+    static CompletableFuture<Void> delete(
+            Tenure tenure, Counters.Count count, Stream<Garbage> garbage, Runnable stepped) {
+        var prefixes = new Prefixes(tenure, count, garbage.iterator(), stepped);
         return CompletableFuture.allOf(Stream.generate(() -> prefixes.deleteRest(Futures.pending()))
                 .limit(AT_ONCE)
                 .toArray(CompletableFuture[]::new));
@@ -53,6 +56,7 @@ final class Prefixes {
         }
         tenure.resume(delete(left.next())).whenComplete((_, failure) -> {
             if (failure == null) {
+                stepped.run();
                 deleteRest(done);
             } else {
                 done.completeExceptionally(failure);

@@ -49,6 +49,7 @@ public final class TrashCollector {
     private long filed;
     private long rounds;
     private String emptiedThrough = "";
+    private Runnable stepped = () -> {};
 
     public TrashCollector(Tenure tenure) {
         this.tenure = tenure;
@@ -62,7 +63,7 @@ public final class TrashCollector {
     public void start() {
         tenure.repeat(tenure.settings().sweepInterval(), this::file);
         if (shard.startsItsRoot()) {
-            tenure.repeat(tenure.settings().sweepInterval(), this::emptyAllDue);
+            tenure.repeatInSteps(tenure.settings().sweepInterval(), this::emptyAllDue);
         }
     }
 
@@ -112,7 +113,8 @@ public final class TrashCollector {
         }
     }
 
-    private CompletableFuture<Void> emptyAllDue() {
+    private CompletableFuture<Void> emptyAllDue(Runnable onStep) {
+        stepped = onStep;
         if (rounds++ % ROUNDS_PER_FULL_LOOK == 0) {
             emptiedThrough = "";
         }
@@ -156,6 +158,7 @@ public final class TrashCollector {
                 .toList();
         return permit.confirm().thenCompose(_ -> store.delete(keys)).thenCompose(_ -> {
             tenure.counters().add(Counters.Count.DELETED_OBJECTS, keys.size());
+            stepped.run();
             return dropped.isEmpty() ? Futures.done() : deleteFolders(dropped, permit);
         });
     }
@@ -169,7 +172,8 @@ public final class TrashCollector {
                         Counters.Count.DELETED_OBJECTS,
                         dropped.stream()
                                 .flatMap(table -> table.all(store.buckets()).stream())
-                                .map(folder -> new Prefixes.Garbage(folder, "", _ -> true, permit::confirm))))
+                                .map(folder -> new Prefixes.Garbage(folder, "", _ -> true, permit::confirm)),
+                        stepped))
                 .thenCompose(_ -> learnt);
     }
 }

@@ -8,10 +8,13 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.Counters;
 import io.tidewater.core.layout.Keys;
+import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.SimulatedStore;
+import io.tidewater.simulator.world.StoreRequest;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -139,6 +142,42 @@ class StallTest {
             story.pass(90);
             assertThat(stalls(story)).isEmpty();
             story.cluster.forget(first);
+        }
+    }
+
+    @Test
+    void aLongSweepIsNoStallWhileItGetsOn() {
+        try (var story = new Story()) {
+            for (int i = 0; i < 80; i++) {
+                story.await(story.client.createTable(new TableName("shop", "t" + i), 1));
+            }
+            var listings = story.hold(request ->
+                    request.verb() == StoreRequest.Verb.LIST && request.key().startsWith(TableFolders.ALL));
+            story.restartOwner();
+            story.untilHit(listings);
+            for (int step = 0; step < 12; step++) {
+                story.pass(3);
+                listings.release(Integer.MAX_VALUE);
+            }
+            assertThat(stalls(story)).isEmpty();
+
+            story.pass(90);
+            assertThat(stalls(story)).anyMatch(stall -> stall.what().startsWith("the upkeep of shard"));
+        }
+    }
+
+    @Test
+    void aBucketThatNoNodeCanUse() {
+        try (var story = new Story()) {
+            var outage = story.cluster
+                    .store()
+                    .cutBucket(1, SimulatedStore.Cut.EVERYTHING, story.cluster.addresses(), Fate.FAILS);
+            story.pass(45);
+            assertThat(stalls(story)).anyMatch(stall -> stall.what().startsWith("using the bucket "));
+
+            outage.lift();
+            story.pass(10);
+            assertThat(stalls(story)).isEmpty();
         }
     }
 

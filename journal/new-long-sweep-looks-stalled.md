@@ -1,0 +1,13 @@
+# A long sweep was reported as stalled
+
+Found by an independent model-run test of the operator's tools.
+
+**How it showed.** After a plain restart of a node whose shard had 3,000 tables, on the `s3` profile, `status` was `unhealthy` for a while: "the upkeep of shard 000 has made no progress".
+The node was listing folders for orphans all that time.
+
+**Cause.** A round of a chore was watched as one piece of work, which never reported progress. A sweep lists four folders at a time, and that takes over 30 s at this size.
+Emptying the trash of many dropped tables is as slow.
+
+**Fix.** Each folder and each trash list that is done counts as progress. It does not in a round that follows a failure, or a sweep that always fails at its tenth folder would never show.
+
+**Test.** `StallTest.aLongSweepIsNoStallWhileItGetsOn`. Its first form let one held request go each second, and failed with the fix too, probably because that was an attempt which the node had given up.
