@@ -39,6 +39,10 @@ public final class StoreGate implements AutoCloseable {
             return method.equals("PUT") && path.contains(part);
         }
 
+        public boolean lists() {
+            return method.equals("GET") && path.matches("/[^/]+/?");
+        }
+
         public boolean gets(String part) {
             return method.equals("GET") && path.contains(part);
         }

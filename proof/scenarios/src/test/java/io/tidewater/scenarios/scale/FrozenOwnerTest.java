@@ -120,7 +120,8 @@ class FrozenOwnerTest {
             boolean fromOwner = request.sender().equals(owner.name());
             reached.compareAndSet(false, fromOwner && step.test(request));
             // A log write that has just passed ends only with its reads of the log, and the next is sent only after it.
-            boolean held = fromOwner && reached.get() && !request.gets(Keys.logOf(before.shard()));
+            // If what it reads has been trimmed, it lists the snapshots too.
+            boolean held = fromOwner && reached.get() && !request.gets(Keys.logOf(before.shard())) && !request.lists();
             if (held && request.puts(Keys.logOf(before.shard()))) {
                 heldPosition.accumulateAndGet(logObjectIn(request).position(), Math::max);
             }
