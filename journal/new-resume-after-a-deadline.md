@@ -18,3 +18,7 @@ with any other is now excused too, once the job has opened the stream again and 
 Both cases of `norIsOneWhoseDeadlineWasOnAllOf` failed before that. A `thenAccept` that nobody waits for still excuses nothing.
 
 **Cost.** A writer keeps the futures of its batches under way. A job that makes an `allOf`, never looks at it, and resumes the stream from its cursor, is not told of the old writer's end.
+
+**The library's own waits** passed for the job's, as a later model-run test found. `Tidewater.close()` waits through `allOf`, so it returned without its rows if another client of the JVM resumed the stream meanwhile.
+It now waits on a future that the job never has. And the JDK's `orTimeout` and `completeOnTimeout` call `whenComplete`, so a fenced batch with a time limit counted as seen, and the JVM exited 0.
+They now keep a timer of their own. `norIsAClientsOwnWaitALookAtItsBatches` and `norIsSettingATimeout` failed before that, and the finder's jobs now fail as they should on JDK 17 and 25.

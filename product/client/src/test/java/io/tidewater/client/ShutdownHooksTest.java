@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -175,6 +176,57 @@ class ShutdownHooksTest {
         answer.complete(fenced().join());
 
         assertThatThrownBy(client::close).hasMessageContaining("may not be stored");
+    }
+
+    @Test
+    void norIsAClientsOwnWaitALookAtItsBatches() throws InterruptedException {
+        var answer = new CompletableFuture<Reply>();
+        Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
+        client.stream("web.clicks", "job").append(ROW);
+        var closed = new FutureTask<Void>(client::close, null);
+        var closing = new Thread(closed);
+        closing.start();
+        while (closing.isAlive() && closing.getState() != Thread.State.TIMED_WAITING) {
+            Thread.sleep(1);
+        }
+
+        try (Tidewater other = connect(Duration.ofSeconds(100), append -> fenced())) {
+            assertThat(other.stream("web.clicks", "job").cursor()).isNull();
+        }
+        answer.complete(fenced().join());
+
+        assertThatThrownBy(closed::get).hasMessageContaining("may not be stored");
+    }
+
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void norIsSettingATimeout(boolean withAValue) {
+        var answer = new CompletableFuture<Reply>();
+        Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
+        CompletableFuture<Long> ignored = client.stream("web.clicks", "job").append(ROW);
+        var limited =
+                withAValue ? ignored.completeOnTimeout(-1L, 1, TimeUnit.HOURS) : ignored.orTimeout(1, TimeUnit.HOURS);
+
+        answer.complete(fenced().join());
+        CompletableFuture.allOf(limited).exceptionally(thrown -> null).join();
+
+        assertThatThrownBy(client::close).hasMessageContaining("may not be stored");
+    }
+
+    @Test
+    void aTimeoutThatIsReachedGivesUpTheWait() {
+        var answer = new CompletableFuture<Reply>();
+        Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
+        TableWriter writer = client.stream("web.clicks", "job");
+        var failed = writer.append(ROW).orTimeout(1, TimeUnit.MILLISECONDS);
+        var replaced = writer.append(ROW).completeOnTimeout(-1L, 1, TimeUnit.MILLISECONDS);
+        assertThatThrownBy(CompletableFuture.allOf(failed)::join).hasCauseInstanceOf(TimeoutException.class);
+        assertThat(replaced.join()).isEqualTo(-1);
+
+        assertThat(client.stream("web.clicks", "job").cursor()).isNull();
+        answer.complete(fenced().join());
+
+        assertThatCode(client::close).doesNotThrowAnyException();
     }
 
     private static Tidewater afterAFailureSeenThroughAllOf() {

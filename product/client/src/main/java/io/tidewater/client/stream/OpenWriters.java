@@ -79,7 +79,7 @@ public final class OpenWriters {
 
     private void awaitOrStop(List<StreamWriter> writers) {
         var all = CompletableFuture.allOf(
-                writers.stream().map(StreamWriter::flush).toArray(CompletableFuture<?>[]::new));
+                writers.stream().map(StreamWriter::newestBatch).toArray(CompletableFuture<?>[]::new));
         String why = "no batch was acknowledged for " + patience.toMillis() / 1000.0 + " s";
         long before;
         do {

@@ -87,6 +87,29 @@ final class Outcome<T> extends CompletableFuture<T> {
     }
 
     @Override
+    public CompletableFuture<T> orTimeout(long timeout, TimeUnit unit) {
+        return endedBy(timeout, unit, () -> completeExceptionally(new TimeoutException()));
+    }
+
+    @Override
+    public CompletableFuture<T> completeOnTimeout(T value, long timeout, TimeUnit unit) {
+        return endedBy(timeout, unit, () -> complete(value));
+    }
+
+    /** The JDK would stop its timer through {@link #whenComplete}, which would pass for a look at the failure. */
+    private CompletableFuture<T> endedBy(long timeout, TimeUnit unit, Runnable end) {
+        var timer = new CompletableFuture<Boolean>().completeOnTimeout(true, timeout, unit);
+        super.whenComplete((value, thrown) -> timer.complete(false));
+        timer.thenRun(() -> {
+            if (!isDone()) {
+                onFailureSeen.run();
+                end.run();
+            }
+        });
+        return this;
+    }
+
+    @Override
     public CompletableFuture<T> whenComplete(BiConsumer<? super T, ? super Throwable> action) {
         return super.whenComplete(seenByAction(action));
     }

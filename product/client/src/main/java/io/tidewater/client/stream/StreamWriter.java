@@ -161,6 +161,11 @@ public final class StreamWriter {
         return outcomeOf(newest);
     }
 
+    /** The same for the library's own waits, which say nothing of what the application knows. */
+    synchronized CompletableFuture<Long> newestBatch() {
+        return newest;
+    }
+
     /** Refuses further appends, and flushes. */
     public synchronized CompletableFuture<Long> close() {
         if (ended == null) {
