@@ -14,3 +14,7 @@ so does a callback that appends after the last round.
 **Cost.** A job whose callbacks append for ever used to exit 0 at once. It must now stop them, or close the stream.
 
 **Java differs.** Its last check covers what was appended before every hook had ended. A stage that appends later is like a daemon thread, so a job must wait for its last future.
+
+**Two gaps,** found by a later model-run test. The limit counted the first flush, so a long backlog and one callback's append gave status 1 with every row stored. It now starts after that flush.
+And a callback that was still running when its stream had been closed was cut short, with status 0. A batch is now owed until its callbacks have run, so one that blocks delays the exit by the connect timeout.
+Both cases of `test_one_callbacks_append_is_stored_though` failed before that.

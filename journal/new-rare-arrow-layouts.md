@@ -11,3 +11,6 @@
 **Tests.** All five cases of `test_arrow_layouts.py` failed before the fix.
 
 **Cost.** A decoded dictionary's offsets take twice the memory until its rows are cut into batches.
+
+**Two more,** from a later model-run test. An extension type over a dictionary still hid nanoseconds, and inside a list it made Arrow abort the process, so it too travels as its storage.
+A Polars Series that was one value of a row lost its nanoseconds when it was iterated, and is now read as a Polars frame is. Each has a case in the same file.

@@ -1,8 +1,11 @@
 """Arrow columns that are laid out in rarer ways."""
 
+from collections.abc import Callable
 from datetime import datetime
+from typing import Any
 from uuid import uuid4
 
+import polars as pl
 import pyarrow as pa
 import pyarrow.compute as pc
 import pytest
@@ -30,14 +33,27 @@ def test_a_layout_that_no_column_takes_is_named_even_if_it_has_nanoseconds(
         stream.append(pa.table({"at": column}))
 
 
-def test_an_extension_type_does_not_hide_nanoseconds(tw: Client, table: str) -> None:
+@pytest.mark.parametrize("times", [TIMES, TIMES.dictionary_encode()], ids=["plain", "dictionary"])
+def test_an_extension_type_does_not_hide_nanoseconds(tw: Client, table: str, times: pa.Array) -> None:
     rejected = []
 
     with tw.stream(table, "job", on_rejected=lambda _, why: rejected.append(str(why))) as stream:
-        stream.append(pa.table({"at": pa.opaque(TIMES.type, "tick", "shop").wrap_array(TIMES)}))
+        stream.append(pa.table({"at": pa.opaque(times.type, "tick", "shop").wrap_array(times)}))
 
     assert [why.partition(",")[0] for why in rejected] == ["row 2"]
     assert tw.scan(table).to_arrow()["at"].to_pylist() == [datetime(1970, 1, 1, microsecond=1)]
+
+
+@pytest.mark.parametrize("give", [list, iter])
+def test_nor_does_a_polars_series_that_is_one_value(tw: Client, give: Callable[[Any], Any]) -> None:
+    table = tw.create_table(f"layouts.t{uuid4().hex}", {"at": pa.list_(pa.timestamp("us"))}).name
+    rejected = []
+
+    with tw.stream(table, "job", on_rejected=lambda _, why: rejected.append(str(why))) as stream:
+        stream.append(give([{"at": pl.Series(TIMES[:1])}, {"at": pl.Series(TIMES)}]))
+
+    assert [why.partition(",")[0] for why in rejected] == ["row 2"]
+    assert tw.scan(table).to_arrow()["at"].to_pylist() == [[datetime(1970, 1, 1, microsecond=1)]]
 
 
 @pytest.mark.parametrize("nested", [False, True])

@@ -143,6 +143,45 @@ def test_but_callbacks_that_never_stop_cannot_keep_the_process(cluster: Cluster,
     assert "may not be stored" in said and said.endswith("exit 1"), said
 
 
+AUDITED = """
+from tidewater import _exits
+def until_the_exit():
+    while not _exits.is_ending():
+        time.sleep(0.01)
+def signal_nodes(number):
+    for pid in sys.argv[2:]:
+        os.kill(int(pid), number)
+stream, audit = tidewater.stream(TABLE, "job"), tidewater.stream(TABLE, "audit")
+signal_nodes(signal.SIGSTOP)
+stream.append([{"id": 1}]).add_done_callback(lambda _: (meanwhile(), audit.append([{"id": 2}])))
+"""
+BEFORE_THE_AUDIT = {
+    "its stream is closed": """
+def meanwhile():
+    until_the_exit()
+    time.sleep(0.5)
+signal_nodes(signal.SIGCONT)
+stream.close()
+""",
+    "the backlog takes an hour": """
+import types
+_exits.time = clock = types.SimpleNamespace(monotonic=lambda: 0)
+def meanwhile():
+    clock.monotonic = lambda: 3600
+threading.Thread(target=lambda: (until_the_exit(), signal_nodes(signal.SIGCONT)), daemon=True).start()
+""",
+}
+
+
+@pytest.mark.parametrize("case", BEFORE_THE_AUDIT)
+def test_one_callbacks_append_is_stored_though(
+    cluster: Cluster, tw: Client, table: str, tmp_path: Path, case: str
+) -> None:
+    said = run_on_frozen_nodes(cluster, AUDITED + BEFORE_THE_AUDIT[case], tmp_path, table)
+
+    assert (said, tw.scan(table).count()) == ("exit 0", 2)
+
+
 ENDS = {
     "posix._exit": "import posix; posix._exit(0)",
     "posix.execv": "import posix; posix.execv(sys.executable, [sys.executable, '-V'])",

@@ -89,8 +89,8 @@ def note_append_in_callback(outbox: Outbox) -> None:
 def _flush_or_fail() -> None:
     global _flushing
     _flushing = True
-    began = time.monotonic()
     _flush_once_or_fail()
+    began = time.monotonic()
     while _from_callbacks and time.monotonic() - began < _from_callbacks[0].loop.patience:
         _from_callbacks.clear()
         _flush_once_or_fail()

@@ -1,6 +1,6 @@
 """Lays Arrow columns out anew, and tells which already hold a table's values. It changes no value and refuses none."""
 
-from collections.abc import Callable
+from collections.abc import Callable, Iterable
 from datetime import date
 from math import isnan
 from typing import Any
@@ -39,6 +39,14 @@ def objects_of(series: Any) -> list[Any]:
     if pandas is not None and isinstance(series, pandas.Series):
         return objects_of_pandas(series)
     return [row["value"] for row in dicts_of_polars(series.to_frame("value"))]
+
+
+def items_of(values: Iterable[Any]) -> Iterable[Any]:
+    """The items of one value, with the nanoseconds that a Polars Series would drop."""
+    polars = if_imported("polars")
+    if polars is not None and isinstance(values, polars.Series) and _in_microseconds(values.dtype) != values.dtype:
+        return objects_of(values)
+    return values
 
 
 def objects_of_pandas(series: Any) -> list[Any]:
@@ -81,10 +89,14 @@ def dicts_of_polars(frame: Any) -> list[dict[str, Any]]:
     """Polars drops nanoseconds from the objects that it makes, so a column that has any gives its times as text."""
     columns = []
     for series in frame:
-        coarse = _with_times_as(series.dtype, lambda time: type(time)("us", time.time_zone))
+        coarse = _in_microseconds(series.dtype)
         loses_digits = coarse != series.dtype and not series.cast(coarse).cast(series.dtype).equals(series)
         columns.append(series.cast(_with_times_as(series.dtype, lambda _: str)) if loses_digits else series)
     return list(type(frame)(columns).to_dicts())
+
+
+def _in_microseconds(polars_type: Any) -> Any:
+    return _with_times_as(polars_type, lambda time: type(time)("us", time.time_zone))
 
 
 def _with_times_as(polars_type: Any, replace: Callable[[Any], Any]) -> Any:
@@ -141,6 +153,8 @@ def _relaid(array: pa.Array, arrow: pa.DataType) -> pa.Array:
         return _relaid(array.dictionary, arrow).take(array.indices)
     if array.type == arrow:
         return array
+    if isinstance(array, pa.ExtensionArray):
+        return _relaid(array.storage, arrow)
     # Past 2 GiB, Arrow decodes a dictionary of ordinary strings into a corrupt array, and does not say so.
     return array.cast(_sliceable_type(array.type, keep_dictionaries=True)).cast(arrow)
 
@@ -185,7 +199,7 @@ def _sliceable_type(
     arrow: pa.DataType, of_leaf: Callable[[pa.DataType], pa.DataType] = _without_view, keep_dictionaries: bool = False
 ) -> pa.DataType:
     if isinstance(arrow, pa.BaseExtensionType):
-        is_plain = holds(arrow.storage_type, _is_nanosecond_time)
+        is_plain = holds(arrow.storage_type, lambda part: _is_nanosecond_time(part) or pa.types.is_dictionary(part))
         return _sliceable_type(arrow.storage_type, of_leaf, keep_dictionaries) if is_plain else arrow
     if pa.types.is_dictionary(arrow):
         values = _sliceable_type(arrow.value_type, lambda leaf: _LARGE.get(leaf, of_leaf(leaf)), keep_dictionaries)

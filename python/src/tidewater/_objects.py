@@ -12,6 +12,8 @@ import pyarrow as pa
 
 from tidewater._optional import if_imported
 
+from ._frames import items_of
+
 _Test = Callable[[Any], bool]
 
 # Arrow packs a value of these classes unchanged, or raises.
@@ -138,7 +140,7 @@ def as_it_is_now(value: Any, depth: int = 0) -> Any:
         return value.copy()
     if pandas and isinstance(value, pandas.Series) and value.index.inferred_type == "string":
         return _labelled(pandas, value, depth)
-    items = [as_it_is_now(item, depth + 1) for item in value]
+    items = [as_it_is_now(item, depth + 1) for item in items_of(value)]
     return tuple(items) if isinstance(value, tuple) else items
 
 

@@ -55,7 +55,7 @@ class Outbox:
     So a batch is taken in a single step, from which every count follows, and no lock is ever held.
     """
 
-    # A place is here while its batch is under way, and an outbox while it has a failure that the job has not heard of.
+    # A place is here until its batch's callbacks have run, and an outbox until the job has heard of its failure.
     _owed: ClassVar[dict[object, "Outbox"]] = {}
 
     def __init__(self, pipeline: Pipeline, loop: Loop, buffer_bytes: int) -> None:
@@ -78,7 +78,7 @@ class Outbox:
 
     @classmethod
     def unsettled(cls) -> list["Outbox"]:
-        """Those that may have a batch under way, or a failure that the job has not been told of."""
+        """Those that may have a batch or its callbacks under way, or a failure that the job has not been told of."""
         return [outbox for outbox in dict.fromkeys(cls._owed.copy().values()) if not outbox._is_known()]
 
     @classmethod
@@ -144,13 +144,15 @@ class Outbox:
             self.cursor = self.cursor if cursor is None else cursor
         if place.batches > self._settled.batches:
             self._settled = place
-        Outbox._owed.pop(place, None)
         for _ in range(len(self._waiters)):
             self._waiters.popleft().put(None)
-        if isinstance(outcome, TidewaterError):
-            future.set_exception(outcome)
-        else:
-            future.set_result(outcome)
+        try:
+            if isinstance(outcome, TidewaterError):
+                future.set_exception(outcome)
+            else:
+                future.set_result(outcome)
+        finally:
+            Outbox._owed.pop(place, None)
 
     def flush(self, patience: float | None = None) -> int:
         """Waits for the batches so far. With `patience`, it gives up once none has been acknowledged for that long."""

@@ -12,6 +12,8 @@ import pyarrow as pa
 
 from tidewater._optional import if_imported
 
+from ._frames import items_of
+
 _AS_THEY_ARE = frozenset({str, float, bool, type(None)})
 _LONG = range(-(2**63), 2**63)
 
@@ -83,7 +85,7 @@ def _other(value: Any, depth: int) -> Any:
         return ["map", *(_tagged(part, depth + 1) for pair in value.items() for part in pair)]
     # A frame would give the names of its columns.
     if isinstance(value, Iterable) and not hasattr(value, "columns"):
-        return _tagged(list(value), depth + 1)
+        return _tagged(list(items_of(value)), depth + 1)
     return [f"Python {type(value).__name__}", str(value)[:100]]
 
 
