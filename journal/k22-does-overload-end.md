@@ -24,8 +24,7 @@ be answered began the same takeovers. After 40 s nearly 400 were under way, for 
 restarted node's own, never wait. About 60 takeovers are now under way at most, the queue is 6,400, and the last call ends after 8 s, on each of seven seeds. The case passes unchanged. `RescueTest` fails if turns are not kept by bucket,
 since a takeover in a bucket that is down does not end.
 
-**Cost.** Where several nodes lose the store at once, an heir takes their shards one node after another. An independent model-run test found the worst of that, with three faults: a shard's log refuses every node's writes, its owner loses the
-store, and later a second node does. The second node's shards then wait for the refused claim to be given up, 35 s against 3. Not tried: ending a turn once its log has been read.
+**Cost.** Where several nodes lose the store at once, an heir takes their shards one node after another. At first a turn lasted until its claims had ended, which [held up sound shards](new-rescue-waits-for-a-refused-claim.md).
 Half of the remaining wait in `OverloadTest` is still the store's queue: probes, retries and those 60 takeovers, which win nothing.
 
 **What it cannot show.** Simulated nodes have no limit of cores, handshakes or descriptors, which is where the real runs spent their time.

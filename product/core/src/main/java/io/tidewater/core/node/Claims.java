@@ -181,6 +181,15 @@ final class Claims {
         take(id, takeover -> takeover.runFrom(standby.replay(id)));
     }
 
+    /** The same, and says on the loop when its log has been read, or could not be. */
+    void takeAndTell(ShardId id, Runnable whenRead) {
+        take(id, takeover -> {
+            CompletableFuture<Replay.Result> read = standby.replay(id);
+            loop.resume(read).whenComplete((_, _) -> whenRead.run());
+            return takeover.runFrom(read);
+        });
+    }
+
     /**
      * Writes the successor's claim. If that is stuck behind earlier writes, which may be the reason for the move, the
      * log is closed without it, and the successor claims the shard for itself.

@@ -10,7 +10,8 @@ import java.util.Optional;
 /**
  * Takeovers from nodes that are alive but get no answer from the store. In each bucket a node rescues the shards of one
  * such node at a time. A store that is slow for all silences nodes by turns, so whichever had just been answered would be
- * dealt every shard, and its reads would silence it and the rest for longer. Runs on the loop.
+ * dealt every shard, and its reads would silence it and the rest for longer. A turn ends with its reads, since a
+ * claim can be refused for long at little cost to the store. Runs on the loop.
  */
 final class Rescues {
     private final Claims claims;
@@ -27,7 +28,7 @@ final class Rescues {
         holders.keySet().removeIf(begun -> !(claims.stateOf(begun) instanceof Claims.Taking));
         if (claims.stateOf(shard) == null && !mustWait(shard, holder)) {
             holders.put(shard, holder);
-            claims.take(shard);
+            claims.takeAndTell(shard, () -> holders.remove(shard, holder));
         }
     }
 

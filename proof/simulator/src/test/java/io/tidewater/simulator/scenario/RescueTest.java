@@ -12,8 +12,10 @@ import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.SimulatedStore.Cut;
+import java.util.Comparator;
 import java.util.List;
 import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -48,6 +50,32 @@ class RescueTest {
         story.pass(10);
 
         assertThat(servedIn(up, rescuer)).containsExactlyInAnyOrderElementsOf(reachable);
+    }
+
+    @Test
+    void aClaimThatTheStoreRefusesHoldsUpNoOtherNodesShards() {
+        story.pass(30);
+        List<Machine> byShards = story.cluster.machines().stream()
+                .sorted(Comparator.comparing(machine -> servedIn(0, machine).size()))
+                .toList();
+        assertThat(byShards).hasSize(3);
+        Machine rescuer = byShards.get(0);
+        Machine second = byShards.get(1);
+        Machine first = byShards.get(2);
+        List<String> sound = servedIn(0, second);
+        List<String> refusedLogs = servedIn(0, first).stream()
+                .map(shard -> Keys.logOf(ShardId.parse(shard, SHARDS)))
+                .toList();
+        assertThat(sound).isNotEmpty();
+        assertThat(refusedLogs).hasSizeGreaterThan(1);
+
+        story.when(request -> request.puts() && refusedLogs.stream().anyMatch(request.key()::startsWith), Fate.FAILS);
+        story.cluster.store().cutOff(first.address());
+        story.pass(10);
+        story.cluster.store().cutOff(second.address());
+        story.pass(10);
+
+        assertThat(servedIn(0, rescuer)).containsAll(sound);
     }
 
     private List<String> servedIn(int bucket, Machine machine) {
