@@ -284,8 +284,10 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Smaller faults of loading, from a tester's leads](new-loading-leads.md) |
 | | [`table locations` and `manifest --store` read a log that was known to be short](new-locations-of-a-short-log.md) |
 | | [One run with a long `retention` stopped the deletion of all later files](new-long-retention-holds-later-files.md) |
+| | [A long sweep was reported as stalled](new-long-sweep-looks-stalled.md) |
 | | [A look-up that met a hand-over or a split answered without the merged rows](new-look-up-stale-during-hand-over.md) |
 | | [A look-up of a busy table on a slow store chased ever newer merges](new-look-ups-chase-a-busy-table.md) |
+| | [A bucket that no node could use went unreported](new-lost-bucket-looks-healthy.md) |
 | | [A lost `buckets/N` was not named, and `status TABLE` named another table's file](new-lost-bucket-record-unnamed.md) |
 | | [Thousands of jobs that added the same column hung the whole shard](new-many-alters-wedge-shard.md) |
 | | [Widenings of many tables at once had no shared bound on memory](new-many-widenings-at-once.md) |
@@ -297,6 +299,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [While the first or second bucket was down, no shard deleted anything](new-no-deletion-with-a-bucket-down.md) |
 | | [A table had 40 commits without a round of maintenance](new-no-maintenance-under-churn.md) |
 | | [A node with one live bucket and one copied bucket joined the cluster, and rows were lost](new-node-on-one-copied-bucket.md) |
+| | [A node started with a key or a name by which nobody could connect](new-node-starts-unreachable.md) |
 | | [A node that was refused only listings was handed shards that it could not open](new-node-that-may-not-list.md) |
 | | [PyIceberg's `not like` skips a truncated partition](new-not-like-skips-a-truncated-partition.md) |
 | | [A null struct or map given as a pyarrow scalar was stored as a value](new-null-arrow-struct.md) |
@@ -316,6 +319,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A Python reader that had raised ended cleanly when it was read on](new-reader-ends-cleanly-after-an-error.md) |
 | | [Refusing `routes` could end a node's own feed of routes](new-refused-routes-end-the-feed.md) |
 | | [Two fixes overlooked that release 0.1 listed required fields in optional structs](new-required-fields-of-release-01.md) |
+| | [Sound shards waited 30 s behind a claim that the store refused](new-rescue-waits-for-a-refused-claim.md) |
 | | [`accept-loss --restored` accepted a torn copy, and dropped whole tables](new-restored-accepts-a-torn-copy.md) |
 | | [A Java job that timed out and resumed was told that its rows might be lost](new-resume-after-a-deadline.md) |
 | | [After K21's fix, a node that came back to a busy cluster got no shard](new-returning-node-gets-nothing.md) |
@@ -335,6 +339,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A crash between a snapshot and its trim left an idle shard's old log](new-trim-cut-short.md) |
 | | [Two nodes on one address looked healthy](new-two-nodes-on-one-address.md) |
 | | [One node with a typo in the first bucket's URL damaged the running cluster](new-typo-in-first-bucket.md) |
+| | [A node that nobody could reach was ready and healthy, and inherited shards](new-unreachable-node-looks-healthy.md) |
 | | [Unread replies held up every other large reply of their token](new-unread-replies-hold-up-the-token.md) |
 | | [A change of owner made an unread table miss its version](new-unread-version-skipped-by-restart.md) |
 | | [`verify` found faults that were none](new-verify-finds-false-faults.md) |
