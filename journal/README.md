@@ -272,6 +272,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Going back in the middle of a roll fenced live writers](new-going-back-fences-writers.md) |
 | | [The fixes for wrong loads refused five kinds of sound input](new-good-inputs-refused.md) |
 | | [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](new-hook-appends-after-a-temporary-file.md) |
+| | [A Java hook that appends under a lock stalls while another adds a temporary file](new-hook-with-a-lock-stalls.md) |
 | | [One Java hook's last appends went unchecked while another added a temporary file](new-hooks-race-past-the-check.md) |
 | | [A cache disk that hung stopped packs, large appends and merges](new-hung-cache-disk.md) |
 | | [Python stored a `map()` or a generator as an empty list in a large batch](new-iterators-stored-empty.md) |

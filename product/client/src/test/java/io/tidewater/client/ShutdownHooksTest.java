@@ -38,7 +38,7 @@ class ShutdownHooksTest {
     private static final String NODE = "http://127.0.0.1:1";
     private static final TableDefinition TABLE =
             new TableDefinition(TableName.parse("web.clicks"), "t1", 1, List.of(Schema.parse("id long")), List.of());
-    private static final List<Map<String, Integer>> ROW = List.of(Map.of("id", 1));
+    static final List<Map<String, Integer>> ROW = List.of(Map.of("id", 1));
     private static final int BATCHES = 3;
     private static final Duration PATIENCE = Duration.ofSeconds(3);
 
@@ -100,7 +100,7 @@ class ShutdownHooksTest {
                 .endsWith("exit 1");
     }
 
-    private static String run(Class<?> main, String argument) throws Exception {
+    static String run(Class<?> main, String argument) throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
         Process job = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), main.getName(), argument)
                 .redirectErrorStream(true)
@@ -250,7 +250,7 @@ class ShutdownHooksTest {
         assertThatCode(client::close).doesNotThrowAnyException();
     }
 
-    private static Tidewater connect(Duration patience, Function<Call.Append, CompletableFuture<Reply>> appends) {
+    static Tidewater connect(Duration patience, Function<Call.Append, CompletableFuture<Reply>> appends) {
         return Tidewater.builder(NODE)
                 .connectTimeout(patience)
                 .wrapTransport(unused -> (address, calls) -> {
