@@ -70,6 +70,17 @@ Another model then read the second reader's own changes, and one more to the jud
 | history judge, snapshot times | 5 s of slack only after a clock fault | Stricter. The slack then lasts for the rest of the run, as the snapshots made meanwhile do |
 | history judge, waits | A wait that lay wholly in faults or crowded time is no case | As strict: a wait of 0 s could not fail. With no case left the line reads "not tested", though the run still passes |
 
+A further model read the last changes, and did not run them either.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `FrozenOwnerTest` | The owner's listings pass the gate before it is frozen | As strict: no assertion changed, and every write is still held. All its listings pass, not only those of snapshots, but they end before it has a successor. That they caused the one failure in the set-up is inferred, not shown |
+| `ThreadSchedulerTest` | It replaces `KnownErrorsTest` | Stricter: the old case is among nine kinds of step on three kinds of future, each with an exact count. A new case holds that an exception, or an error on another thread, does not reach the handler. The `Async` forms are in neither test |
+| simulator's `TrueHistory` | It ignores position 0 of a log | As strict for every real position: logs begin at 1, and replays list from after 0. Narrower at 0, where anything may now be written. Only `HandicapTest` checks that a trial is deleted |
+| `verify` | It does not decode position 0 of a log | Sound: a killed node can leave a trial there, and no replay reads it. Every other position and every snapshot is still decoded. A foreign object under that one key is no longer reported |
+
+That reading left one lead. `FrozenOwnerTest` decodes every write to a log, so a trial at position 0 by the woken owner would fail it by chance. This has not been seen.
+
 **Chance failures that were closed.** The first three were found by reading. A killed node's last write could still be in the tests' proxy, and land after a test had listed or damaged the bucket, so stopping nodes now waits for it.
 `test_lost_log.py` slept 4 s for a heartbeat. `test_restore.py` took any new trash list for one of the lost part. Two strict expected failures in `test_known_readers.py` passed when a pause before their receipt let maintenance join the files, so they read the append's own snapshot.
 
