@@ -79,7 +79,7 @@ A further model read the last changes, and did not run them either.
 | simulator's `TrueHistory` | It ignores position 0 of a log | As strict for every real position: logs begin at 1, and replays list from after 0. Narrower at 0, where anything may now be written. Only `HandicapTest` checks that a trial is deleted |
 | `verify` | It does not decode position 0 of a log | Sound: a killed node can leave a trial there, and no replay reads it. Every other position and every snapshot is still decoded. A foreign object under that one key is no longer reported |
 
-That reading left one lead. `FrozenOwnerTest` decodes every write to a log, so a trial at position 0 by the woken owner would fail it by chance. This has not been seen.
+That reading also found that `FrozenOwnerTest` decoded every write to a log, so that a trial at position 0 by the woken owner would have failed it by chance. It had not been seen. The test now passes over that one key, as the reader proposed.
 
 **Chance failures that were closed.** The first three were found by reading. A killed node's last write could still be in the tests' proxy, and land after a test had listed or damaged the bucket, so stopping nodes now waits for it.
 `test_lost_log.py` slept 4 s for a heartbeat. `test_restore.py` took any new trash list for one of the lost part. Two strict expected failures in `test_known_readers.py` passed when a pause before their receipt let maintenance join the files, so they read the append's own snapshot.

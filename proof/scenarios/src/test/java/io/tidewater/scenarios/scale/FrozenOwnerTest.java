@@ -94,7 +94,7 @@ class FrozenOwnerTest {
     }
 
     private static boolean commitsAMerge(Request request) {
-        return request.puts("/log/")
+        return putsLogObject(request, "/log/")
                 && logObjectIn(request).records().stream().anyMatch(LogRecord.Merged.class::isInstance);
     }
 
@@ -122,7 +122,7 @@ class FrozenOwnerTest {
             // A log write that has just passed ends only with its reads of the log, and the next is sent only after it.
             // If what it reads has been trimmed, it lists the snapshots too.
             boolean held = fromOwner && reached.get() && !request.gets(Keys.logOf(before.shard())) && !request.lists();
-            if (held && request.puts(Keys.logOf(before.shard()))) {
+            if (held && putsLogObject(request, Keys.logOf(before.shard()))) {
                 heldPosition.accumulateAndGet(logObjectIn(request).position(), Math::max);
             }
             return held;
@@ -175,7 +175,7 @@ class FrozenOwnerTest {
         long claim =
                 manifest().snapshot().fences().get(before.snapshot().fences().size());
         Map<Boolean, List<Write>> byStaleness = rig.gate().writes().stream()
-                .filter(write -> write.request().puts(Keys.logOf(before.shard()))
+                .filter(write -> putsLogObject(write.request(), Keys.logOf(before.shard()))
                         && logObjectIn(write.request()).epoch() == before.epoch())
                 .collect(partitioningBy(write -> logObjectIn(write.request()).position() >= claim));
         Size.report("the woken owner tried %d log writes", byStaleness.get(true).size());
@@ -234,6 +234,11 @@ class FrozenOwnerTest {
 
     private static byte[] lateRow() {
         return "{\"id\": -1}\n".getBytes(UTF_8);
+    }
+
+    /** A node whose writes get no answer sends a trial of zeros to position 0, which is no part of the log. */
+    private static boolean putsLogObject(Request request, String folder) {
+        return request.puts(folder) && !request.path().matches(".*/log/0+");
     }
 
     private static LogObject logObjectIn(Request request) {

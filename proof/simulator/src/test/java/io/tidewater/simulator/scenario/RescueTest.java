@@ -56,7 +56,7 @@ class RescueTest {
     void aClaimThatTheStoreRefusesHoldsUpNoOtherNodesShards() {
         story.pass(30);
         List<Machine> byShards = story.cluster.machines().stream()
-                .sorted(Comparator.comparing(machine -> servedIn(0, machine).size()))
+                .sorted(Comparator.comparingInt(machine -> servedIn(0, machine).size()))
                 .toList();
         assertThat(byShards).hasSize(3);
         Machine rescuer = byShards.get(0);
