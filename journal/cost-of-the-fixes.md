@@ -21,3 +21,23 @@ the PUTs are mostly [K9](k9-stored-table-an-hour-old.md)'s versions and the seco
 
 In the first released run the stand-in store's cores were full for half a second of the burst. The timed commit has the fixes to buckets, peers, budgets, restores and publishing. It lacks the later
 ones, to stock readers, receipts, opens, placement and the log's read-backs.
+
+## With the later fixes
+
+The same method, on another such VM, with 5fdd109c. Every run passed its checks. The host kept each run's cores waiting for 13 to 38 s in all, of about 1,500 s used.
+
+| | released | with the fixes |
+| --- | --- | --- |
+| checkpoint p50, ms | 1,292, 1,264, 1,514 | 1,577, 1,250, 1,312 |
+| checkpoint p99 | 1,925, 2,109, 2,273 | 2,460, 1,780, 1,935 |
+| the hot table's checkpoint | 1,833, 2,057, 2,070 | 2,279, 1,850, 1,862 |
+| append p50 | 146, 148, 146 | 150, 149, 150 |
+| append p99 | 350, 365, 362 | 372, 333, 364 |
+| append p99 in the burst | 416, 623, 416 | 537, 467, 465 |
+| nodes' cores before the burst | 3.28, 3.47, 3.43 | 3.52, 3.42, 3.31 |
+| PUTs | 17,099, 17,105, 17,328 | 23,914, 23,836, 23,912 |
+| GETs | 7,148, 7,154, 7,139 | 17,625, 17,677, 17,548 |
+| dollars an hour before the burst | 3.80, 3.79, 3.85 | 6.92, 6.86, 6.87 |
+
+**The steady bill is 81% higher** than the release's, and appends take 4 ms more. The medians of the other waits and of CPU lie within the release's range, though the worst checkpoints of all six runs were
+with the fixes. This load adds no column and meets no fault, so it does not measure the rewriting of older files, nor the changes to takeovers.
