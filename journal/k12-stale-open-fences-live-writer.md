@@ -18,7 +18,7 @@ exchange. The history check was not run again.
 
 **Cost.** Opening a stream that exists takes two round trips and two log writes. An open without `replaces`, as old
 clients send and old nodes forward, is exactly what a new writer of that kind sends, so it can still fence. So can a
-late HTTP request to the table route. The checkers still let an open get `stream_fenced` when a rival's overlaps it: it
+late HTTP request to the table route. `LateOpenTest` has the old client, as an expected failure. The checkers still let an open get `stream_fenced` when a rival's overlaps it: it
 had the stream, its answer was lost, and the rival replaced it, so it fences nobody.
 
 ## Many opens at once

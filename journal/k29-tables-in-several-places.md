@@ -8,4 +8,4 @@ The cost is that Iceberg lets a table's settings override the reader's own.
 
 **Still open: files outside `location`.** A table that moves to an added bucket leaves its older files behind, as does an upgrade from 0.1. Two cures were weighed, and neither was built.
 Keeping each table where it began means that an added bucket takes no load from existing tables, which is what it is added for. Rewriting a moved table copies all its data, and older snapshots and receipts
-would still name the old files. `test_known_buckets.py` shows the fault.
+would still name the old files. `test_known_buckets.py` shows the fault, and a table that it leaves at two endpoints.

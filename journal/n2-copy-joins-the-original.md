@@ -26,7 +26,7 @@ processes and their answers are the same whether or not the operator means to go
 | the offsets that it was acknowledged | It does: a copy that lacks them answers `offset_gap`. A current copy has them |
 | the store's endpoint | It would refuse every move, and nodes that each have a gateway. It would miss a copy behind the same name |
 
-None of these was built.
+None of these was built. `test_known_copies.py` shows the fault, as an expected failure.
 
 **Tests.** `StrangersTest`, also with heartbeats that are replicated into the copy, and `test_lineage.py`. The script that starts a staging copy
 passes. The drill's script still reports a fault, wrongly: it appends a row to the copy, and then expects the copy to be unchanged.

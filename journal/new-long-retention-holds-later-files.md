@@ -12,4 +12,4 @@ Freeing every file from after the last long promise was rejected. With two lower
 
 **Tests.** `ReceiptLifeTest` has the lowered setting and the clock that goes back.
 
-**What remains.** A file that outlives the owner who uploaded it, and a dropped table, still wait for the longest promise.
+**What remains.** A file that outlives the owner who uploaded it, and a dropped table, still wait for the longest promise. `ReceiptLifeTest` has the file, as an expected failure.

@@ -15,7 +15,7 @@ but would also refuse every backup that was taken while a node started, and miss
 compares its heartbeats with the first bucket's, both ways. If a node keeps saying in one that the other takes its heartbeats, and nothing changes there, the bucket is refused. The
 check is part of the bucket's guard, so it also holds for a bucket that was down at the start. It needs no link to any peer, and a dead node's heartbeats refuse nothing.
 
-**What it cannot see.** A mix while no node of this release is running on the originals, or a copy that replication keeps up to date.
+**What it cannot see.** A mix while no node of this release is running on the originals, or a copy that replication keeps up to date. `test_known_copies.py` has the first, as an expected failure.
 
 **Tests.** `CopiedBucketTest` tries every mix of three buckets, and fails without the check. `BucketDownTest` checks what real heartbeats say. The tester's script passes both ways round.
 

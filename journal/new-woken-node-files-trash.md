@@ -35,4 +35,4 @@ A reading now counts for one second (`Permit`). After that the permit is read ag
 a slow store would never be cleaned. Both cases of `WokenEmptierTest` fail without the fix. It costs one or two small reads for a list that takes over a second.
 
 **Left.** A deletion that has been issued cannot be called back, and the store offers none that depends on another object. If it is still queued or on the wire when the node is paused, it can
-land after a restore. The procedure's first step, to stop every node, is what rules that out.
+land after a restore. The procedure's first step, to stop every node, is what rules that out. `test_known_restores.py` holds such a deletion, as an expected failure.

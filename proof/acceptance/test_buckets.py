@@ -18,10 +18,10 @@ def listing(frail: FrailCluster, prefix: str) -> list[str]:
     return re.findall("<Key>(.*?)</Key>", page)
 
 
-def copy(frail: FrailCluster, source: str, target: str) -> None:
+def copy(frail: FrailCluster, source: str, target: str, into: FrailCluster | None = None) -> None:
     for key in listing(frail, source):
         body = frail.proxy.ask_store(StoreRequest("GET", f"/lake/{key}", {}, b""))[2]
-        frail.proxy.ask_store(StoreRequest("PUT", f"/lake/{key.replace(source, target, 1)}", {}, body))
+        (into or frail).proxy.ask_store(StoreRequest("PUT", f"/lake/{key.replace(source, target, 1)}", {}, body))
 
 
 def write_and_checkpoint(frail: FrailCluster, tables: list[str], rows: int) -> None:
@@ -32,13 +32,13 @@ def write_and_checkpoint(frail: FrailCluster, tables: list[str], rows: int) -> N
             assert client.checkpoint(table, timeout=60).to_arrow().num_rows == rows
 
 
-def fill(frail: FrailCluster, store: str = "s3://lake/frail") -> None:
+def fill(frail: FrailCluster, store: str = "s3://lake/frail", tables: list[str] = TABLES) -> None:
     frail.env["TIDEWATER_STORE"] = store
     frail.start_nodes()
     with tidewater.connect(frail.env["TIDEWATER_URL"]) as client:
-        for table in TABLES:
+        for table in tables:
             client.create_table(table, {"id": "int64"})
-    write_and_checkpoint(frail, TABLES, 1)
+    write_and_checkpoint(frail, tables, 1)
 
 
 def assert_refused(frail: FrailCluster, store: str, words: str) -> None:

@@ -7,16 +7,16 @@ from pyiceberg.catalog.rest import RestCatalog
 
 from frail import FrailCluster
 from harness import wait_until
-from test_buckets import TABLES, fill, listing, write_and_checkpoint
+from test_buckets import TABLES, TWO, fill, listing, write_and_checkpoint
 
 
-def move_some_to_an_added_bucket(frail: FrailCluster) -> None:
+def move_some_to_an_added_bucket(frail: FrailCluster, tables: list[str] = TABLES) -> None:
     frail.kill_nodes()
     frail.run("bucket", "add", "s3://lake/added", "--yes")
     frail.start_nodes()
 
     def has_moved() -> bool:
-        write_and_checkpoint(frail, TABLES, next(rows))
+        write_and_checkpoint(frail, tables, next(rows))
         return bool(listing(frail, "added/objects/tables/"))
 
     rows = count(2)
@@ -33,3 +33,16 @@ def test_a_tables_files_stay_under_its_location_after_a_bucket_is_added(frail: F
     for table in map(catalog.load_table, TABLES):
         files = [task.file.file_path for task in table.scan().plan_files()]
         assert [file for file in files if not file.startswith(table.location())] == []
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K29: a reader takes one endpoint for a table")
+def test_a_table_that_moves_to_an_added_bucket_stays_at_one_endpoint(frail: FrailCluster):
+    """An added bucket is at the first endpoint, so a table that comes from the second has files at both."""
+    frail.env["TIDEWATER_ENDPOINT"] = f"{frail.env['AWS_ENDPOINT_URL']},http://127.0.0.1:{frail.proxy.store_port}"
+    tables = [f"shop.t{number}" for number in range(80)]  # One in six goes from the second bucket to the added one.
+    fill(frail, TWO, tables)
+    move_some_to_an_added_bucket(frail, tables)
+
+    catalog = RestCatalog("tidewater", uri=f"{frail._node()}/iceberg", **frail._store())
+    for table in map(catalog.load_table, tables):
+        assert len({"/second/" in task.file.file_path for task in table.scan().plan_files()}) == 1

@@ -1,11 +1,14 @@
 """What is still wrong after a loss or a restore."""
 
 import json
+import signal
+import threading
 
 import pytest
 
-from frail import FrailCluster
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, post, put_back, stop_nodes
+from frail import FrailCluster, StoreRequest
+from harness import PATIENCE_S, wait_until
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, post, put_back, signal_nodes, stop_nodes
 from test_restore import back_up_one_row
 
 
@@ -40,3 +43,36 @@ def test_an_old_clients_ticket_from_after_the_backup_is_refused_with_no_step(fra
     post(frail, f"{TABLE}/checkpoint")
 
     assert post(frail, f"{TABLE}/checkpoint", json.dumps(ticket).encode()).get("code") == "bad_ticket"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a store cannot call a deletion back")
+def test_a_deletion_that_a_paused_node_had_issued_spares_the_restored_files(frail: FrailCluster) -> None:
+    settings = ("--retention", "5s", "--sweep-interval", "200ms")
+    frail.start_nodes(*settings)
+    create(frail)
+    Writer(frail).append("kept")
+    metadata = post(frail, f"{TABLE}/checkpoint")["metadata_location"].partition("/frail/")[2]
+    stop_nodes(frail)
+    backup = copy(frail)
+    issued: list[StoreRequest] = []
+    ended = threading.Event()
+
+    def hold_its_deletion(request: StoreRequest) -> int | None:
+        if request.method not in ("DELETE", "POST") or metadata.encode() not in request.path.encode() + request.body:
+            return None
+        issued.append(request)
+        ended.wait(PATIENCE_S)
+        return 500
+
+    frail.proxy.mischief = hold_its_deletion
+    frail.start_nodes(*settings)
+    Writer(frail).append("lost")
+    post(frail, f"{TABLE}/checkpoint")
+    wait_until(lambda: issued, "the deletion")
+    signal_nodes(frail, signal.SIGSTOP)
+    put_back(frail, backup)
+
+    frail.proxy.ask_store(issued[0])
+
+    ended.set()
+    assert metadata in frail.keys("^objects/")

@@ -6,6 +6,7 @@ import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** A receipt's files last until its time, whichever clock gave it and whichever deletes them. */
 class ReceiptLifeTest {
@@ -77,6 +78,23 @@ class ReceiptLifeTest {
         assertThat(story.cluster.store().objects().keySet()).contains(promised, later);
         story.pass(60);
         assertThat(story.cluster.store().objects().keySet()).contains(promised).doesNotContain(later);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "nothing shows which files an earlier owner's receipts reach",
+            withExceptions = AssertionError.class)
+    void aLongRetentionThatWasLoweredDoesNotKeepALaterFileThatOutlivesItsOwner() {
+        restartWithRetention(Duration.ofMinutes(4));
+        checkpoint();
+        restartWithRetention(Duration.ofSeconds(20));
+        String later = checkpoint();
+        story.restartOwner();
+        checkpoint();
+
+        story.pass(70);
+
+        assertThat(story.cluster.store().objects().keySet()).doesNotContain(later);
     }
 
     private void restartWithRetention(Duration retention) {
