@@ -1,11 +1,16 @@
 """To pandas, NaN is a missing value."""
 
-from math import nan
+from collections import deque
+from collections.abc import Callable
+from decimal import Decimal
+from math import isnan, nan
+from types import MappingProxyType
 from typing import Any
 from uuid import uuid4
 
 import numpy
 import pandas
+import polars
 import pyarrow as pa
 import pytest
 
@@ -38,6 +43,41 @@ def test_nan_inside_a_cell_of_a_frame_is_null(tw: Client, kind: pa.DataType, cel
         stream.append(pandas.Series([{"sizes": cell}]))
 
     assert tw.scan(table).to_arrow().to_pylist() == [{"sizes": [1, None]}] * 2
+
+
+def stored_from_cells(tw: Client, kind: pa.DataType, make: Callable[[], Any]) -> list[Any]:
+    table = tw.create_table(f"objects.t{uuid4().hex}", {"cell": kind}).name
+    cells = numpy.empty(1, object)
+    cells[0] = make()
+    with tw.stream(table, "job") as stream:
+        stream.append(pandas.DataFrame({"cell": cells}))
+        stream.append(pandas.Series([{"cell": make()}]))
+    return list(tw.scan(table).to_arrow()["cell"].to_pylist())
+
+
+@pytest.mark.parametrize("kind", [pa.float64(), pa.int64()])
+@pytest.mark.parametrize("holder", [set, frozenset, deque, iter, pandas.Series, pandas.Index])
+def test_so_is_nan_in_any_other_collection(tw: Client, kind: pa.DataType, holder: Any) -> None:
+    stored = stored_from_cells(tw, pa.list_(kind), lambda: holder([1.0, nan]))
+
+    assert [set(items) for items in stored] == [{1, None}] * 2
+
+
+@pytest.mark.parametrize("holder", [pandas.Series, MappingProxyType])
+@pytest.mark.parametrize("gap", [nan, Decimal("NaN")], ids=repr)
+def test_and_in_any_other_record(tw: Client, holder: Any, gap: Any) -> None:
+    point = pa.struct({"x": pa.int64(), "y": pa.float64()})
+
+    assert stored_from_cells(tw, point, lambda: holder({"x": 1, "y": gap})) == [{"x": 1, "y": None}] * 2
+
+
+@pytest.mark.parametrize(
+    "holder", [pa.array, polars.Series, lambda items: pandas.Series(pandas.arrays.ArrowExtensionArray(pa.array(items)))]
+)
+def test_but_a_cell_that_holds_nan_and_null_apart_keeps_both(tw: Client, holder: Any) -> None:
+    stored = stored_from_cells(tw, pa.list_(pa.float64()), lambda: holder([nan, None]))
+
+    assert [(isnan(number), gap) for number, gap in stored] == [(True, None)] * 2
 
 
 def test_nulls_survive_a_copy_through_pandas(tw: Client) -> None:

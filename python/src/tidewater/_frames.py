@@ -1,7 +1,8 @@
 """Lays Arrow columns out anew, and tells which already hold a table's values. It changes no value and refuses none."""
 
-from collections.abc import Callable, Iterable
+from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import date
+from decimal import Decimal
 from math import isnan
 from typing import Any
 
@@ -16,6 +17,9 @@ _LARGE = {pa.string(): pa.large_string(), pa.binary(): pa.large_binary()}
 _WITHOUT_VIEWS = {pa.string_view(): pa.large_string(), pa.binary_view(): pa.large_binary()}
 _FIRST_DAY, _LAST_DAY = ((day - date(1970, 1, 1)).days for day in (date.min, date.max))
 _MICROS_A_DAY = 86_400_000_000
+
+# Some of these can be iterated, but each is one value.
+_WHOLE = (str, int, bytes, bytearray, memoryview, pa.Scalar)
 
 # A value may hold itself, which is refused later.
 _DEEPEST = 100
@@ -54,28 +58,49 @@ def objects_of_pandas(series: Any) -> list[Any]:
     given = list(series.array) if str(series.dtype).lower() == "float32" else series.tolist()
     values = [None if missing else value for value, missing in zip(given, series.isna().tolist(), strict=True)]
     numpy = if_imported("numpy")
-    containers = (dict, list, tuple, numpy.ndarray)
-    if series.dtype == object and any(issubclass(kind, containers) for kind in set(map(type, values))):
+    if series.dtype == object and any(map(_has_items, set(map(type, values)))):
         return [_without_nan(numpy, value, 0) for value in values]
     return values
+
+
+def _has_items(kind: type) -> bool:
+    return issubclass(kind, Iterable) and not issubclass(kind, _WHOLE)
 
 
 def _without_nan(numpy: Any, value: Any, depth: int) -> Any:
     if isinstance(value, (float, numpy.floating)):
         return None if isnan(value) else value
-    if depth >= _DEEPEST:
+    if isinstance(value, _WHOLE) or value is None or depth >= _DEEPEST:
         return value
-    if isinstance(value, dict):
+    if isinstance(value, Decimal):
+        return None if value.is_nan() else value
+    if isinstance(value, Mapping):
         return {key: _without_nan(numpy, item, depth + 1) for key, item in value.items()}
     if isinstance(value, tuple) and hasattr(value, "_asdict"):
         return _without_nan(numpy, value._asdict(), depth)
-    if isinstance(value, (list, tuple)) or (isinstance(value, numpy.ndarray) and _may_hold_nan(numpy, value)):
-        return [_without_nan(numpy, item, depth + 1) for item in value]
-    return value
+    if not isinstance(value, list) and not _may_hold_gaps(numpy, value):
+        return value
+    if not isinstance(value, Collection):
+        return _lazily_without_nan(numpy, value, depth)
+    items = [_without_nan(numpy, item, depth + 1) for item in value]
+    pandas = if_imported("pandas")
+    return pandas.Series(items, value.index, object) if isinstance(value, pandas.Series) else items
 
 
-def _may_hold_nan(numpy: Any, array: Any) -> bool:
-    return bool(array.ndim and (array.dtype == object or (array.dtype.kind == "f" and numpy.isnan(array).any())))
+def _lazily_without_nan(numpy: Any, items: Iterable[Any], depth: int) -> Iterable[Any]:
+    """A column is looked at more than once, and an iterator can be read only once."""
+    for item in items:
+        yield _without_nan(numpy, item, depth + 1)
+
+
+def _may_hold_gaps(numpy: Any, value: Any) -> bool:
+    """Arrow and Polars hold NaN and null apart, and a frame is refused as a value."""
+    if isinstance(value, numpy.ndarray | numpy.generic):
+        return bool(value.ndim and (value.dtype == object or (value.dtype.kind == "f" and numpy.isnan(value).any())))
+    polars = if_imported("polars")
+    if not isinstance(value, Iterable) or hasattr(value, "columns") or (polars and isinstance(value, polars.Series)):
+        return False
+    return not hasattr(getattr(value, "dtype", None), "pyarrow_dtype")
 
 
 def is_beyond_arrow(polars_type: Any) -> bool:
