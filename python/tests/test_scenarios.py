@@ -106,6 +106,9 @@ class ThisLoop:
     def post(self, task: Callable[[], None]) -> None:
         task()
 
+    def await_callbacks(self, seconds: float) -> None:
+        pass
+
     def in_callback(self) -> bool:
         return False
 

@@ -14,7 +14,7 @@ from typing import NoReturn
 from tidewater._optional import if_imported
 
 from ._errors import TidewaterError
-from ._outbox import Loop, Outbox
+from ._outbox import Outbox
 
 _exit = os._exit
 _ending = _flushing = False
@@ -110,7 +110,7 @@ def _flush_once_or_fail() -> None:
     for outbox in Outbox.unsettled():
         try:
             outbox.flush(patience := outbox.loop.patience if patient else 0)
-            _await_callbacks(outbox.loop, patience)
+            outbox.loop.await_callbacks(patience)
         except BaseException as failure:
             # A signal handler may raise anything, and Python would print that and keep the exit status.
             patient &= isinstance(failure, TidewaterError)
@@ -118,15 +118,6 @@ def _flush_once_or_fail() -> None:
             failures.append(f"rows of {outbox.name} may not be stored: {why}; {outbox.progress}")
     if failures:
         fail(*failures)
-
-
-def _await_callbacks(loop: Loop, seconds: float) -> None:
-    """A batch's callbacks run after its waiters are woken."""
-    if not loop.in_callback() and not sys.is_finalizing():
-        reached = threading.Event()
-        with suppress(TidewaterError):
-            loop.post(reached.set)
-            reached.wait(seconds)
 
 
 def fail(*reasons: str) -> NoReturn:

@@ -25,6 +25,8 @@ class Loop(Protocol):
 
     def in_callback(self) -> bool: ...
 
+    def await_callbacks(self, seconds: float) -> None: ...
+
     def check_may_wait(self) -> None:
         """Raises if waiting for the loop would never end."""
         ...
@@ -62,7 +64,7 @@ class Outbox:
         self.loop = loop
         self.name = f'stream "{pipeline.opened["name"]}" of {pipeline.table.name}'
         self.cursor: str | None = pipeline.opened.get("cursor")
-        self.closed = False
+        self.closed = self.fed_by_callbacks = False
         self._pipeline = pipeline
         self._buffer_bytes = buffer_bytes
         # Only the loop moves the first two. The last is a hint, from which the chain's end is near.
@@ -110,6 +112,8 @@ class Outbox:
         acknowledged = _Acknowledgement(self)
         self._wait_for(lambda: self._last().size - self._settled.size < self._buffer_bytes or bool(self._failure))
         self.check_open()
+        if self.loop.in_callback():
+            self.fed_by_callbacks = True
         while True:
             last = self._last()
             place = _Place(last.batches + 1, last.offset + count, last.size + len(rows), (rows, cursor, acknowledged))

@@ -5,7 +5,9 @@ import concurrent.futures
 import os
 import sys
 import threading
+import time
 from collections.abc import Callable, Coroutine
+from contextlib import suppress
 from dataclasses import dataclass, field
 from random import Random
 from typing import Any, TypeVar
@@ -33,6 +35,12 @@ class Settings:
 
 def _closed() -> TidewaterError:
     return TidewaterError(ErrorCode.UNAVAILABLE, "the client is closed")
+
+
+def _cut_off(outbox: Outbox) -> TidewaterError:
+    outbox.told()
+    why = f"rows of {outbox.name} may not be stored: a callback went on appending while the client closed"
+    return TidewaterError(ErrorCode.UNAVAILABLE, f"{why}; {outbox.progress}")
 
 
 class _Loop(asyncio.SelectorEventLoop):
@@ -141,6 +149,14 @@ class Session:
                 raise _closed()
             self._loop.call_soon_threadsafe(task)
 
+    def await_callbacks(self, seconds: float) -> None:
+        """A batch's callbacks run after its waiters are woken."""
+        if not self.in_callback() and not sys.is_finalizing():
+            reached = threading.Event()
+            with suppress(TidewaterError):
+                self.post(reached.set)
+                reached.wait(seconds)
+
     def start(self, begin: Callable[[], Coroutine[Any, Any, T]], timeout: float | None = None) -> Callable[[], T]:
         """Starts a coroutine, and gives a function that waits for it and cancels it on a timeout or an interrupt."""
         self.check_may_wait()
@@ -169,14 +185,14 @@ class Session:
         elsewhere = not self.in_callback()
         failures = []
         try:
-            for outbox in [outbox for outbox in Outbox.unsettled() if outbox.loop is self]:
-                try:
-                    if not flush:
-                        outbox.interrupt()
-                    elif elsewhere:
-                        outbox.flush(self.patience)
-                except TidewaterError as failure:
-                    failures.append(failure)
+            if not flush:
+                for outbox in self._unsettled():
+                    outbox.interrupt()
+            elif elsewhere:
+                failures = self._flush(self._unsettled())
+                began = time.monotonic()
+                while (later := self._fed_by_callbacks()) and time.monotonic() - began < self.patience:
+                    failures += self._flush(later)
         finally:
             with self._lock:
                 if not self._closed:
@@ -184,5 +200,24 @@ class Session:
                     self._loop.call_soon_threadsafe(self._stop.set)
         if elsewhere:
             self._thread.join()
+            if flush:
+                failures += map(_cut_off, self._fed_by_callbacks())
         if failures:
             raise failures[0]
+
+    def _unsettled(self) -> list[Outbox]:
+        return [outbox for outbox in Outbox.unsettled() if outbox.loop is self]
+
+    def _fed_by_callbacks(self) -> list[Outbox]:
+        """A callback cannot wait for what it appends, as another thread can."""
+        return [outbox for outbox in self._unsettled() if outbox.fed_by_callbacks]
+
+    def _flush(self, outboxes: list[Outbox]) -> list[TidewaterError]:
+        failures = []
+        for outbox in outboxes:
+            try:
+                outbox.flush(self.patience)
+            except TidewaterError as failure:
+                failures.append(failure)
+        self.await_callbacks(self.patience)
+        return failures
