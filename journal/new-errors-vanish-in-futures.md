@@ -14,5 +14,9 @@ loop's thread leaves it there, and the loop hands it to its handler when the tas
 
 **Test.** `ThreadSchedulerTest` tries each kind of step. It replaces `KnownErrorsTest`, whose one case it includes.
 
-**Cost.** One small object for each step. A step that is added directly to `allOf`, to the store's own future or by an `Async` method is not watched. Its `Error` reaches
-whoever waits for it, as before.
+**The rest of the steps.** That first fix watched no step that was added by an `Async` method, or directly to `allOf`, to a finished future or to a request of the store.
+The log's own write is such a step. `WatchedFuture` now has the `Async` forms, and the protocol, the store's retries and the router make their futures with `Futures`.
+Ten more cases of `ThreadSchedulerTest`, and all five of `ErrorsInStepsTest`, failed before. A full heap was never among the swallowed errors: the JVM is started so that it exits on one.
+
+**Cost.** One small object for each step, and one more future for each `allOf` and each attempt at the store. An `Error` on a pool's thread still only fails its future, on purpose,
+and whoever waits for it is told.

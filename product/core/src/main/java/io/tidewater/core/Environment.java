@@ -1,5 +1,6 @@
 package io.tidewater.core;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.port.Lake;
@@ -32,6 +33,6 @@ public record Environment(
         RowDecoder decoder) {
     /** Runs the work in the background and delivers its outcome on the loop. */
     public <T> CompletableFuture<T> offload(Supplier<T> work) {
-        return loop.resume(CompletableFuture.supplyAsync(work, background));
+        return loop.resume(Futures.supplyAsync(work, background));
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.store;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -67,7 +68,7 @@ final class Request<T> {
 
     /** May be called from any thread. Everything else here runs on the scheduler. */
     static <T> CompletableFuture<T> run(Traffic traffic, Plan<T> plan, Due due) {
-        var result = new CompletableFuture<T>();
+        CompletableFuture<T> result = Futures.pending();
         traffic.scheduler.execute(() -> new Request<>(traffic, plan, due, result).awaitTurn());
         return result;
     }
@@ -121,15 +122,16 @@ final class Request<T> {
         traffic.countSent(purpose.verb);
         var attempt = new Attempt(now);
         racing.add(attempt);
-        attempt.reply.whenCompleteAsync(
-                (value, failure) -> {
-                    if (failure == null) {
-                        answered(attempt, value);
-                    } else {
-                        failed(attempt, failure);
-                    }
-                },
-                scheduler);
+        Futures.watch(attempt.reply)
+                .whenCompleteAsync(
+                        (value, failure) -> {
+                            if (failure == null) {
+                                answered(attempt, value);
+                            } else {
+                                failed(attempt, failure);
+                            }
+                        },
+                        scheduler);
         return true;
     }
 

@@ -1,10 +1,8 @@
 package io.tidewater.store;
 
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
-
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.store.Request.Plan;
 import java.time.Duration;
@@ -52,15 +50,15 @@ public final class RetryingStore implements ObjectStore {
         String key = put.key();
         return run(put).handle((stored, failure) -> {
                     if (failure == null && stored) {
-                        return completedFuture(Optional.<byte[]>empty());
+                        return Futures.completed(Optional.<byte[]>empty());
                     }
                     return run(new Plan<>(Purpose.SETTLE, key, bytes.length, () -> bucket.get(key)))
                             .thenCompose(found -> {
                                 if (found.isPresent()) {
-                                    return completedFuture(found.filter(held -> !Arrays.equals(held, bytes)));
+                                    return Futures.completed(found.filter(held -> !Arrays.equals(held, bytes)));
                                 }
                                 if (scheduler.nanoTime() - startNanos > Request.PATIENCE.toNanos()) {
-                                    return failedFuture(failure != null ? failure : contradiction(key));
+                                    return Futures.failed(failure != null ? failure : contradiction(key));
                                 }
                                 return scheduler
                                         .sleep(traffic.backoff(round))
@@ -99,7 +97,7 @@ public final class RetryingStore implements ObjectStore {
     @Override
     public CompletableFuture<byte[]> getRange(String key, long offset, int length) {
         if (length == 0) {
-            return completedFuture(new byte[0]); // HTTP has no way to ask for an empty range.
+            return Futures.completed(new byte[0]); // HTTP has no way to ask for an empty range.
         }
         return run(watched(new Plan<>(Purpose.GET_RANGE, key, length, () -> bucket.getRange(key, offset, length))))
                 .thenApply(found -> {
@@ -148,18 +146,18 @@ public final class RetryingStore implements ObjectStore {
                     var next = page.next();
                     return next != null && keys.size() < limit
                             ? listInto(keys, purpose, prefix, next, limit)
-                            : completedFuture(keys);
+                            : Futures.completed(keys);
                 });
     }
 
     @Override
     public CompletableFuture<Void> delete(List<String> keys) {
-        return CompletableFuture.allOf(
+        return Futures.allOf(
                 buckets().group(keys).stream().map(this::deleteInOneBucket).toArray(CompletableFuture[]::new));
     }
 
     private CompletableFuture<Void> deleteInOneBucket(List<String> keys) {
-        CompletableFuture<Void> done = completedFuture(null);
+        CompletableFuture<Void> done = Futures.done();
         for (int from = 0; from < keys.size(); from += KEYS_PER_DELETE) {
             var batch = List.copyOf(keys.subList(from, Math.min(keys.size(), from + KEYS_PER_DELETE)));
             done = done.thenCompose(
@@ -196,7 +194,7 @@ public final class RetryingStore implements ObjectStore {
     @Override
     public CompletableFuture<Void> probe(int stripe) {
         String key = Striping.PROBES + stripe;
-        return CompletableFuture.allOf(
+        return Futures.allOf(
                 overwrite(key, new byte[0]), run(new Plan<>(Purpose.PROBE, key, 0, () -> bucket.get(key))));
     }
 

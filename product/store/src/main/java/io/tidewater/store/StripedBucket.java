@@ -2,6 +2,7 @@ package io.tidewater.store;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -70,7 +71,7 @@ public final class StripedBucket implements Bucket {
         List<CompletableFuture<Page>> pages = rests.stream()
                 .map(rest -> rest.keys().isEmpty() && rest.next() != null
                         ? rest.next().get()
-                        : CompletableFuture.completedFuture(rest))
+                        : Futures.completed(rest))
                 .toList();
         return all(pages)
                 .thenApply(
@@ -122,10 +123,7 @@ public final class StripedBucket implements Bucket {
     }
 
     private <T> CompletableFuture<T> in(String key, Function<Bucket, CompletableFuture<T>> request) {
-        return buckets.numberOf(key)
-                .map(this::numbered)
-                .map(request)
-                .orElseGet(() -> CompletableFuture.failedFuture(unheardOf(key)));
+        return buckets.numberOf(key).map(this::numbered).map(request).orElseGet(() -> Futures.failed(unheardOf(key)));
     }
 
     private Bucket numbered(int number) {
@@ -140,7 +138,7 @@ public final class StripedBucket implements Bucket {
     }
 
     private static CompletableFuture<Void> all(List<? extends CompletableFuture<?>> requests) {
-        var all = CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new));
+        var all = Futures.allOf(requests.toArray(CompletableFuture<?>[]::new));
         all.whenComplete((_, _) -> requests.forEach(request -> request.cancel(true)));
         return all;
     }

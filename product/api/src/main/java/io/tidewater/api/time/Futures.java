@@ -4,14 +4,19 @@ import io.tidewater.api.error.TidewaterException;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
-/** Combinations of futures that the JDK lacks. */
+/**
+ * The futures that a loop's code starts from, in place of the JDK's own. An {@link Error} in a step that follows from one
+ * counts as uncaught on the loop that runs the step.
+ */
 public final class Futures {
     private Futures() {}
 
     /** The values in order, once every future has ended. */
     public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
-        return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
+        return allOf(futures.toArray(CompletableFuture[]::new))
                 .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
     }
 
@@ -30,8 +35,36 @@ public final class Futures {
         return done;
     }
 
-    /** A new future for a loop. An {@link Error} in a step that follows from it counts as uncaught there. */
+    public static <T> CompletableFuture<T> completed(T value) {
+        CompletableFuture<T> completed = pending();
+        completed.complete(value);
+        return completed;
+    }
+
+    public static <T> CompletableFuture<T> failed(Throwable failure) {
+        CompletableFuture<T> failed = pending();
+        failed.completeExceptionally(failure);
+        return failed;
+    }
+
+    public static <T> CompletableFuture<T> supplyAsync(Supplier<T> step, Executor executor) {
+        return done().thenApplyAsync(nothing -> step.get(), executor);
+    }
+
+    public static CompletableFuture<Void> allOf(CompletableFuture<?>... futures) {
+        return watch(CompletableFuture.allOf(futures));
+    }
+
+    public static CompletableFuture<Object> anyOf(CompletableFuture<?>... futures) {
+        return watch(CompletableFuture.anyOf(futures));
+    }
+
     public static <T> CompletableFuture<T> pending() {
         return new WatchedFuture<>();
+    }
+
+    /** The outcome of a future that was made elsewhere. Cancelling it leaves that one alone. */
+    public static <T> CompletableFuture<T> watch(CompletableFuture<T> foreign) {
+        return done().thenCompose(nothing -> foreign);
     }
 }

@@ -2,6 +2,7 @@ package io.tidewater.api.time;
 
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionStage;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
 import java.util.function.Consumer;
@@ -63,6 +64,54 @@ final class WatchedFuture<T> extends CompletableFuture<T> {
     @Override
     public CompletableFuture<T> exceptionallyCompose(Function<Throwable, ? extends CompletionStage<T>> step) {
         return super.exceptionallyCompose(failure -> call(() -> step.apply(failure)));
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBoth(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> step) {
+        return super.thenAcceptBoth(other, (own, others) -> run(() -> step.accept(own, others)));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> step, Executor executor) {
+        return super.thenApplyAsync(value -> call(() -> step.apply(value)), executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> step, Executor executor) {
+        return super.thenAcceptAsync(value -> run(() -> step.accept(value)), executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenRunAsync(Runnable step, Executor executor) {
+        return super.thenRunAsync(() -> run(step), executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(
+            Function<? super T, ? extends CompletionStage<U>> step, Executor executor) {
+        return super.thenComposeAsync(value -> call(() -> step.apply(value)), executor);
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombineAsync(
+            CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> step, Executor executor) {
+        return super.thenCombineAsync(other, (own, others) -> call(() -> step.apply(own, others)), executor);
+    }
+
+    @Override
+    public CompletableFuture<T> whenCompleteAsync(BiConsumer<? super T, ? super Throwable> step, Executor executor) {
+        return super.whenCompleteAsync((value, failure) -> run(() -> step.accept(value, failure)), executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> handleAsync(BiFunction<? super T, Throwable, ? extends U> step, Executor executor) {
+        return super.handleAsync((value, failure) -> call(() -> step.apply(value, failure)), executor);
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyAsync(Function<Throwable, ? extends T> step, Executor executor) {
+        return super.exceptionallyAsync(failure -> call(() -> step.apply(failure)), executor);
     }
 
     private static void run(Runnable step) {

@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
@@ -71,7 +72,22 @@ class ThreadSchedulerTest {
         assertThat(uncaught).isEmpty();
     }
 
+    @Test
+    void soDoesOneInAStepThatFollowsSeveralFutures() {
+        var uncaught = new CopyOnWriteArrayList<Throwable>();
+        try (var loop = new ThreadScheduler("test", uncaught::add)) {
+            loop.execute(() -> Futures.all(List.of(loop.sleep(Duration.ZERO), Futures.done()))
+                    .thenRun(() -> {
+                        throw new StackOverflowError();
+                    }));
+            loop.sleep(Duration.ZERO).join();
+            loop.sleep(Duration.ZERO).join();
+        }
+        assertThat(uncaught).hasSize(1);
+    }
+
     static Stream<BiConsumer<CompletableFuture<Void>, Runnable>> steps() {
+        Executor here = Runnable::run;
         return Stream.of(
                 CompletableFuture::thenRun,
                 (before, step) -> before.thenAccept(ignored -> step.run()),
@@ -82,7 +98,17 @@ class ThreadSchedulerTest {
                 (before, step) -> before.thenCombine(Futures.done(), (first, second) -> run(step)),
                 (before, step) ->
                         fail(before).exceptionally(ignored -> run(step).join()),
-                (before, step) -> fail(before).exceptionallyCompose(ignored -> run(step)));
+                (before, step) -> fail(before).exceptionallyCompose(ignored -> run(step)),
+                (before, step) -> before.thenAcceptBoth(Futures.done(), (first, second) -> step.run()),
+                (before, step) -> before.thenRunAsync(step, here),
+                (before, step) -> before.thenAcceptAsync(ignored -> step.run(), here),
+                (before, step) -> before.whenCompleteAsync((first, second) -> step.run(), here),
+                (before, step) -> before.thenApplyAsync(ignored -> run(step), here),
+                (before, step) -> before.thenComposeAsync(ignored -> run(step), here),
+                (before, step) -> before.handleAsync((first, second) -> run(step), here),
+                (before, step) -> before.thenCombineAsync(Futures.done(), (first, second) -> run(step), here),
+                (before, step) ->
+                        fail(before).exceptionallyAsync(ignored -> run(step).join(), here));
     }
 
     private static CompletableFuture<Void> run(Runnable step) {

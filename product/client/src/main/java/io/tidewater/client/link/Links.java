@@ -51,7 +51,7 @@ public final class Links implements Transport, AutoCloseable {
     public CompletableFuture<List<Reply>> send(String address, List<Call<?>> calls) {
         List<CompletableFuture<Reply>> replies = new ArrayList<>(calls.size());
         for (Call<?> call : calls) {
-            var reply = new CompletableFuture<Reply>();
+            CompletableFuture<Reply> reply = Futures.pending();
             replies.add(reply);
             loop.execute(() -> send(address, call, reply));
         }

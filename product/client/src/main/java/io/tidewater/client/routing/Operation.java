@@ -29,7 +29,7 @@ public final class Operation implements Caller {
     }
 
     public static <T> CompletableFuture<T> run(Caller caller, Function<Operation, CompletableFuture<T>> body) {
-        var result = new CompletableFuture<T>();
+        CompletableFuture<T> result = Futures.pending();
         var operation = new Operation(caller, result);
         result.whenComplete((value, thrown) -> operation.cancelRunning());
         operation.require(body.apply(operation)).thenAccept(result::complete);
@@ -44,7 +44,7 @@ public final class Operation implements Caller {
     @Override
     public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call, Consumer<TidewaterException> onRetry) {
         if (result.isDone()) {
-            var refused = new CompletableFuture<R>();
+            CompletableFuture<R> refused = Futures.pending();
             refused.cancel(false);
             return refused;
         }

@@ -1,6 +1,7 @@
 package io.tidewater.client.routing;
 
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -17,7 +18,7 @@ final class Pending {
     final Call<?> call;
     final long position;
     final Consumer<TidewaterException> onRetry;
-    final CompletableFuture<Reply> result = new CompletableFuture<>();
+    final CompletableFuture<Reply> result = Futures.pending();
 
     /** Who was believed to own its position when it was last placed. */
     @Nullable

@@ -3,6 +3,7 @@ package io.tidewater.core.claim;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.cluster.Heartbeat;
 import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Filing;
@@ -56,7 +57,7 @@ final class Evidence {
     /** By shard, the last epoch that has uploaded anything. */
     static Map<String, Long> uploadEpochs(ObjectStore store, List<ShardId> roots) {
         var epochs = new ConcurrentHashMap<String, Long>();
-        await(CompletableFuture.allOf(Stream.concat(
+        await(Futures.allOf(Stream.concat(
                         roots.stream().map(root -> Keys.UPLOADS + root),
                         IntStream.range(0, 16).mapToObj(digit -> TableFolders.ALL + Integer.toHexString(digit)))
                 .map(prefix -> store.list(prefix)

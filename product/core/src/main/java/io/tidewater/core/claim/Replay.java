@@ -100,7 +100,7 @@ public final class Replay {
                 && snapshotPosition <= manifest.position()
                 && !manifest.endsWithFence();
         Result moved = passed ? new Result(manifest, snapshotPosition, null) : result;
-        return apply(manifest.shard(), CompletableFuture.completedFuture(manifest), manifest.position() + 1, last)
+        return apply(manifest.shard(), Futures.completed(manifest), manifest.position() + 1, last)
                 .thenApply(_ -> moved);
     }
 
@@ -117,16 +117,16 @@ public final class Replay {
                     boolean sameStart = newest == start || (newest == 0 && result.inherited() != null);
                     long last = lastOf(keys, start);
                     return sameStart && last >= manifest.position() && last - start == keys.size()
-                            ? apply(shard, CompletableFuture.completedFuture(manifest), manifest.position() + 1, last)
+                            ? apply(shard, Futures.completed(manifest), manifest.position() + 1, last)
                                     .thenApply(_ -> true)
-                            : CompletableFuture.completedFuture(false);
+                            : Futures.completed(false);
                 })
                 .thenCompose(current -> current);
     }
 
     /** What {@link #load} would have given for a child at the moment of the split, from its parent's last state. */
     public CompletableFuture<Result> inherit(ShardId child, Snapshot parent) {
-        return CompletableFuture.supplyAsync(
+        return Futures.supplyAsync(
                 () -> {
                     Snapshot first = parent.childState(child);
                     return new Result(new Manifest(first), first.position(), first);
@@ -147,7 +147,7 @@ public final class Replay {
                         .thenApply(result -> result == null ? null : requireAllRows(result))
                         .exceptionallyCompose(failure -> {
                             if (!(TidewaterException.from(failure) instanceof Torn torn)) {
-                                return CompletableFuture.failedFuture(failure);
+                                return Futures.failed(failure);
                             }
                             return newestSnapshot(shard).thenCompose(now -> {
                                 if (now <= newest) {
@@ -159,8 +159,7 @@ public final class Replay {
                                 return retry(shard, attempt);
                             });
                         }))
-                .thenCompose(
-                        result -> result == null ? retry(shard, attempt) : CompletableFuture.completedFuture(result));
+                .thenCompose(result -> result == null ? retry(shard, attempt) : Futures.completed(result));
     }
 
     private CompletableFuture<Result> retry(ShardId shard, int attempt) {
@@ -188,7 +187,7 @@ public final class Replay {
                     null);
         }
         if (parent.isEmpty()) {
-            return follow(shard, 0, CompletableFuture.completedFuture(new Manifest(Snapshot.empty(shard))), null);
+            return follow(shard, 0, Futures.completed(new Manifest(Snapshot.empty(shard))), null);
         }
         return load(parent.get())
                 .thenComposeAsync(
@@ -202,11 +201,7 @@ public final class Replay {
                                 return CompletableFuture.completedFuture(null);
                             }
                             Snapshot first = last.childState(shard);
-                            return follow(
-                                    shard,
-                                    first.position(),
-                                    CompletableFuture.completedFuture(new Manifest(first)),
-                                    first);
+                            return follow(shard, first.position(), Futures.completed(new Manifest(first)), first);
                         },
                         background);
     }

@@ -135,11 +135,8 @@ public final class Takeover {
 
     private CompletableFuture<Outcome> unlessSplit(Throwable failure) {
         CompletableFuture<Boolean> split =
-                TidewaterException.from(failure).code().retryable()
-                        ? hasDescendant()
-                        : CompletableFuture.completedFuture(false);
-        return split.thenCompose(found ->
-                found ? CompletableFuture.completedFuture(new FoundSplit()) : CompletableFuture.failedFuture(failure));
+                TidewaterException.from(failure).code().retryable() ? hasDescendant() : Futures.completed(false);
+        return split.thenCompose(found -> found ? Futures.completed(new FoundSplit()) : Futures.failed(failure));
     }
 
     /**
@@ -155,7 +152,7 @@ public final class Takeover {
                 }))
                 .toList();
         return found.isEmpty()
-                ? CompletableFuture.completedFuture(false)
+                ? Futures.completed(false)
                 : Copies.any(found).handleAsync((_, failure) -> failure == null, env.loop());
     }
 
@@ -163,9 +160,9 @@ public final class Takeover {
     private CompletableFuture<Replay.Result> saveInherited(Replay.Result replayed) {
         Snapshot first = replayed.inherited();
         if (first == null) {
-            return CompletableFuture.completedFuture(replayed);
+            return Futures.completed(replayed);
         }
-        return CompletableFuture.supplyAsync(first::encode, env.background())
+        return Futures.supplyAsync(first::encode, env.background())
                 .thenCompose(bytes -> env.store().upload(first.key(), bytes))
                 .thenApply(_ -> replayed);
     }
@@ -174,7 +171,7 @@ public final class Takeover {
         Manifest manifest = replayed.manifest();
         LogRecord.Claim last = manifest.claim();
         if (manifest.isSplit()) {
-            return CompletableFuture.completedFuture(new FoundSplit());
+            return Futures.completed(new FoundSplit());
         }
         if (owed == 0 && manifest.position() < witness.reached(shard)) {
             // Usually the replay is only older than the news.
@@ -187,7 +184,7 @@ public final class Takeover {
         if (mine.equals(last) && manifest.epoch() > servedEpoch) {
             return unlessOvertaken(replayed, () -> {
                 witness.vouchFor(shard, manifest.position());
-                return CompletableFuture.completedFuture(new Won(manifest, replayed.snapshotPosition()));
+                return Futures.completed(new Won(manifest, replayed.snapshotPosition()));
             });
         }
         if (manifest.epoch() != judgedEpoch) {
@@ -195,7 +192,7 @@ public final class Takeover {
             judgedSinceNanos = env.loop().nanoTime();
         }
         return switch (judge.judge(last, Duration.ofNanos(env.loop().nanoTime() - judgedSinceNanos))) {
-            case YIELD -> CompletableFuture.completedFuture(new Yielded());
+            case YIELD -> Futures.completed(new Yielded());
             case UNSURE -> env.loop().sleep(SECOND_THOUGHT).thenCompose(_ -> decide(replayed));
             // A claim at the end may have landed in a trimmed hole. One built on it could take the log's true next
             // position with an epoch that does not follow, and no replay would get past that.

@@ -118,8 +118,8 @@ final class Heartbeats {
             CompletableFuture<Optional<Heartbeat>> found, Function<Heartbeat, CompletableFuture<Void>> keep) {
         return found.exceptionallyCompose(
                         failure -> TidewaterException.from(failure).code() == ErrorCode.CORRUPT
-                                ? CompletableFuture.completedFuture(Optional.empty())
-                                : CompletableFuture.failedFuture(failure))
+                                ? Futures.completed(Optional.empty())
+                                : Futures.failed(failure))
                 .thenComposeAsync(last -> last.map(keep).orElseGet(Futures::done), loop);
     }
 
@@ -158,8 +158,8 @@ final class Heartbeats {
 
     /** Whether a heartbeat at the address is of this run. One copy can say yes, but it takes them all to say no. */
     CompletableFuture<Boolean> show(String address, String run) {
-        var shown = new CompletableFuture<Boolean>();
-        CompletableFuture.allOf(keysOf(address).stream()
+        CompletableFuture<Boolean> shown = Futures.pending();
+        Futures.allOf(keysOf(address).stream()
                         .map(key -> read(key).thenAccept(found -> {
                             if (found.isPresent() && found.get().status().run().equals(run)) {
                                 shown.complete(true);

@@ -620,7 +620,7 @@ public final class Membership {
             inherited = loop.resume(heartbeats.inherit(address, this::inherit));
         }
         return inherited.thenCompose(_ -> left
-                ? CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "this node is stopping"))
+                ? Futures.failed(new TidewaterException(ErrorCode.UNAVAILABLE, "this node is stopping"))
                 : heartbeats.write(ownStatus.get(), restarts));
     }
 

@@ -95,9 +95,8 @@ public final class Trust implements Admission {
 
     /** Answers a node that has read this one's run from its own store. */
     public CompletableFuture<Reply> answer(Call.Introduce peer) {
-        CompletableFuture<Boolean> shown = trusts(peer.address(), peer.run())
-                ? CompletableFuture.completedFuture(true)
-                : show(peer.address(), peer.run());
+        CompletableFuture<Boolean> shown =
+                trusts(peer.address(), peer.run()) ? Futures.completed(true) : show(peer.address(), peer.run());
         return shown.thenApply(known -> {
             if (known) {
                 noteIntroduced(peer.address(), peer.run());
@@ -217,7 +216,7 @@ public final class Trust implements Admission {
 
     private CompletableFuture<Void> disown(String address) {
         runByAddress.remove(address);
-        return CompletableFuture.failedFuture(foreign(address));
+        return Futures.failed(foreign(address));
     }
 
     private static NodeStatus statusIn(Reply reply, String node) {

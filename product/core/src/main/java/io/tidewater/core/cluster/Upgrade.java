@@ -28,7 +28,7 @@ final class Upgrade {
         return env.loop()
                 .resume(
                         cluster.level() == Envelope.FORMAT_VERSION
-                                ? CompletableFuture.completedFuture(cluster)
+                                ? Futures.completed(cluster)
                                 : raise(cluster, env, timing));
     }
 
@@ -52,7 +52,7 @@ final class Upgrade {
         return env.loop()
                 .resume(oldHeartbeats(env))
                 .thenCompose(before -> before.isEmpty()
-                        ? CompletableFuture.completedFuture(List.<String>of())
+                        ? Futures.completed(List.<String>of())
                         : env.loop()
                                 .sleep(timing.slowHeartbeat().multipliedBy(2))
                                 .thenCompose(_ -> oldHeartbeats(env))

@@ -2,6 +2,7 @@ package io.tidewater.core.connection;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Admission;
@@ -14,7 +15,7 @@ public record PeerLinks(Transport control, Transport data) implements Transport 
     @Override
     public CompletableFuture<List<Reply>> send(String address, List<Call<?>> calls) {
         CompletableFuture<List<Reply>> sent = (isControl(calls.getFirst()) ? control : data).send(address, calls);
-        var replies = new CompletableFuture<List<Reply>>();
+        CompletableFuture<List<Reply>> replies = Futures.pending();
         sent.whenComplete((answers, failure) -> {
             if (failure == null) {
                 replies.complete(answers);

@@ -239,7 +239,7 @@ public final class Session {
                     }
                 }));
         if (!granted) {
-            entry.letIn = new CompletableFuture<>();
+            entry.letIn = Futures.pending();
             service.waits(shared, ask.bytes(), entry.letIn);
         }
     }
@@ -256,7 +256,7 @@ public final class Session {
                     : admit(frame.id(), sessions.port.clients(), call.table(), bytes);
             entry.share.passTo(call.table());
         } catch (TidewaterException noRoom) {
-            service.waits(stream.shared(), bytes, CompletableFuture.completedFuture(false));
+            service.waits(stream.shared(), bytes, Futures.completed(false));
             throw noRoom;
         }
         begin(entry, call);
@@ -280,9 +280,8 @@ public final class Session {
     private void appendAside(Unanswered entry, Call.Append call) {
         var stream = new StreamId(call.table(), call.stream());
         CompletableFuture<Supplier<CompletableFuture<? extends Reply>>> prepared =
-                CompletableFuture.supplyAsync(() -> service.prepare(call), sessions.port.bulk());
-        CompletableFuture<?> started = CompletableFuture.allOf(
-                        lastStarts.getOrDefault(stream, Futures.done()), prepared)
+                Futures.supplyAsync(() -> service.prepare(call), sessions.port.bulk());
+        CompletableFuture<?> started = Futures.allOf(lastStarts.getOrDefault(stream, Futures.done()), prepared)
                 .handleAsync(
                         (_, _) -> {
                             if (isCurrent(entry)) {

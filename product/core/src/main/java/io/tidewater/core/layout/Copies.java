@@ -15,13 +15,13 @@ public final class Copies {
      */
     public static CompletableFuture<Void> settle(
             List<? extends CompletableFuture<?>> requests, Supplier<CompletableFuture<?>> grace) {
-        var settled = new CompletableFuture<Void>();
+        CompletableFuture<Void> settled = Futures.pending();
         any(requests).whenComplete((_, failure) -> {
-            CompletableFuture<Void> all = CompletableFuture.allOf(requests.toArray(CompletableFuture<?>[]::new));
+            CompletableFuture<Void> all = Futures.allOf(requests.toArray(CompletableFuture<?>[]::new));
             if (failure != null) {
                 settled.completeExceptionally(failure);
             } else {
-                (all.isDone() ? Futures.done() : CompletableFuture.anyOf(all, grace.get()))
+                (all.isDone() ? Futures.done() : Futures.anyOf(all, grace.get()))
                         .whenComplete((_, _) -> settled.complete(null));
             }
         });
@@ -30,8 +30,8 @@ public final class Copies {
 
     /** Ends at the first success, and leaves the other requests to go on. Fails only if all do. */
     public static CompletableFuture<Void> any(List<? extends CompletableFuture<?>> requests) {
-        var first = new CompletableFuture<Void>();
-        CompletableFuture.allOf(requests.stream()
+        CompletableFuture<Void> first = Futures.pending();
+        Futures.allOf(requests.stream()
                         .map(request -> request.thenRun(() -> first.complete(null)))
                         .toArray(CompletableFuture<?>[]::new))
                 .whenComplete((_, failure) -> {

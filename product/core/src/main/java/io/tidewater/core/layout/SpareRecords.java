@@ -18,7 +18,7 @@ public final class SpareRecords {
 
     private final ObjectStore store;
     private final ClusterFile cluster;
-    private CompletableFuture<Integer> bucketsCopied = CompletableFuture.completedFuture(0);
+    private CompletableFuture<Integer> bucketsCopied = Futures.completed(0);
 
     /** @param cluster at this release's level, since a node that starts from the copy cannot raise it */
     public SpareRecords(ObjectStore store, ClusterFile cluster) {

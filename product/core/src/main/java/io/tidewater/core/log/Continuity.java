@@ -108,7 +108,7 @@ final class Continuity {
     private CompletableFuture<Void> checkEarlier() {
         Mark newest = last;
         boolean due = isLongAgo(anchoredNanos);
-        CompletableFuture<?> checked = CompletableFuture.allOf(Stream.of(newest, beforeLast, due ? anchor : newest)
+        CompletableFuture<?> checked = Futures.allOf(Stream.of(newest, beforeLast, due ? anchor : newest)
                 .distinct()
                 .map(earlier -> check(earlier, newest.position()))
                 .toArray(CompletableFuture[]::new));

@@ -110,7 +110,7 @@ public final class ShardLog {
      */
     public CompletableFuture<Reply> sealFirst(TabletRef tablet, Runnable rowsAreFinal) {
         if (!isOpen()) {
-            return CompletableFuture.failedFuture(moved());
+            return Futures.failed(moved());
         }
         CompletableFuture<Reply> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
         waiting.addFirst(waiting.removeLast());
@@ -184,7 +184,7 @@ public final class ShardLog {
 
     private CompletableFuture<Reply> enqueue(@Nullable LogRecord record, Pace pace) {
         if (!isOpen()) {
-            return CompletableFuture.failedFuture(moved());
+            return Futures.failed(moved());
         }
         long bytes = RECORD_OVERHEAD_BYTES + (record instanceof LogRecord.Append append ? append.batch().length : 0);
         var entry = new Entry(record, pace, bytes, Futures.pending());
@@ -232,7 +232,7 @@ public final class ShardLog {
                 env.loop().wallMillis(),
                 retention.toMillis(),
                 records);
-        CompletableFuture.supplyAsync(object::encode, env.background())
+        Futures.supplyAsync(object::encode, env.background())
                 .thenAccept(bytes -> store(object, bytes))
                 .exceptionallyAsync(this::halt, env.loop());
     }

@@ -114,14 +114,14 @@ public final class Tenure {
     public <T> CompletableFuture<T> resume(CompletableFuture<T> elsewhere) {
         return env.loop()
                 .resume(elsewhere)
-                .handle((_, _) -> log.isClosed() ? CompletableFuture.<T>failedFuture(log.moved()) : elsewhere)
+                .handle((_, _) -> log.isClosed() ? Futures.<T>failed(log.moved()) : elsewhere)
                 .thenCompose(outcome -> outcome);
     }
 
     /** Calls another shard, through any changes of its owner. */
     public <R extends Reply> CompletableFuture<R> call(Call.Routed<R> call) {
         if (log.isClosed()) {
-            return CompletableFuture.failedFuture(log.moved());
+            return Futures.failed(log.moved());
         }
         CompletableFuture<R> reply = caller.call(call);
         calls.add(reply);
@@ -133,7 +133,7 @@ public final class Tenure {
     }
 
     public CompletableFuture<Void> upload(List<Lake.Upload> objects, Due due) {
-        return resume(CompletableFuture.allOf(objects.stream()
+        return resume(Futures.allOf(objects.stream()
                 .map(object -> env.store().upload(object.key(), object.bytes(), due))
                 .toArray(CompletableFuture[]::new)));
     }

@@ -1,6 +1,7 @@
 package io.tidewater.core.log;
 
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.manifest.Manifest;
@@ -77,7 +78,7 @@ public final class Uploads {
         var lot = new Lot(next, Keys.upload(uploads, next++));
         open.put(lot.number(), lot);
         active.add(lot.number());
-        return CompletableFuture.completedFuture(lot).thenCompose(work).whenComplete((_, _) -> {
+        return Futures.completed(lot).thenCompose(work).whenComplete((_, _) -> {
             active.remove(lot.number());
             if (ledger.isSettled(lot.number())) {
                 open.remove(lot.number());

@@ -4,6 +4,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.layout.AddedBucket;
 import io.tidewater.store.MissingObjectException;
 import io.tidewater.store.ObjectStore;
@@ -39,14 +40,14 @@ public final class Needs {
         if (store.buckets().numberOf(key).isEmpty()) {
             return AddedBucket.learnAll(store)
                     .thenCompose(_ -> store.buckets().numberOf(key).isEmpty()
-                            ? CompletableFuture.completedFuture(Optional.of(
+                            ? Futures.completed(Optional.of(
                                     AddedBucket.keyOf(store.buckets().known())))
                             : lack(store, key));
         }
         return store.getRange(key, 0, 1)
                 .thenApply(_ -> Optional.<String>empty())
                 .exceptionallyCompose(failure -> TidewaterException.from(failure) instanceof MissingObjectException
-                        ? CompletableFuture.completedFuture(Optional.of(key))
-                        : CompletableFuture.failedFuture(failure));
+                        ? Futures.completed(Optional.of(key))
+                        : Futures.failed(failure));
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.core.merge;
 
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.log.Tenure;
@@ -23,7 +24,7 @@ public record MergeList(List<Merge> merges) {
     public static CompletableFuture<List<Merge>> fetch(Tenure tenure, Call.Offer offer) {
         String key = offer.listKey();
         return key == null
-                ? CompletableFuture.completedFuture(offer.merges())
+                ? Futures.completed(offer.merges())
                 : tenure.resume(tenure.env()
                         .store()
                         .get(key)

@@ -2,6 +2,7 @@ package io.tidewater.core.merge;
 
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Environment;
@@ -62,7 +63,7 @@ final class Offerer {
         Environment env = tenure.env();
         return tenure.uploads().withLot(lot -> {
             String key = lot.keyPrefix() + "merges.list";
-            return tenure.resume(CompletableFuture.supplyAsync(new MergeList(merges)::encode, env.background())
+            return tenure.resume(Futures.supplyAsync(new MergeList(merges)::encode, env.background())
                             .thenCompose(bytes -> env.store().upload(key, bytes)))
                     .thenCompose(_ -> tenure.call(new Call.Offer(table.name(), table.id(), List.of(), key)));
         });

@@ -71,7 +71,7 @@ final class Pass {
         return tenure.uploads()
                 .withLot(
                         tablet.definition(),
-                        lot -> CompletableFuture.allOf(IntStream.range(0, PIECES_AT_ONCE)
+                        lot -> Futures.allOf(IntStream.range(0, PIECES_AT_ONCE)
                                         .mapToObj(_ -> nextPiece(lot.keyPrefix(), worker)
                                                 .whenComplete((_, _) -> pieces.clear()))
                                         .toArray(CompletableFuture[]::new))
@@ -120,11 +120,11 @@ final class Pass {
             CompletableFuture<Void> stored = tenure.upload(step.encoded.uploads(), worker.due());
             Iterator<Lake.Encoded> rest = step.rest;
             if (rest.hasNext()) {
-                return before.thenCompose(_ ->
-                        store(CompletableFuture.supplyAsync(() -> Step.of(rest), worker), stored, keyPrefix, worker));
+                return before.thenCompose(
+                        _ -> store(Futures.supplyAsync(() -> Step.of(rest), worker), stored, keyPrefix, worker));
             }
             if (!pieces.isEmpty()) {
-                return CompletableFuture.allOf(before, stored).thenCompose(_ -> nextPiece(keyPrefix, worker));
+                return Futures.allOf(before, stored).thenCompose(_ -> nextPiece(keyPrefix, worker));
             }
             uploads.add(stored);
             unstoredBytes +=
@@ -142,7 +142,7 @@ final class Pass {
                 List.copyOf(files));
         long rows = files.stream().mapToLong(DataFile::rows).sum();
         UnmergedRows.requireAll(tablet.definition(), generations, rows);
-        CompletableFuture<Void> stored = CompletableFuture.allOf(uploads.toArray(CompletableFuture[]::new));
+        CompletableFuture<Void> stored = Futures.allOf(uploads.toArray(CompletableFuture[]::new));
         return publisher
                 .commitMerge(tablet, new LogRecord.Merged(tablet.ref(), merge, upload), stored, due)
                 .thenRun(() -> tenure.counters().increment(Counters.Count.PASSES));

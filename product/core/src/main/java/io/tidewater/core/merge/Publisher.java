@@ -362,8 +362,7 @@ public final class Publisher {
         line.last = ended;
         line.commits++;
         return previous.thenCompose(_ -> home.isDropped()
-                        ? CompletableFuture.<Void>failedFuture(
-                                Manifest.noSuchTable(home.ref()).toException())
+                        ? Futures.<Void>failed(Manifest.noSuchTable(home.ref()).toException())
                         : commit.get())
                 .whenComplete((_, _) -> {
                     if (--line.commits == 0 && (home.isDropped() || !line.appendDue)) {

@@ -33,7 +33,7 @@ public final class Waiters {
     public CompletableFuture<Void> until(Tablet tablet, BooleanSupplier condition) {
         var waiter = new Waiter(() -> tablet.isDropped() || condition.getAsBoolean(), Futures.pending());
         if (log.isClosed()) {
-            return CompletableFuture.failedFuture(log.moved());
+            return Futures.failed(log.moved());
         }
         if (waiter.ready().getAsBoolean()) {
             return Futures.done();

@@ -137,7 +137,7 @@ public final class Node {
 
     /** The same in two steps. The first checks an append's rows, and may run beside that of the batch before. */
     public Supplier<CompletableFuture<Reply>> prepare(Call<?> call) {
-        var reply = new CompletableFuture<Reply>();
+        CompletableFuture<Reply> reply = Futures.pending();
         LogRecord.Append checked;
         try {
             checked = call instanceof Call.Append append ? checker.checkIfKnown(append) : null;
@@ -257,7 +257,7 @@ public final class Node {
 
     /** A client may be refused the routes, but this node's own feed would end for good. */
     private CompletableFuture<Reply> awaitRoutes(Call.GetRoutes call) {
-        var reply = new CompletableFuture<Reply>();
+        CompletableFuture<Reply> reply = Futures.pending();
         inbox.runNow(() -> steward().directory().answer(call, reply));
         return reply;
     }

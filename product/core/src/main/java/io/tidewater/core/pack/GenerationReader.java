@@ -51,9 +51,9 @@ public final class GenerationReader {
     CompletableFuture<List<CheckedRange>> fetch(
             List<PackRange> ranges, Map<PackRange, CompletableFuture<CheckedRange>> begun) {
         if (ranges.isEmpty()) {
-            return CompletableFuture.completedFuture(List.of());
+            return Futures.completed(List.of());
         }
-        return CompletableFuture.supplyAsync(
+        return Futures.supplyAsync(
                         () -> ranges.stream()
                                 .map(range -> Objects.requireNonNullElseGet(begun.get(range), () -> fetch(range)))
                                 .toList(),
@@ -66,7 +66,7 @@ public final class GenerationReader {
         Optional<byte[]> cached = cache.read(range.key(), range.offset(), range.length());
         if (cached.isPresent()) {
             try {
-                return CompletableFuture.completedFuture(new CheckedRange(range.key(), cached.get()));
+                return Futures.completed(new CheckedRange(range.key(), cached.get()));
             } catch (TidewaterException damagedOnDisk) {
                 cache.evict(range.key());
             }

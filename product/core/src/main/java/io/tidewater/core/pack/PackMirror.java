@@ -1,5 +1,6 @@
 package io.tidewater.core.pack;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.manifest.Holdings;
@@ -98,12 +99,11 @@ public final class PackMirror {
                 .thenCompose(piece -> {
                     pieces.add(piece);
                     if (offset + length < pack.sizeBytes()) {
-                        return CompletableFuture.completedFuture(false);
+                        return Futures.completed(false);
                     }
                     List<byte[]> whole = List.copyOf(pieces);
                     return env.loop()
-                            .resume(CompletableFuture.supplyAsync(
-                                    () -> env.cache().putSpare(pack.key(), whole), env.chores()))
+                            .resume(Futures.supplyAsync(() -> env.cache().putSpare(pack.key(), whole), env.chores()))
                             .thenApply(kept -> {
                                 counters.add(Counters.Count.PACKS_MIRRORED, kept ? 1 : 0);
                                 return true;

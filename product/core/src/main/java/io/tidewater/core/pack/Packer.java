@@ -113,10 +113,10 @@ public final class Packer {
             dueNanos = env.loop().nanoTime() + tenure.settings().packInterval().toNanos();
             // Every row in this state is about to be packed, so the snapshot need hold none of them.
             CompletableFuture<Snapshot> state =
-                    CompletableFuture.supplyAsync(manifest.snapshot()::withoutRows, pool.slices(due()));
+                    Futures.supplyAsync(manifest.snapshot()::withoutRows, pool.slices(due()));
             var tablets = new ArrayDeque<>(manifest.tablets());
             Due latest = due();
-            round = CompletableFuture.allOf(IntStream.range(0, PACKS_AT_ONCE)
+            round = Futures.allOf(IntStream.range(0, PACKS_AT_ONCE)
                             .mapToObj(_ -> packNext(tablets, latest))
                             .toArray(CompletableFuture[]::new))
                     .thenCompose(_ -> tenure.resume(state))

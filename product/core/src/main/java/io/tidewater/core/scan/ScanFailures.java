@@ -2,6 +2,7 @@ package io.tidewater.core.scan;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.port.Lake;
 import io.tidewater.store.MissingObjectException;
@@ -19,7 +20,7 @@ public final class ScanFailures {
         var failure = TidewaterException.from(thrown);
         Optional<String> missing = MissingObjectException.keyBehind(failure);
         if (missing.isEmpty()) {
-            return CompletableFuture.completedFuture(failure);
+            return Futures.completed(failure);
         }
         return planAgain
                 .get()
@@ -36,7 +37,7 @@ public final class ScanFailures {
         if (plan.merged().stream().anyMatch(file -> file.key().equals(key))
                 || GenerationReader.rangesOf(plan.generations()).stream()
                         .anyMatch(range -> range.key().equals(key))) {
-            return CompletableFuture.completedFuture(true);
+            return Futures.completed(true);
         }
         return lake.keysOf(plan.table().base())
                 .handle((keys, unread) -> unread == null

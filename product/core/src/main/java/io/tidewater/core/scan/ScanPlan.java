@@ -34,9 +34,9 @@ public record ScanPlan(Reply.Table table, List<DataFile> merged, List<Generation
         return caller.call(new Call.ReadTablet(name, null, 0, true)).thenCompose(home -> {
             TableDefinition definition = home.definition();
             if (definition.tablets() == 1) {
-                return CompletableFuture.completedFuture(of(Objects.requireNonNull(home.table()), List.of(home)));
+                return Futures.completed(of(Objects.requireNonNull(home.table()), List.of(home)));
             }
-            var views = new ArrayList<>(List.of(CompletableFuture.completedFuture(home)));
+            var views = new ArrayList<>(List.of(Futures.completed(home)));
             for (int tablet = 1; tablet < definition.tablets(); tablet++) {
                 views.add(caller.call(new Call.ReadTablet(name, definition.id(), tablet, true, true)));
             }

@@ -69,7 +69,7 @@ final class CheckpointCalls {
         });
         return logged.thenCompose(outcome -> {
             if (!(outcome instanceof Reply.Sealed sealed)) {
-                return CompletableFuture.completedFuture(outcome);
+                return Futures.completed(outcome);
             }
             return lookup.expected(
                             new TabletRef(call.table(), sealed.tableId(), call.tablet()), tablet -> !tablet.hasIntent())

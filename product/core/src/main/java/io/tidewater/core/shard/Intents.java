@@ -43,7 +43,7 @@ final class Intents {
             return Futures.done();
         }
         if (tenure.log().isClosed()) {
-            return CompletableFuture.failedFuture(tenure.log().moved());
+            return Futures.failed(tenure.log().moved());
         }
         CompletableFuture<Void> done = underWay.get(home);
         if (done == null) {

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Manifest;
@@ -27,14 +28,14 @@ final class Lookup {
             Tablet tablet = existing(ref);
             return tablet.hasIntent()
                     ? intents.finish(tablet).thenCompose(_ -> confirmed(ref))
-                    : CompletableFuture.completedFuture(tablet);
+                    : Futures.completed(tablet);
         });
     }
 
     /** The tablet at once if it is known to be as the caller expects, and otherwise {@link #confirmed}. */
     CompletableFuture<Tablet> expected(TabletRef ref, Predicate<Tablet> expectation) {
         Tablet tablet = tenure.manifest().find(ref);
-        return tablet != null && expectation.test(tablet) ? CompletableFuture.completedFuture(tablet) : confirmed(ref);
+        return tablet != null && expectation.test(tablet) ? Futures.completed(tablet) : confirmed(ref);
     }
 
     /** For use once a position has counted for the request. */

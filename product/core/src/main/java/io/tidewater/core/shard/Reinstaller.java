@@ -44,7 +44,7 @@ final class Reinstaller {
         // Batches that have waited here are no longer in order.
         return level(ref)
                 .thenCompose(changed -> changed && call instanceof Call.Append
-                        ? CompletableFuture.completedFuture(Reply.Failure.of(
+                        ? Futures.completed(Reply.Failure.of(
                                 ErrorCode.BUSY, "a tablet of \"" + ref.table() + "\" was being set up"))
                         : serve.get());
     }
@@ -82,7 +82,7 @@ final class Reinstaller {
         CompletableFuture<Boolean> earlier = asking.get(ref);
         return earlier == null
                 ? ask(ref)
-                : earlier.thenCompose(changed -> changed ? CompletableFuture.completedFuture(true) : ask(ref));
+                : earlier.thenCompose(changed -> changed ? Futures.completed(true) : ask(ref));
     }
 
     private CompletableFuture<Boolean> ask(TabletRef ref) {
@@ -93,8 +93,7 @@ final class Reinstaller {
         CompletableFuture<Boolean> done = Futures.pending();
         asking.put(ref, done);
         tenure.call(new Call.ReadTablet(ref.table(), ref.tableId(), 0, false))
-                .thenCompose(home ->
-                        asking.remove(ref, done) ? reinstall(ref, home) : CompletableFuture.completedFuture(false))
+                .thenCompose(home -> asking.remove(ref, done) ? reinstall(ref, home) : Futures.completed(false))
                 .whenComplete((changed, failure) -> {
                     asking.remove(ref, done);
                     if (failure == null || TidewaterException.from(failure).code() == ErrorCode.NO_SUCH_TABLE) {
@@ -111,7 +110,7 @@ final class Reinstaller {
         Tablet tablet = manifest.find(ref);
         int first = tablet == null ? 0 : tablet.definition().schemas().size();
         if (first > table.schemaId() || (tablet == null && !hasYetToBeMade(ref, home))) {
-            return CompletableFuture.completedFuture(false);
+            return Futures.completed(false);
         }
         if (oldPeers.getAsBoolean()) {
             // Such a node could not read the record, and so could never take this shard.

@@ -2,6 +2,7 @@ package io.tidewater.core.shard;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
@@ -66,8 +67,7 @@ final class StreamCalls {
         }
         return lookup.confirmed(ref)
                 .thenCompose(tablet -> whyStopped(tablet, call)
-                        .map(why -> CompletableFuture.<Reply>completedFuture(
-                                Reply.Failure.of(ErrorCode.STREAM_FENCED, why)))
+                        .map(why -> Futures.<Reply>completed(Reply.Failure.of(ErrorCode.STREAM_FENCED, why)))
                         .orElseGet(() -> logOpen(ref, call)));
     }
 
@@ -107,7 +107,7 @@ final class StreamCalls {
                 .thenCompose(tablet -> {
                     String refusal = backlog.refusalFor(tenure, tablet, patrol);
                     if (refusal != null) {
-                        return CompletableFuture.completedFuture(refuse(refusal));
+                        return Futures.completed(refuse(refusal));
                     }
                     // A batch stays behind its stream's earlier ones, wherever they are.
                     LogRecord.Append record = checked != null ? checked : checker.checkOnLoop(call, tablet);
@@ -119,8 +119,7 @@ final class StreamCalls {
 
     private CompletableFuture<Reply> appendSlowly(Call.Append call, Tablet tablet) {
         if (!slowLane.hasRoomFor(call)) {
-            return CompletableFuture.completedFuture(
-                    refuse("batches that are large or grow much when decoded are waiting their turn"));
+            return Futures.completed(refuse("batches that are large or grow much when decoded are waiting their turn"));
         }
         List<Schema> schemas = tablet.definition().schemas();
         return slowLane.awaitTurn(call).thenCompose(_ -> {
@@ -128,7 +127,7 @@ final class StreamCalls {
             String refusal = backlog.refusalFor(tenure, tablet, patrol);
             if (refusal != null) {
                 slowLane.endTurnSoon();
-                return CompletableFuture.completedFuture(refuse(refusal));
+                return Futures.completed(refuse(refusal));
             }
             return tenure.env()
                     .offload(() -> checker.checkInFull(call, schemas))

@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Environment;
@@ -74,9 +75,7 @@ final class TableCalls {
             if (!home.definition().id().equals(call.tableId())) {
                 throw new TidewaterException(ErrorCode.TABLE_EXISTS, "table \"" + call.table() + "\" already exists");
             }
-            return home.hasIntent()
-                    ? describe(home.ref(), false)
-                    : CompletableFuture.completedFuture(views.table(home));
+            return home.hasIntent() ? describe(home.ref(), false) : Futures.completed(views.table(home));
         });
     }
 
@@ -150,8 +149,8 @@ final class TableCalls {
                     return publisher
                             .alter(home, from, call.schema())
                             // The parent version may be gone because the table or the shard is, which is no damage.
-                            .exceptionallyCompose(failure ->
-                                    lookup.confirmed(ref).thenCompose(_ -> CompletableFuture.failedFuture(failure)))
+                            .exceptionallyCompose(
+                                    failure -> lookup.confirmed(ref).thenCompose(_ -> Futures.failed(failure)))
                             .thenCompose(_ -> intents.finish(home));
                 })
                 .thenCompose(_ -> lookup.confirmed(ref))
@@ -174,8 +173,7 @@ final class TableCalls {
                         waiters.changed(home);
                         return intents.finish(home).thenApply(_ -> new Reply.Done());
                     }
-                    return CompletableFuture.completedFuture(
-                            manifest.hasTombstone(call.tableId()) ? new Reply.Done() : outcome);
+                    return Futures.completed(manifest.hasTombstone(call.tableId()) ? new Reply.Done() : outcome);
                 });
     }
 

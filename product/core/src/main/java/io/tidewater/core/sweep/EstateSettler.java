@@ -22,7 +22,7 @@ public final class EstateSettler {
         if (!tenure.manifest().estates().isEmpty()) {
             tenure.repeat(
                     tenure.settings().sweepInterval(),
-                    () -> CompletableFuture.allOf(tenure.manifest().estates().stream()
+                    () -> Futures.allOf(tenure.manifest().estates().stream()
                             .map(estate -> settle(estate, estate.ancestor().start()))
                             .toArray(CompletableFuture[]::new)));
         }

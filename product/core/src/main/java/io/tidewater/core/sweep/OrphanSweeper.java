@@ -50,7 +50,7 @@ public final class OrphanSweeper {
 
     private CompletableFuture<Void> round(Runnable onStep) {
         stepped = onStep;
-        return CompletableFuture.allOf(tenure.manifest().ledger().epochs().stream()
+        return Futures.allOf(tenure.manifest().ledger().epochs().stream()
                 .map(epoch ->
                         epoch.endedAtMillis() == null ? sweepOwn(epoch) : sweepEnded(epoch, epoch.endedAtMillis()))
                 .toArray(CompletableFuture[]::new));

@@ -44,7 +44,7 @@ final class Prefixes {
     static CompletableFuture<Void> delete(
             Tenure tenure, Counters.Count count, Stream<Garbage> garbage, Runnable stepped) {
         var prefixes = new Prefixes(tenure, count, garbage.iterator(), stepped);
-        return CompletableFuture.allOf(Stream.generate(() -> prefixes.deleteRest(Futures.pending()))
+        return Futures.allOf(Stream.generate(() -> prefixes.deleteRest(Futures.pending()))
                 .limit(AT_ONCE)
                 .toArray(CompletableFuture[]::new));
     }

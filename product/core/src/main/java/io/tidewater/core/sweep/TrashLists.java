@@ -92,6 +92,6 @@ final class TrashLists {
     }
 
     private <T> CompletableFuture<Void> forEach(Collection<T> items, Function<T, CompletableFuture<Void>> request) {
-        return tenure.resume(CompletableFuture.allOf(items.stream().map(request).toArray(CompletableFuture[]::new)));
+        return tenure.resume(Futures.allOf(items.stream().map(request).toArray(CompletableFuture[]::new)));
     }
 }
