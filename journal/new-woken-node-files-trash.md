@@ -18,7 +18,7 @@ restore without `accept-loss` would record nothing.
 A list's due time now also allows for the store's clock. An independent model-run test of the core had seen a clock that was behind bring deletion forward.
 
 **What went wrong.** The simulator (seed 22) found that the first form left garbage for ever: a slow list landed after its permit had been dropped as unused. An unused permit now stays for
-at least a minute, and the owner looks for it again before it forgets the garbage. A deletion that lands later still can leave garbage, but loses nothing.
+at least a minute, and the owner looks for it again before it forgets the garbage. That left [a race](new-permit-dropped-under-a-late-list.md), which was closed later.
 
 **Test.** `test_restore.py` lands a lost part's lists after the loss is accepted. The due time has no test of its own.
 

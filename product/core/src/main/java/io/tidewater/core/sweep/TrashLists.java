@@ -8,6 +8,7 @@ import io.tidewater.core.layout.Trash;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.store.ObjectStore;
+import io.tidewater.store.StoreTime;
 import java.time.Duration;
 import java.util.Collection;
 import java.util.List;
@@ -33,7 +34,7 @@ final class TrashLists {
         this.delete = delete;
     }
 
-    /** Whether every list still has its permit. One that was very slow to land may not, and must be filed again. */
+    /** Whether every list will keep its permit. One that was very slow to land may not, and must be filed again. */
     CompletableFuture<Boolean> file(Map<String, List<String>> listsByKey) {
         List<String> permits = listsByKey.keySet().stream()
                 .map(key -> Filing.permitFor(key).orElseThrow())
@@ -43,7 +44,16 @@ final class TrashLists {
                 .thenCompose(_ -> forEach(listsByKey.entrySet(), list -> upload(list.getKey(), list.getValue())))
                 .thenCompose(_ -> tenure.resume(
                         Futures.all(permits.stream().map(store::find).toList())))
-                .thenApply(found -> found.stream().allMatch(Optional::isPresent));
+                .thenApply(found -> found.stream().allMatch(Optional::isPresent)
+                        && permits.stream().noneMatch(this::mayBeGivenUp));
+    }
+
+    /** An emptier may have missed the list by now, and its deletion of the permit may still be on its way. */
+    private boolean mayBeGivenUp(String permit) {
+        long latest = store.storeTime(permit)
+                .map(StoreTime::latestMillis)
+                .orElse(tenure.env().loop().wallMillis());
+        return latest - Keys.numberIn(permit) >= LEAST_WAIT_FOR_LIST.toMillis();
     }
 
     /** Takes the keys of lists and of permits, as a listing gives them. */
