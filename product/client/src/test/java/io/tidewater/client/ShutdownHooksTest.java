@@ -105,6 +105,8 @@ class ShutdownHooksTest {
         Process job = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), main.getName(), argument)
                 .redirectErrorStream(true)
                 .start();
+        // A test's timeout cannot interrupt the read.
+        CompletableFuture.delayedExecutor(110, TimeUnit.SECONDS).execute(job.toHandle()::destroyForcibly);
         String said = new String(job.getInputStream().readAllBytes(), StandardCharsets.UTF_8);
         return said + "exit " + job.waitFor();
     }

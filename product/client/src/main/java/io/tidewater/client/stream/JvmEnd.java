@@ -12,10 +12,16 @@ import org.jspecify.annotations.Nullable;
  * <p>Hooks run side by side, so one of them can neither know what the others will still append, nor halt the JVM without
  * cutting them short. All that the JVM does after them is to delete the files of {@code File.deleteOnExit}, for which it
  * takes a class's monitor. A thread holds that monitor while there is anything to check, and checks once it is wanted.
+ *
+ * <p>Whoever adds a file needs that monitor too, and is let through while the JVM is held at a hook. Where it cannot be
+ * held, the JVM might follow, so a check comes first and appends wait.
  */
 final class JvmEnd {
     private static final String LAST_STEP = "java.io.DeleteOnExitHook";
     private static final long POLL_MILLIS = 20;
+
+    /** Looking for a virtual thread at the gate is costly, so it is done once a second. */
+    private static final int POLLS_BEFORE_A_DUMP = 50;
 
     /** A file is best added when nothing is left to check, but a thread that never stops appending must not prevent it. */
     static final int CHECKS_BEFORE_A_FILE = 10;
@@ -104,13 +110,23 @@ final class JvmEnd {
             holding.complete(true);
             try {
                 int checks = 0;
+                int idlePolls = 0;
                 while (!retires()) {
                     Waiter waiter = waiterAtGate();
+                    if (waiter == Waiter.NOBODY && ++idlePolls >= POLLS_BEFORE_A_DUMP) {
+                        if (VirtualThreads.showAnyIn(LAST_STEP)) {
+                            waiter = Waiter.FILE;
+                        } else {
+                            idlePolls = 0;
+                        }
+                    }
                     if (waiter == Waiter.NOBODY) {
                         Thread.sleep(POLL_MILLIS);
                     } else if (waiter == Waiter.JVM) {
                         check.run();
                         monitor.wait(POLL_MILLIS);
+                    } else if (letsThroughUnchecked(monitor)) {
+                        checks = 0;
                     } else if (++checks % CHECKS_BEFORE_A_FILE == 0) {
                         letThrough(monitor);
                     } else {
@@ -120,6 +136,20 @@ final class JvmEnd {
             } catch (InterruptedException interrupted) {
                 check.run();
             }
+        }
+    }
+
+    @SuppressWarnings("WaitNotInLoop") // It waits for nothing but time.
+    private static boolean letsThroughUnchecked(Object monitor) throws InterruptedException {
+        var gateHeldAgain = new CompletableFuture<Boolean>();
+        try {
+            boolean held = JoinedHook.holdUntil(gateHeldAgain);
+            if (held) {
+                monitor.wait(POLL_MILLIS);
+            }
+            return held;
+        } finally {
+            gateHeldAgain.complete(true);
         }
     }
 

@@ -15,7 +15,9 @@ class JvmEndTest {
     @Test
     void whatOneHookAppendsWhileAnothersFileIsLetThroughIsChecked() throws Exception {
         String java = Path.of(System.getProperty("java.home"), "bin", "java").toString();
-        Process job = new ProcessBuilder(java, "-cp", System.getProperty("java.class.path"), TwoHooks.class.getName())
+        String path = System.getProperty("java.class.path");
+        // Without the management module the JVM cannot be held at a hook, so the file waits for checks.
+        Process job = new ProcessBuilder(java, "--limit-modules", "java.base", "-cp", path, TwoHooks.class.getName())
                 .redirectErrorStream(true)
                 .start();
 
