@@ -5,6 +5,9 @@ public final class Limits {
     /** The body of one HTTP request, which a node holds in memory whole. */
     public static final int MAX_REQUEST_BYTES = 64 << 20;
 
+    /** What a body holds besides rows. Text takes several times its size to read, and the largest schema fits in this. */
+    public static final int MAX_BYTES_BESIDE_ROWS = 16 << 20;
+
     /** One batch in the native encoding. It is stored atomically, and as Base64 it must still fit in a request. */
     public static final int MAX_BATCH_BYTES = 32 << 20;
 

@@ -20,6 +20,7 @@ public final class ConnectApi {
     private static final Map<String, FrameCodec> CODECS = Map.of(
             "cbor", FrameCodec.CBOR.readingCallsWith(StrictReader.CBOR::readCall),
             "json", FrameCodec.json().readingCallsWith(StrictReader.JSON::readCall));
+    private static final FrameCodec PEERS_CBOR = FrameCodec.CBOR.readingCallsWith(StrictReader.CBOR::readPeersCall);
 
     private final Services services;
     private final Sessions.Port port;
@@ -41,13 +42,15 @@ public final class ConnectApi {
     }
 
     private void connect(Exchange exchange) {
-        FrameCodec codec = CODECS.get(
-                exchange.parameters().only("encoding").text("encoding").orElse("cbor"));
+        String encoding =
+                exchange.parameters().only("encoding").text("encoding").orElse("cbor");
+        String peer = exchange.header("Tidewater-Node");
+        FrameCodec codec = peer != null && encoding.equals("cbor") ? PEERS_CBOR : CODECS.get(encoding);
         if (codec == null) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "encoding must be cbor or json");
         }
         boolean direct = CallsApi.isDirect(exchange);
-        var service = services.serviceFor(exchange.grant(), direct, exchange.header("Tidewater-Node"));
+        var service = services.serviceFor(exchange.grant(), direct, peer);
         exchange.upgrade(loop -> new ClientSocket(
                 codec,
                 port,

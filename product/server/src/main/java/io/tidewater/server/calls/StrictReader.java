@@ -73,6 +73,7 @@ public final class StrictReader {
     /** A body written by hand, in which an unknown field is a typing mistake. An empty body is an empty object. */
     public <T> T read(byte[] body, Class<T> type) {
         try {
+            checkBytesBesideRows(body);
             T value = mapper.readerFor(type)
                     .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                     .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -86,6 +87,12 @@ public final class StrictReader {
 
     /** The body of one frame. */
     Call<?> readCall(byte[] body) {
+        checkBytesBesideRows(body);
+        return readPeersCall(body);
+    }
+
+    /** Another node may send all of a table's schemas at once. */
+    Call<?> readPeersCall(byte[] body) {
         try {
             Call<?> call = calls.readValue(body);
             require(call != null, "a call must be an object");
@@ -99,6 +106,7 @@ public final class StrictReader {
     List<Parsed> readCalls(byte[] body) {
         String shape = "the body must be one object with one array, \"calls\"";
         try (JsonParser parser = new WholeStrings(mapper.createParser(body))) {
+            checkBytesBesideRows(body);
             List<Parsed> parsed = null;
             require(parser.nextToken() == JsonToken.START_OBJECT, shape);
             while (parser.nextToken() == JsonToken.FIELD_NAME) {
@@ -115,6 +123,33 @@ public final class StrictReader {
                 throw bad(shape);
             }
             return parsed;
+        } catch (IOException e) {
+            throw explain(e);
+        }
+    }
+
+    /** Passes over a large body without keeping any of it, since reading one huge text could fill a small heap. */
+    private void checkBytesBesideRows(byte[] body) {
+        if (body.length <= Limits.MAX_BYTES_BESIDE_ROWS) {
+            return;
+        }
+        try (JsonParser parser = mapper.createParser(body)) {
+            long rowBytes = 0;
+            JsonToken token = parser.nextToken();
+            while (token != null) {
+                boolean rows = token.isScalarValue() && "rows".equals(parser.currentName());
+                long start = parser.currentTokenLocation().getByteOffset();
+                token = parser.nextToken();
+                long end = token == null
+                        ? body.length
+                        : parser.currentTokenLocation().getByteOffset();
+                rowBytes += rows ? end - start : 0;
+                if (end - rowBytes > Limits.MAX_BYTES_BESIDE_ROWS) {
+                    throw new TidewaterException(
+                            ErrorCode.LIMIT_EXCEEDED,
+                            "a request may have at most " + Limits.MAX_BYTES_BESIDE_ROWS + " bytes besides its rows");
+                }
+            }
         } catch (IOException e) {
             throw explain(e);
         }

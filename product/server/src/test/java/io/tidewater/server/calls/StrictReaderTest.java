@@ -1,0 +1,36 @@
+package io.tidewater.server.calls;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import io.tidewater.api.Limits;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Wire;
+import java.io.IOException;
+import java.util.List;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+class StrictReaderTest {
+    private static final TableName TABLE = new TableName("shop", "orders");
+
+    @ParameterizedTest
+    @ValueSource(booleans = {true, false})
+    void onlyRowsMayFillALargeBody(boolean cbor) throws IOException {
+        ObjectMapper wire = cbor ? Wire.CBOR : Wire.JSON;
+        StrictReader reader = cbor ? StrictReader.CBOR : StrictReader.JSON;
+        int tooMany = Limits.MAX_BYTES_BESIDE_ROWS + 1;
+        var rows = new Call.ConvertRows(TABLE, Schema.parse("id long"), false, false, new byte[tooMany]);
+        var text = new Call.DropTable(TABLE, "x".repeat(tooMany));
+
+        assertThat(reader.readCall(wire.writeValueAsBytes(rows))).isInstanceOf(Call.ConvertRows.class);
+        assertThat(reader.readCalls(wire.writeValueAsBytes(new Wire.Request(List.of(rows, rows)))))
+                .hasSize(2)
+                .hasOnlyElementsOfType(StrictReader.Parsed.Valid.class);
+        assertThatThrownBy(() -> reader.readCall(wire.writeValueAsBytes(text)))
+                .hasMessageContaining("besides its rows");
+    }
+}

@@ -1,0 +1,51 @@
+"""A body that is far larger than anything that its route could use is refused, and a small node lives on."""
+
+import json
+import urllib.error
+import urllib.request
+
+from frail import FrailCluster
+from harness import PATIENCE_S
+
+MIB = 1 << 20
+
+
+def send(url: str, body: str, method: str = "POST") -> str:
+    request = urllib.request.Request(url, body.encode(), method=method)
+    try:
+        with urllib.request.urlopen(request, timeout=PATIENCE_S) as answer:
+            return str(answer.read().decode())
+    except urllib.error.HTTPError as refusal:
+        return refusal.read().decode()
+
+
+def test_huge_texts_and_lists_are_refused(frail: FrailCluster) -> None:
+    frail.heap_mib = 256
+    frail.start_nodes()
+    frail.run("table", "create", "hard.small", "--columns", "id long")
+    tables, calls = f"{frail.urls[0]}/v1/tables", f"{frail.urls[0]}/v1/calls"
+    empty_fields = '{"type": "struct", "fields": [' + ",".join(["{}"] * 990_000) + "]}"
+    create = '{"calls": [{"op": "create_table", "table": "hard.huge", "table_id": "a", "tablets": 1, "schema": %s}]}'
+
+    for mebibytes in (63, 17):
+        text = json.dumps("c long, " * (mebibytes * MIB // 8))
+        for url, method, body in [
+            (tables, "POST", '{"table": "hard.huge", "columns": %s}'),
+            (f"{tables}/hard.small", "PATCH", '{"add_column": "more", "type": %s}'),
+            (f"{tables}/hard.small/scan", "POST", '{"where": %s}'),
+            (f"{tables}/hard.small/checkpoint", "POST", '{"table": %s}'),
+            (calls, "POST", create),
+        ]:
+            assert "limit_exceeded" in send(url, body % text, method), (url, mebibytes)
+    assert "bad_request" in send(tables, '{"table": "hard.huge", "schema": ' + empty_fields + "}")
+    assert "bad_request" in send(calls, create % empty_fields)
+    assert frail.nodes_are_alive()
+
+
+def test_the_longest_list_of_columns_is_taken(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    columns = ", ".join(f"{f'c{n}':_<255} timestamptz not null" for n in range(10_000))
+
+    answer = send(f"{frail.urls[0]}/v1/tables", json.dumps({"table": "hard.wide", "columns": columns}))
+
+    assert len(json.loads(answer)["definition"]["schemas"][0]["fields"]) == 10_000
