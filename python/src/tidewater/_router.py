@@ -16,6 +16,9 @@ from ._timing import RETRY
 _HINTS_FOLLOWED_AT_ONCE = 2
 # Nothing is known of the first node that a client tries, so it gets less patience than any other, and only once.
 _FIRST_CONTACT_S = 0.7
+# A checkpoint's call is sent once more if a node sits on it. Other calls may be large or have an order.
+_COPIED_OPS = ("seal", "watch")
+_COPY_AFTER_S = 10
 
 
 @dataclass(eq=False)
@@ -30,6 +33,8 @@ class _Pending:
     owner: str | None = None
     target: str | None = None
     attempt: asyncio.Future[Message] | None = None
+    # The attempt's second copy, or the timer that will send it.
+    copy: asyncio.Future[Message] | asyncio.TimerHandle | None = None
     pause: asyncio.TimerHandle | None = None
     refusals: int = 0
     # Another node could not get it through to this owner.
@@ -42,10 +47,10 @@ class _Pending:
         return self.position is None or not (self.straight or self.call["op"] in NEVER_RELAYED)
 
     def stop(self) -> None:
-        for waiting in (self.attempt, self.pause):
+        for waiting in (self.attempt, self.copy, self.pause):
             if waiting is not None:
                 waiting.cancel()
-        self.attempt = self.pause = None
+        self.attempt = self.copy = self.pause = None
 
     def fail(self, cause: TidewaterError) -> None:
         self.stop()
@@ -184,14 +189,28 @@ class Router:
             self.contacting(target)
             pending.attempt = self._transport.send(target, pending.call)
             pending.attempt.add_done_callback(partial(self._ended, pending, target))
+            if pending.call["op"] in _COPIED_OPS:
+                patience = _COPY_AFTER_S + pending.call.get("wait_millis", 0) / 1000
+                pending.copy = self._loop.call_later(patience, self._send_copy, pending, target)
         if self._is_stuck(pending):
             self._search.start()
+
+    def _send_copy(self, pending: _Pending, target: str) -> None:
+        """The first stays under way, or on a shard that is only slow each would start from the back and none end."""
+        pending.copy = copy = self._transport.send(target, pending.call)
+        copy.add_done_callback(partial(self._copy_ended, pending))
+
+    def _copy_ended(self, pending: _Pending, copy: asyncio.Future[Message]) -> None:
+        if copy.cancelled() or copy.exception() is not None or pending.result.done():
+            return
+        if (reply := reply_of(pending.call, copy.result()))["result"] != "error":
+            pending.result.set_result(reply)
 
     def _ended(self, pending: _Pending, target: str, attempt: asyncio.Future[Message]) -> None:
         fault = None if attempt.cancelled() else attempt.exception()
         if attempt is not pending.attempt or pending.result.done():
             return
-        pending.attempt = None
+        pending.stop()
         if isinstance(fault, TidewaterError):
             self._broke(pending, target, fault)
             return

@@ -147,7 +147,7 @@ final class Dispatcher implements Transport.Watcher {
         pending.target = target;
         if (target != null && !resting.containsKey(target)) {
             contacting(target);
-            var attempt = Replies.ask(transport, target, pending.call);
+            var attempt = SecondCopy.ask(transport, scheduler, target, pending.call);
             pending.attempt = attempt;
             attempt.whenCompleteAsync(
                     (replies, thrown) -> {
