@@ -14,6 +14,7 @@ public final class GuardedBucket implements Bucket {
     private final Bucket bucket;
     private final Runnable check;
     private volatile boolean passed;
+    private volatile @Nullable RuntimeException verdict;
     private @Nullable CompletableFuture<Void> attempt;
 
     /** The check may block, and throws if the bucket is not to be used. */
@@ -33,6 +34,11 @@ public final class GuardedBucket implements Bucket {
                     .thenRun(() -> passed = true);
         }
         return attempt.copy();
+    }
+
+    /** For a fault that shows only after the check has passed. Every later request fails with it. */
+    public void condemn(RuntimeException why) {
+        verdict = why;
     }
 
     @Override
@@ -81,6 +87,10 @@ public final class GuardedBucket implements Bucket {
     }
 
     private <T> CompletableFuture<T> onceChecked(Supplier<CompletableFuture<T>> request) {
+        RuntimeException condemned = verdict;
+        if (condemned != null) {
+            return CompletableFuture.failedFuture(condemned);
+        }
         if (passed) {
             return request.get();
         }

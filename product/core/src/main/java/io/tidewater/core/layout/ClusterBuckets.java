@@ -9,8 +9,10 @@ import io.tidewater.store.GuardedBucket;
 import io.tidewater.store.StoreProbe;
 import io.tidewater.store.StripedBucket;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalInt;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
@@ -57,9 +59,10 @@ public final class ClusterBuckets {
                 given.size() > SpareRecords.BUCKET && isDown(byFirst) ? enlistSpare() : Optional.empty();
         Identity identity = spare.orElseGet(() -> Futures.await(byFirst));
         int leader = spare.isPresent() ? SpareRecords.BUCKET : 0;
-        List<Bucket> stripes = IntStream.range(0, given.size())
-                .mapToObj(i -> i == leader ? given.get(i).bucket() : follower(i, leader, identity))
-                .toList();
+        var stripes = new ArrayList<Bucket>();
+        for (int i = 0; i < given.size(); i++) {
+            stripes.add(i == leader ? given.get(i).bucket() : follower(i, leader, identity, stripes));
+        }
         if (spare.isPresent()) {
             warnOfOutage(stripes.getFirst());
         }
@@ -67,7 +70,7 @@ public final class ClusterBuckets {
                 .skip(leader + 1)
                 .map(stripe -> checkUnlessDown((GuardedBucket) stripe))
                 .toList()));
-        return striped(stripes, Optional.of(identity), true);
+        return striped(List.copyOf(stripes), Optional.of(identity), true);
     }
 
     private Identity enlistFirst(int roots) {
@@ -78,7 +81,7 @@ public final class ClusterBuckets {
         return identity;
     }
 
-    private static boolean isDown(CompletableFuture<Identity> check) {
+    private static boolean isDown(CompletableFuture<?> check) {
         return Futures.await(check.handle(
                         (_, failure) -> failure != null && BlockingBucket.isOutage(TidewaterException.from(failure)))
                 .completeOnTimeout(true, PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
@@ -102,7 +105,7 @@ public final class ClusterBuckets {
         return identity;
     }
 
-    private GuardedBucket follower(int number, int leader, Identity identity) {
+    private GuardedBucket follower(int number, int leader, Identity identity, List<Bucket> stripes) {
         BlockingBucket bucket = given.get(number);
         return new GuardedBucket(bucket.bucket(), () -> {
             requireOurs(bucket, placeOf(number), Optional.of(identity));
@@ -110,10 +113,35 @@ public final class ClusterBuckets {
                 // It throws if a first bucket that has come back lacks its cluster's object, or has another.
                 findIdentity(Optional.of(findCluster().orElseThrow(() -> bucket.unfit("holds no cluster"))));
             }
-            CopiedBucket.ruleOut(
-                    new CopiedBucket.Numbered(leader, given.get(leader)), new CopiedBucket.Numbered(number, bucket));
+            OptionalInt witness = IntStream.concat(
+                            IntStream.of(leader),
+                            IntStream.range(0, given.size())
+                                    .filter(i -> stripes.get(i) instanceof GuardedBucket other && other.hasPassed()))
+                    .filter(this::answers)
+                    .findFirst();
+            witness.ifPresent(other -> CopiedBucket.ruleOut(numbered(other), numbered(number)));
             enlist(bucket, placeOf(number), identity);
+            if (witness.isEmpty()) {
+                compareLater(leader, number, (GuardedBucket) stripes.get(number));
+            }
         });
+    }
+
+    /** With no other bucket to compare it with, one is taken on its own marks, as it would be by a node that started now. */
+    private void compareLater(int leader, int number, GuardedBucket guard) {
+        Thread.startVirtualThread(() -> CopiedBucket.awaitVerdict(numbered(leader), numbered(number))
+                .ifPresent(refusal -> {
+                    LOG.error("{}", refusal.getMessage());
+                    guard.condemn(refusal);
+                }));
+    }
+
+    private boolean answers(int number) {
+        return !isDown(CompletableFuture.supplyAsync(() -> Identity.in(given.get(number)), Thread::startVirtualThread));
+    }
+
+    private CopiedBucket.Numbered numbered(int number) {
+        return new CopiedBucket.Numbered(number, given.get(number));
     }
 
     /** For a command, which needs an answer from every bucket that the cluster began with. The checks write nothing. */

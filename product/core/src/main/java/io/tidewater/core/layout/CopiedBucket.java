@@ -71,6 +71,21 @@ final class CopiedBucket {
                 .forEach(_ -> {});
     }
 
+    /** Asks until both answer, and gives the refusal if it is so. */
+    static Optional<TidewaterException> awaitVerdict(Numbered one, Numbered other) {
+        while (true) {
+            try {
+                ruleOut(one, other);
+                return Optional.empty();
+            } catch (TidewaterException failure) {
+                if (failure.code() != ErrorCode.UNAVAILABLE) {
+                    return Optional.of(failure);
+                }
+                pause(Duration.ofSeconds(1));
+            }
+        }
+    }
+
     /** Each reading of {@code doubted} follows that of what it should hold, so a sound bucket is never behind. */
     private static void compare(String address, Numbered witness, Numbered doubted) {
         Pulse said = witness.pulseOf(address).orElse(null);

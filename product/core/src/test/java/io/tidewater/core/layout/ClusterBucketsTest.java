@@ -16,6 +16,7 @@ import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.TimeUnit;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
@@ -148,6 +149,53 @@ class ClusterBucketsTest {
         assertThatThrownBy(() -> store.get(IN_SECOND).join()).hasMessageContaining("HTTP 500");
         fault.set(null);
         assertThat(store.get(IN_SECOND).join()).isPresent();
+    }
+
+    @Test
+    void aBucketThatComesBackWhileTheFirstIsDownIsUsed() {
+        run(first, second);
+        var firstFault = new AtomicReference<@Nullable IOException>();
+        var fault = new AtomicReference<@Nullable IOException>(new IOException("HTTP 500"));
+        Bucket store = buckets(failing(first, firstFault::get), failing(second, fault::get))
+                .openOrCreate(2);
+
+        firstFault.set(fault.getAndSet(null));
+
+        assertThat(store.get(IN_SECOND).join()).isPresent();
+        firstFault.set(null);
+    }
+
+    @Test
+    void ifThatWasACopyItIsGivenUpOnceTheFirstCanShowIt() throws InterruptedException {
+        run(first, second);
+        var firstFault = new AtomicReference<@Nullable IOException>();
+        var fault = new AtomicReference<@Nullable IOException>(new IOException("HTTP 500"));
+        var beat = new AtomicLong();
+        // A node is running on the originals, and has stored another heartbeat whenever one looks.
+        Bucket inUse = failing(first, () -> {
+            long taken = beat.incrementAndGet();
+            var pulse = new CopiedBucket.Pulse(
+                    new CopiedBucket.Status("run", taken + 1), new Reach(List.of(taken, taken), 10));
+            first.overwrite(Keys.heartbeat("http://a:1"), Envelope.HEARTBEAT.write(pulse))
+                    .join();
+            return firstFault.get();
+        });
+        Bucket store =
+                buckets(inUse, failing(copy(second, "s3://two"), fault::get)).openOrCreate(2);
+        firstFault.set(fault.getAndSet(null));
+        store.get(IN_SECOND).join();
+
+        firstFault.set(null);
+
+        for (int look = 0;
+                look < 1_200
+                        && store.get(IN_SECOND)
+                                .handle((_, failure) -> failure == null)
+                                .join();
+                look++) {
+            Thread.sleep(100);
+        }
+        assertThatThrownBy(() -> store.put(IN_SECOND, DATA).join()).hasMessageContaining("is a copy");
     }
 
     @Test
