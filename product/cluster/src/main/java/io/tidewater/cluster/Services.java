@@ -28,6 +28,10 @@ public final class Services {
     /** Tells {@code ready} the node's address, and never returns. A signal hands its shards over first. */
     public static void runNode(ServerSettings settings, Consumer<String> ready) {
         NodeServer node = NodeServer.start(settings);
+        node.ousted().thenAccept(why -> {
+            System.err.println("error: " + why);
+            Runtime.getRuntime().halt(1);
+        });
         serve(node::close, () -> ready.accept(node.address()));
     }
 

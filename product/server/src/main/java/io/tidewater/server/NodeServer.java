@@ -48,6 +48,7 @@ import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
@@ -191,6 +192,11 @@ public final class NodeServer implements AutoCloseable {
     /** The base URL at which clients and peers reach this node. */
     public String address() {
         return address;
+    }
+
+    /** See {@link Node#ousted}. */
+    public CompletableFuture<String> ousted() {
+        return node.ousted();
     }
 
     List<Endpoint> endpoints() {

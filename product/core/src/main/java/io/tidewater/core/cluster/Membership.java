@@ -355,6 +355,16 @@ public final class Membership {
         return twins.stall();
     }
 
+    /** A peer or a client has reached this process at its address. */
+    public void called() {
+        twins.called();
+    }
+
+    /** Completes with the reason if this node must leave its address to another process. */
+    public CompletableFuture<String> ousted() {
+        return twins.ousted();
+    }
+
     /** Whether this run has at some time been in touch with most live nodes. May be called from any thread. */
     public boolean hasMetPeers() {
         return metPeers;

@@ -1,13 +1,17 @@
 package io.tidewater.core.cluster;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
+import java.util.Comparator;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
  * Notices another process that runs under this node's address. Peers know one node at each address, so only the heartbeat
- * that the two overwrite in turn can show it. Runs on the loop.
+ * that the two overwrite in turn can show it. One of them must then stop, and they cannot talk, so each waits longer the
+ * better its case is: the address leads to the one that is called, and otherwise the older stays. Runs on the loop.
  */
 final class Twins {
     /** The last run's final heartbeats may land late, but they do not go on moving. */
@@ -15,12 +19,18 @@ final class Twins {
 
     private static final int LOOKS_TO_FORGET = 5;
 
+    private static final Comparator<NodeStatus> AGE =
+            Comparator.comparingLong(NodeStatus::startedAtMillis).thenComparing(NodeStatus::run);
+
     private final Scheduler loop;
     private final Timing timing;
     private final Heartbeats heartbeats;
+    private final CompletableFuture<String> ousted = Futures.pending();
     private @Nullable NodeStatus other;
+    private boolean calledSinceLook;
     private long nextLookNanos;
     private int sightings;
+    private int sightingsUncalled;
     private int looksInVain;
 
     Twins(Scheduler loop, Timing timing, Heartbeats heartbeats) {
@@ -30,6 +40,15 @@ final class Twins {
         this.nextLookNanos = loop.nanoTime() + timing.discovery().toNanos();
     }
 
+    /** A peer or a client has reached this process at the address. */
+    void called() {
+        calledSinceLook = true;
+    }
+
+    CompletableFuture<String> ousted() {
+        return ousted;
+    }
+
     boolean isDue() {
         return loop.nanoTime() - nextLookNanos >= 0;
     }
@@ -37,6 +56,8 @@ final class Twins {
     /** For when this node's own heartbeat is oldest, and so most likely to have been overwritten. */
     void look(NodeStatus self) {
         nextLookNanos = loop.nanoTime() + timing.discovery().toNanos();
+        boolean called = calledSinceLook;
+        calledSinceLook = false;
         loop.resume(heartbeats.newest(self.address())).thenAccept(found -> {
             NodeStatus stored = found.map(Heartbeat::status).orElse(self);
             boolean seenBefore = other != null && other.run().equals(stored.run());
@@ -46,8 +67,23 @@ final class Twins {
                 sightings = seenBefore ? sightings + 1 : 1;
                 looksInVain = 0;
                 other = stored;
+                sightingsUncalled = called || !seenBefore ? 0 : sightingsUncalled + 1;
+                if (mustStop(self, stored, found.orElseThrow().introduces())) {
+                    ousted.complete(describe(stored) + ", so this one stops. Give each node its own `advertise`");
+                }
             }
         });
+    }
+
+    /** A node of an earlier release never stops, so its age alone must not oust the one that the address leads to. */
+    private boolean mustStop(NodeStatus self, NodeStatus twin, boolean twinWouldStop) {
+        boolean younger = AGE.compare(self, twin) > 0;
+        return sightingsUncalled >= (younger ? SIGHTINGS : 2 * SIGHTINGS)
+                || (younger && twinWouldStop && sightings >= 4 * SIGHTINGS);
+    }
+
+    private static String describe(NodeStatus twin) {
+        return "another process runs as " + twin.address() + " too";
     }
 
     Optional<NodeStatus.Stall> stall() {
@@ -56,7 +92,6 @@ final class Twins {
                 .map(twin -> new NodeStatus.Stall(
                         "keeping its shards",
                         twin.startedAtMillis(),
-                        "another process runs as " + twin.address()
-                                + " too. Stop one, or give each its own `advertise`"));
+                        describe(twin) + ". Stop one, or give each its own `advertise`"));
     }
 }

@@ -215,6 +215,14 @@ public final class Node {
                 .thenCompose(_ -> membership.leave());
     }
 
+    /**
+     * Completes with the reason if another process is to keep this node's address. The process must then end without a
+     * {@link #drain}, which would speak for the other and delete its heartbeat.
+     */
+    public CompletableFuture<String> ousted() {
+        return membership.ousted();
+    }
+
     public Stalls stalls() {
         return resources.stalls();
     }
@@ -226,6 +234,9 @@ public final class Node {
     private void dispatch(Call<?> call, LogRecord.@Nullable Append checked, CompletableFuture<Reply> reply) {
         if (!started) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "node " + address + " is starting");
+        }
+        if (call instanceof Call.Ping || (call instanceof Call.Routed<?> && !(call instanceof Call.BetweenNodes))) {
+            membership.called();
         }
         switch (call) {
             case Call.Routed<?> routed -> steward().reception().accept(new Request(routed, checked, reply));

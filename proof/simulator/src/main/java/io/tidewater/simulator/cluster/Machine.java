@@ -93,6 +93,7 @@ public final class Machine {
         var launched = new Node(address, cluster.settings(), environment);
         var port = new NodePort(cluster, process, launched, threads);
         cluster.network().listen(process, port);
+        launched.ousted().thenRun(this::kill);
         // A node that cannot start exits, and its supervisor tries again.
         process.execute(() -> launched.start().thenRun(port::serve).exceptionally(_ -> {
             kill();

@@ -84,7 +84,7 @@ public final class Network {
 
     /** The process has ended, so its machine resets its connections and refuses new ones. */
     public void close(Host host) {
-        listeners.remove(host.name());
+        listeners.values().removeIf(listener -> listener.host().equals(host));
         List.copyOf(connections).forEach(connection -> connection.ended(host));
     }
 

@@ -128,18 +128,38 @@ class StallTest {
     }
 
     @Test
-    void twoNodesOnOneAddress() {
+    void ofTwoNodesOnOneAddressOneStops() {
         try (var story = new Story(Story.hasty().shards(6), 6)) {
             Machine first = story.owner();
             Machine twin = story.cluster.addTwinOf(first);
 
-            story.pass(90);
-            assertThat(stalls(story)).anyMatch(stall -> stall.cause().contains("another process"));
+            story.pass(150);
 
+            assertThat(List.of(first, twin))
+                    .filteredOn(machine -> machine.host().dead())
+                    .hasSize(1);
             first.kill();
             twin.kill();
             twin.start();
-            story.pass(90);
+            story.pass(150);
+            assertThat(twin.host().dead()).isFalse();
+            assertThat(stalls(story)).isEmpty();
+            story.cluster.forget(first);
+        }
+    }
+
+    @Test
+    void aFrozenNodeThatWakesAfterItWasReplacedIsTheOneThatStops() {
+        try (var story = new Story(Story.hasty().shards(6), 6)) {
+            Machine first = story.freezeOwner();
+            Machine replacement = story.cluster.addTwinOf(first);
+            story.pass(30);
+
+            first.wake();
+            story.pass(150);
+
+            assertThat(first.host().dead()).isTrue();
+            assertThat(replacement.host().dead()).isFalse();
             assertThat(stalls(story)).isEmpty();
             story.cluster.forget(first);
         }
