@@ -41,6 +41,7 @@ public final class Tenure {
     private final Manifest manifest;
     private final ShardLog log;
     private final Uploads uploads;
+    private final int bucket;
     private final Environment env;
     private final Settings settings;
     private final Counters counters;
@@ -62,6 +63,8 @@ public final class Tenure {
             Supplier<Duration> gather) {
         this.manifest = manifest;
         this.log = new ShardLog(manifest, env, counters, settings.retention(), gather);
+        this.bucket =
+                env.store().buckets().numberOf(Keys.logOf(manifest.shard())).orElseThrow();
         this.uploads = new Uploads(manifest, env.store());
         this.env = env;
         this.settings = settings;
@@ -88,6 +91,11 @@ public final class Tenure {
 
     public ShardLog log() {
         return log;
+    }
+
+    /** The number of the bucket that has the shard's log and packs. */
+    public int bucket() {
+        return bucket;
     }
 
     public Uploads uploads() {

@@ -10,21 +10,23 @@ import io.tidewater.store.Due;
 import java.util.ArrayDeque;
 import java.util.HashMap;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Compacts base tables' files and manifests, through the same commit as a merge. A shard has one round going at a time, so
- * one that stalls holds up no other shard's.
+ * Compacts base tables' files and manifests, through the same commit as a merge. A shard has one round going at a time in
+ * each bucket, so one that stalls holds up no other shard's, and no other bucket's.
  */
 final class Maintainer {
     private final Tenure tenure;
     private final WorkerPool pool;
     private final Publisher publisher;
     private final Map<Tablet, Round> rounds = new HashMap<>();
-    private final Queue<Round> waiting = new ArrayDeque<>();
-    private @Nullable Round current;
+
+    /** For each bucket. The first in a line is the one in the pool. */
+    private final Map<Integer, Queue<Round>> lines = new HashMap<>();
 
     Maintainer(Tenure tenure, WorkerPool pool, Publisher publisher) {
         this.tenure = tenure;
@@ -48,14 +50,18 @@ final class Maintainer {
     }
 
     private void queue(Round round) {
-        waiting.add(round);
-        advance();
+        round.bucket = WorkerPool.Job.bucketOf(tenure, round.home);
+        Queue<Round> line = lines.computeIfAbsent(round.bucket, _ -> new ArrayDeque<>());
+        line.add(round);
+        if (line.size() == 1) {
+            advance(line);
+        }
     }
 
-    private void advance() {
-        if (current == null && !waiting.isEmpty() && tenure.log().isOpen()) {
-            current = waiting.remove();
-            pool.enqueue(current, tenure.dueNow(current.home.ref().table()).plus(Due.UNHURRIED));
+    private void advance(Queue<Round> line) {
+        Round first = line.peek();
+        if (first != null && tenure.log().isOpen()) {
+            pool.enqueue(first, tenure.dueNow(first.home.ref().table()).plus(Due.UNHURRIED));
         }
     }
 
@@ -70,6 +76,7 @@ final class Maintainer {
 
     private final class Round implements WorkerPool.Job {
         private final Tablet home;
+        private int bucket;
         private int failures;
 
         /** From the first failure on. A round that is only long, or queued, holds up nobody. */
@@ -82,6 +89,11 @@ final class Maintainer {
         @Override
         public long bytes() {
             return roundBytes(tenure.settings());
+        }
+
+        @Override
+        public int bucket() {
+            return bucket;
         }
 
         @Override
@@ -102,8 +114,9 @@ final class Maintainer {
                     stall.blame(tenure.report("maintenance of " + home.ref().table(), failure));
                     tenure.retry(failures++, () -> queue(this));
                 }
-                current = null;
-                advance();
+                Queue<Round> line = Objects.requireNonNull(lines.get(bucket));
+                line.remove();
+                advance(line);
             });
         }
 

@@ -203,6 +203,11 @@ public final class Merger {
             return bucket;
         }
 
+        @Override
+        public WorkerPool.Route route() {
+            return bucket == ANY_BUCKET ? WorkerPool.Route.ONLY : new WorkerPool.Route(tenure.bucket(), bucket);
+        }
+
         void leavePoolIfUploaded() {
             if (state == Progress.State.COMMITTING && worker != null && pass != null && pass.isUploaded()) {
                 worker.end();
@@ -230,9 +235,7 @@ public final class Merger {
             }
             state = Progress.State.QUEUED;
             basePrefetched = false;
-            bucket = tenure.env().store().buckets().inUse() > 1
-                    ? tenure.uploads().bucketOf(tablet.definition())
-                    : ANY_BUCKET;
+            bucket = WorkerPool.Job.bucketOf(tenure, tablet);
             if (isTriggered()) {
                 prefetch();
             }

@@ -3,8 +3,10 @@ package io.tidewater.core.merge;
 import io.tidewater.core.merge.WorkerPool.Job;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
 import java.util.Map;
-import java.util.TreeMap;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -12,13 +14,9 @@ import org.jspecify.annotations.Nullable;
  * taken its files, so one of several buckets gets half at most, and its further jobs step aside for the others'.
  */
 final class Room {
-    private static final class Share {
-        final DueQueue<Job> aside = new DueQueue<>();
-        long heldBytes;
-    }
-
     private final DueQueue<Job> queue = new DueQueue<>();
-    private final Map<Integer, Share> shares = new TreeMap<>();
+    private final Map<WorkerPool.Route, DueQueue<Job>> asides = new LinkedHashMap<>();
+    private final Map<Integer, Long> heldByBucket = new HashMap<>();
     private final long sizeBytes;
     private long heldBytes;
     private int encoding;
@@ -37,46 +35,46 @@ final class Room {
 
     void remove(Job job) {
         queue.remove(job);
-        shares.values().forEach(share -> share.aside.remove(job));
+        asides.values().forEach(aside -> aside.remove(job));
     }
 
     int queued() {
-        return queue.size()
-                + shares.values().stream().mapToInt(share -> share.aside.size()).sum();
+        return queue.size() + asides.values().stream().mapToInt(DueQueue::size).sum();
     }
 
     int placeOf(Job job) {
-        return queue.placeOf(job) + shareOf(job.bucket()).aside.placeOf(job);
+        return queue.placeOf(job) + asideFor(job).placeOf(job);
     }
 
     /** Counts memory in or out, and jobs that have yet to be encoded. */
     void count(int bucket, long moreBytes, int moreEncoding) {
-        shareOf(bucket).heldBytes += moreBytes;
+        heldByBucket.merge(bucket, moreBytes, Long::sum);
         heldBytes += moreBytes;
         encoding += moreEncoding;
     }
 
     /** The queue whose first job may start now, if there is one. */
     @Nullable
-    DueQueue<Job> next() {
-        while (!queue.isEmpty() && exceedsShare(queue.first())) {
+    DueQueue<Job> next(Predicate<Job> hasWorker) {
+        Predicate<Job> mayStart = hasWorker.and(job -> !exceedsShare(job));
+        while (!queue.isEmpty() && !mayStart.test(queue.first())) {
             Job job = queue.first();
-            shareOf(job.bucket()).aside.add(job, queue.firstDue(), job.shareOfTurn());
+            asideFor(job).add(job, queue.firstDue(), job.shareOfTurn());
             queue.remove(job);
         }
         DueQueue<Job> next = queue.isEmpty() ? null : queue;
-        for (Share share : shares.values()) {
-            if (!share.aside.isEmpty()
-                    && !exceedsShare(share.aside.first())
-                    && (next == null || share.aside.nextTurnNanos() <= next.nextTurnNanos())) {
-                next = share.aside;
+        for (DueQueue<Job> aside : asides.values()) {
+            if (!aside.isEmpty()
+                    && mayStart.test(aside.first())
+                    && (next == null || aside.nextTurnNanos() <= next.nextTurnNanos())) {
+                next = aside;
             }
         }
         return next != null && fits(next.first()) ? next : null;
     }
 
     private boolean exceedsShare(Job job) {
-        long own = shareOf(job.bucket()).heldBytes;
+        long own = heldFor(job);
         return job.bucket() != Job.ANY_BUCKET && own > 0 && own + job.bytes() > sizeBytes / 2;
     }
 
@@ -84,12 +82,14 @@ final class Room {
     private boolean fits(Job job) {
         return heldBytes == 0
                 || heldBytes + job.bytes() <= sizeBytes
-                || (encoding == 0
-                        && shareOf(job.bucket()).heldBytes == 0
-                        && shares.values().stream().anyMatch(share -> share.heldBytes == heldBytes));
+                || (encoding == 0 && heldFor(job) == 0 && heldByBucket.containsValue(heldBytes));
     }
 
-    private Share shareOf(int bucket) {
-        return shares.computeIfAbsent(bucket, _ -> new Share());
+    private long heldFor(Job job) {
+        return heldByBucket.getOrDefault(job.bucket(), 0L);
+    }
+
+    private DueQueue<Job> asideFor(Job job) {
+        return asides.computeIfAbsent(job.route(), _ -> new DueQueue<>());
     }
 }

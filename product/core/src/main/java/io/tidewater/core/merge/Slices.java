@@ -37,14 +37,25 @@ final class Slices {
         private long spentNanos;
         private long lastNanos = FIRST_GUESS_NANOS;
 
+        private int unfinished;
+        private long idleSinceNanos = clock.nanoTime();
+
         Series(Due due) {
             this.due = due;
+        }
+
+        /** How long it has had no slice queued or running. */
+        long idleNanos() {
+            synchronized (Slices.this) {
+                return unfinished > 0 ? 0 : clock.nanoTime() - idleSinceNanos;
+            }
         }
 
         @Override
         public void execute(Runnable slice) {
             synchronized (Slices.this) {
                 slices.add(slice);
+                unfinished++;
                 requeue();
             }
             threads.execute(Slices.this::runNext);
@@ -78,7 +89,9 @@ final class Slices {
         }
         slice.run();
         synchronized (this) {
-            job.lastNanos = clock.nanoTime() - start;
+            job.unfinished--;
+            job.idleSinceNanos = clock.nanoTime();
+            job.lastNanos = job.idleSinceNanos - start;
             job.spentNanos += job.lastNanos;
             job.requeue();
         }

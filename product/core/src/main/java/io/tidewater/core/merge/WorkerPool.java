@@ -3,8 +3,12 @@ package io.tidewater.core.merge;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.Settings;
+import io.tidewater.core.log.Tenure;
+import io.tidewater.core.manifest.Tablet;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
+import java.time.Duration;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -21,8 +25,23 @@ public final class WorkerPool {
 
     private static final double TURN_BYTES = 32 << 20;
 
+    /** A job that has had nothing to compute for this long is waiting for a slow bucket. */
+    private static final Duration PATIENCE = Duration.ofSeconds(1);
+
+    /** The buckets that a job reads from and writes to. */
+    record Route(int from, int to) {
+        /** That of every job of a cluster with one bucket. */
+        static final Route ONLY = new Route(Job.ANY_BUCKET, Job.ANY_BUCKET);
+    }
+
     interface Job {
         int ANY_BUCKET = -1;
+
+        static int bucketOf(Tenure tenure, Tablet tablet) {
+            return tenure.env().store().buckets().inUse() > 1
+                    ? tenure.uploads().bucketOf(tablet.definition())
+                    : ANY_BUCKET;
+        }
 
         /** The memory that it will hold, until it ends or tells its worker better. */
         long bytes();
@@ -34,6 +53,11 @@ public final class WorkerPool {
         /** The bucket that its files go to, if that is one of several. It must not change while the job is queued. */
         default int bucket() {
             return ANY_BUCKET;
+        }
+
+        /** It must not change while the job is queued. */
+        default Route route() {
+            return new Route(bucket(), bucket());
         }
 
         /** Whether a checkpoint waits for it. */
@@ -53,23 +77,24 @@ public final class WorkerPool {
     final class Worker implements Executor {
         private final Slices.Series computing;
         private final int bucket;
+        private final Route route;
         private final int checkpoints;
         private Due due;
         private Room room;
         private long memory;
         private int encoding = 1;
-        private boolean released;
         private boolean ended;
 
         private Worker(Job job, Due due, Room room) {
             this.computing = slices.new Series(due);
             this.bucket = job.bucket();
+            this.route = job.route();
             this.checkpoints = triggered.remove(job) ? 1 : 0;
             this.due = due;
             this.room = room;
             room.count(bucket, 0, encoding);
             triggeredStarted += checkpoints;
-            running++;
+            running.add(this);
         }
 
         @Override
@@ -125,9 +150,7 @@ public final class WorkerPool {
         }
 
         private void release() {
-            if (!released) {
-                released = true;
-                running--;
+            if (running.remove(this)) {
                 committing++;
             }
         }
@@ -144,11 +167,12 @@ public final class WorkerPool {
     private final List<Room> rooms;
 
     private final Set<Job> triggered = new HashSet<>();
+    private final Set<Worker> running = new HashSet<>();
     private int workers;
-    private int running;
     private int committing;
     private int triggeredStarted;
     private boolean dispatchQueued;
+    private boolean lookQueued;
 
     /** @param threads one for each core */
     public WorkerPool(Settings settings, Scheduler loop, Executor threads) {
@@ -189,7 +213,7 @@ public final class WorkerPool {
     public NodeStatus.PoolStatus status(int failing) {
         int queued = rooms.stream().mapToInt(Room::queued).sum();
         return new NodeStatus.PoolStatus(
-                workers, running, committing, triggered.size(), queued - triggered.size(), failing);
+                workers, running.size(), committing, triggered.size(), queued - triggered.size(), failing);
     }
 
     /** Queues the job, or gives it another due time. */
@@ -226,12 +250,21 @@ public final class WorkerPool {
         }
     }
 
+    /** Workers that wait for a slow bucket count only against jobs of their own route. Memory bounds them as ever. */
     private void dispatch() {
-        while (running < workers) {
+        while (true) {
+            List<Route> waiting = running.size() < workers ? List.of() : routesOfWaitingWorkers();
+            int free = workers - running.size() + waiting.size();
+            if (running.size() >= workers) {
+                lookAgainLater();
+            }
+            if (free <= 0) {
+                return;
+            }
             Room chosen = null;
             DueQueue<Job> next = null;
             for (Room room : rooms) {
-                DueQueue<Job> queue = room.next();
+                DueQueue<Job> queue = room.next(job -> Collections.frequency(waiting, job.route()) < free);
                 if (queue != null && (next == null || queue.nextTurnNanos() < next.nextTurnNanos())) {
                     chosen = room;
                     next = queue;
@@ -241,6 +274,24 @@ public final class WorkerPool {
                 return;
             }
             start(chosen, next);
+        }
+    }
+
+    private List<Route> routesOfWaitingWorkers() {
+        return running.stream()
+                .filter(worker ->
+                        !worker.route.equals(Route.ONLY) && worker.computing.idleNanos() >= PATIENCE.toNanos())
+                .map(worker -> worker.route)
+                .toList();
+    }
+
+    private void lookAgainLater() {
+        if (!lookQueued && running.stream().anyMatch(worker -> !worker.route.equals(Route.ONLY))) {
+            lookQueued = true;
+            loop.schedule(PATIENCE.dividedBy(2), () -> {
+                lookQueued = false;
+                dispatch();
+            });
         }
     }
 

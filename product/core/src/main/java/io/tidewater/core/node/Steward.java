@@ -76,7 +76,7 @@ final class Steward implements Claims.Listener {
                 membership,
                 directory,
                 claims,
-                node.env().store().buckets());
+                node.env().store());
         this.balancer = new Balancer(loop, timing, node.settings().shardsPerNode(), membership, directory, claims);
         this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();

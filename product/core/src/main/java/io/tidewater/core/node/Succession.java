@@ -8,7 +8,7 @@ import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
 import io.tidewater.core.shard.Shard;
-import io.tidewater.store.Buckets;
+import io.tidewater.store.ObjectStore;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
@@ -36,14 +36,14 @@ final class Succession {
             Membership membership,
             Directory directory,
             Claims claims,
-            Buckets buckets) {
+            ObjectStore store) {
         this.loop = loop;
         this.timeout = timeout;
         this.map = map;
         this.membership = membership;
         this.directory = directory;
         this.claims = claims;
-        this.rescues = new Rescues(claims, buckets);
+        this.rescues = new Rescues(claims, store, loop, new Timing(timeout));
     }
 
     /**

@@ -9,6 +9,7 @@ import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.merge.Patrol;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,7 +23,7 @@ public final class Backlog {
     /** Past half the budget, a tablet that holds this fraction of it waits, and leaves the rest to the others. */
     private static final int GREEDY_DIVISOR = 16;
 
-    /** Shards whose bucket works have this fraction of the memory, on top if need be, whatever the others are stuck with. */
+    /** Shards have this fraction of the memory, on top if need be, whatever another bucket's are stuck with. */
     private static final int RESERVE_DIVISOR = 4;
 
     private static final Duration SLOW_WRITE = Duration.ofMillis(400);
@@ -109,7 +110,8 @@ public final class Backlog {
                 .filter(each -> isStranded(each, silences))
                 .mapToLong(each -> heldBy(each) + waiting.getOrDefault(each, 0L))
                 .sum();
-        if (memory - Math.max(0, stranded - (budget - budget / RESERVE_DIVISOR)) > budget) {
+        long othersHold = Math.max(stranded, mostHeldInAnotherBucket(tenure));
+        if (memory - Math.max(0, othersHold - (budget - budget / RESERVE_DIVISOR)) > budget) {
             return "this node holds " + memory
                     + " bytes of rows that the store has not taken or that are not packed yet";
         }
@@ -118,14 +120,19 @@ public final class Backlog {
                 : null;
     }
 
+    /** A bucket that answers may still take its packs more slowly than its rows come. */
+    private long mostHeldInAnotherBucket(Tenure tenure) {
+        long[] held = new long[tenure.env().store().buckets().first()];
+        for (Tenure each : tenures) {
+            held[each.bucket()] += heldBy(each) + waiting.getOrDefault(each, 0L);
+        }
+        held[tenure.bucket()] = 0;
+        return Arrays.stream(held).max().orElseThrow();
+    }
+
     /** A shard's log and packs are in one bucket, and its rows cannot leave memory while that is silent. */
     private boolean isStranded(Tenure tenure, List<Duration> silences) {
-        int bucket = tenure.env()
-                .store()
-                .buckets()
-                .numberOf(Keys.logOf(tenure.manifest().shard()))
-                .orElseThrow();
-        return silences.get(bucket).compareTo(logStall) > 0;
+        return silences.get(tenure.bucket()).compareTo(logStall) > 0;
     }
 
     /** Past half the budget, a table waits if it cannot be merged, or holds more than is left for all the others. */

@@ -74,6 +74,31 @@ class FullBacklogTest {
         }
     }
 
+    @Test
+    void soDoRowsThatWaitForABucketThatStillAnswers() {
+        try (var story = new Story(Story.hasty().shards(2).memoryBytes(500), 1)) {
+            story.cluster.machines().stream().skip(1).forEach(machine -> story.await(machine.stop()));
+            int slow = bucketOf(story, Story.ORDERS);
+            TableName spared = IntStream.range(0, 100)
+                    .mapToObj(i -> new TableName("shop", "t" + i))
+                    .filter(table -> bucketOf(story, table) != slow)
+                    .findFirst()
+                    .orElseThrow();
+            story.await(story.client.createTable(spared, 1));
+            Client.Writer bystander = story.await(story.newClient().open(spared, "job"));
+            List<Client.Writer> stuck =
+                    IntStream.range(0, 10).mapToObj(i -> story.open("job-" + i)).toList();
+
+            story.hold(uploading(".pack")
+                    .and(request -> ShardStriping.INSTANCE.stripeOf(request.key(), SimulatedStore.STRIPES) == slow));
+            stuck.forEach(writer -> writer.append(60));
+            story.pass(10);
+
+            assertThat(story.manifest().holdings().loggedBytes()).isGreaterThan(500);
+            assertKeepsWriting(story, bystander);
+        }
+    }
+
     private static void assertKeepsWriting(Story story, Client.Writer writer) {
         for (int batch = 0; batch < 5; batch++) {
             CompletableFuture<Long> appended = writer.append(20);

@@ -78,6 +78,30 @@ class RescueTest {
         assertThat(servedIn(0, rescuer)).containsAll(sound);
     }
 
+    @Test
+    void norDoesALogWhoseReadsHang() {
+        story.pass(30);
+        List<Machine> byShards = story.cluster.machines().stream()
+                .sorted(Comparator.comparingInt(machine -> servedIn(0, machine).size()))
+                .toList();
+        Machine rescuer = byShards.get(0);
+        Machine second = byShards.get(1);
+        Machine first = byShards.get(2);
+        List<String> sound = servedIn(0, second);
+        List<String> hungLogs = servedIn(0, first).stream()
+                .map(shard -> Keys.logOf(ShardId.parse(shard, SHARDS)))
+                .toList();
+        assertThat(sound).isNotEmpty();
+
+        story.hold(request -> !request.puts() && hungLogs.stream().anyMatch(request.key()::startsWith));
+        story.cluster.store().cutOff(first.address());
+        story.pass(10);
+        story.cluster.store().cutOff(second.address());
+        story.pass(10);
+
+        assertThat(servedIn(0, rescuer)).containsAll(sound);
+    }
+
     private List<String> servedIn(int bucket, Machine machine) {
         return ((Reply.Status) story.await(story.ask(machine, new Call.GetStatus())))
                 .nodes().stream()

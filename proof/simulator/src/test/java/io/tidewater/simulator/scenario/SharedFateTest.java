@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
@@ -12,6 +13,7 @@ import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.core.layout.TableFolders;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
@@ -156,6 +158,71 @@ class SharedFateTest {
             outage.stopMatching();
             stuck.forEach(story::await);
         }
+    }
+
+    @Test
+    void passesThatWaitToReadTheirPacksKeepNoOtherBucketsFromTheWorkers() {
+        try (var story = new Story(Story.hasty().shards(2).workers(2), 1)) {
+            Machine only = leaveOneNode(story);
+            List<TableName> unlucky = fill(story, 30, table -> hasLogInSecondBucket(story, table));
+            List<TableName> sound = fill(story, 4, table -> !hasLogInSecondBucket(story, table));
+            story.pass(5);
+            only.disk().wipe();
+
+            var slowness = story.hold(
+                    request -> !request.puts() && request.key().endsWith(".pack") && isInSecondBucket(request.key()));
+            var stuck = unlucky.stream().map(story.client::checkpoint).toList();
+            story.pass(1);
+
+            sound.forEach(
+                    table -> assertEndsWithinSeconds(story, story.newClient().checkpoint(table), 5));
+            assertThat(stuck).noneMatch(CompletableFuture::isDone);
+            slowness.lift();
+            stuck.forEach(story::await);
+        }
+    }
+
+    @Test
+    void maintenanceThatWaitsForOneBucketHoldsUpNeitherPassesNorMaintenanceInAnother() {
+        try (var story = new Story(Story.hasty().shards(2).workers(2), 1)) {
+            leaveOneNode(story);
+            Map<Boolean, List<TableName>> bySlowness = fill(story, 16, _ -> true).stream()
+                    .collect(Collectors.partitioningBy(table -> isInSecondBucket(story.cluster
+                            .auditors()
+                            .history()
+                            .tablet(table, 0)
+                            .home()
+                            .base()
+                            .metadataKey())));
+            var slowness = story.hold(request ->
+                    !request.puts() && request.key().endsWith(ToyLake.DATA_SUFFIX) && isInSecondBucket(request.key()));
+
+            bySlowness.get(true).forEach(table -> commitOftenEnoughForMaintenance(story, table));
+            commitOftenEnoughForMaintenance(story, bySlowness.get(false).getFirst());
+            story.pass(3);
+
+            assertThat(slowness.hits()).isPositive();
+            assertThat(story.count(Counters.Count.REWRITES)).isPositive();
+        }
+    }
+
+    private static void commitOftenEnoughForMaintenance(Story story, TableName table) {
+        Client.Writer writer = story.await(story.client.open(table, "more"));
+        for (int commit = 0; commit < 4; commit++) {
+            story.await(writer.append(1));
+            assertEndsWithinSeconds(story, story.client.checkpoint(table), 5);
+        }
+    }
+
+    private static Machine leaveOneNode(Story story) {
+        story.cluster.machines().stream().skip(1).forEach(machine -> story.await(machine.stop()));
+        story.pass(5);
+        return story.cluster.machines().getFirst();
+    }
+
+    private static boolean hasLogInSecondBucket(Story story, TableName table) {
+        return isInSecondBucket(Keys.logOf(
+                story.cluster.auditors().history().manifestOf(table, 0).shard()));
     }
 
     /** A few dozen passes fill the pool's memory. */
