@@ -9,7 +9,7 @@
 | `IsolationTest` | A cut between busy survivors is acted on within 35 s | Back, with the same limits. Any lag of 400 ms had excused silence for ever, though it only makes pings late. After 24 s only a lag of 2.4 s does |
 | `LoadedPlacementTest` | It passed only on its own seed | The seed now sets the world too, and `-Dseeds` runs any number |
 | `routing-frozen-seed` | 700 ms became 2,000 | Back, with no help from the transport. Both clients try a second URL after 700 ms |
-| `routing-lost-request` | An owner that never answers, within 11 s | Replaced. A call can now be lost only with its connection, so `routing-lost-connection` and a case of the simulator's `ConnectionTest` hold that to 11 s |
+| `routing-lost-request` | An owner that never answers, within 11 s | Back, with the same limits: see below. `routing-lost-connection` holds a lost connection to 11 s too |
 | `test_a_slow_store` | A retry signal | Left as it is. With the old line put back it waits in vain: writers are held by credit, and a small append is served. The bound on memory that replaced it is the promise |
 | `test_backlog` | Batches of 1 MiB | They were back already, as a test of their own |
 | seeds | At most four nodes | Every twentieth has 7 to 15 |
@@ -17,8 +17,9 @@
 | `SharedPlansTest` | A reader never shares a look-up that began before it | Back, in `SharedLookUpsTest` |
 | `StuckRequestTest` | Skipped on MinIO | It cuts a relay in front of either store |
 
-**Not put back.** A client's own timeout of 10 s for a call on a sound connection. A seal cannot join an earlier copy of itself, so on a slow shard it would never end,
-and under overload each copy adds to the queue. The node's deadline of 30 s covers that.
+**An owner that never answers.** This was first left to the node's deadline of 30 s. A seal cannot join an earlier copy of itself, so if a client gave one up after 10 s, it would never end on a slow shard.
+Both clients now send one copy of a `seal` or `watch` after 10 s, and keep the first under way. `routing-lost-request` failed before that. `routing-slow-seal` holds that the first still counts, and the case of 30 s
+is now `routing-call-given-up`. Under overload a checkpoint can cost a second seal and a second pass. Other calls may be large or have an order, so they still wait for the node's deadline.
 
 **A flake on the way.** `frozenWithItsFilesOnTheWire` once waited for ever for the owner's next log write. The likely cause: the write before it had passed the gate, its reads of the log were held, and so
 it never ended. Those reads now pass.
@@ -39,7 +40,7 @@ A model that wrote none of these tests read every test, harness, checker and jud
 | history judge, stand-in snapshot | Its id is compared with one bit flipped | As strict |
 | history judge, `--busy-machine` | Seconds with no core to spare are no part of a wait | Off unless asked for. The cluster's own work counts as a crowd too, and a run that is crowded throughout judges no wait, and says so |
 | both checkers, fenced opens | Unchanged | Sound. The simulator wants an overlapping rival. The judge also takes an earlier one of unknown outcome, since a late HTTP open [can still fence](k12-stale-open-fences-live-writer.md) |
-| `routing-lost-request` | 30 s on a sound connection | Sound: see above. A lost connection is held to 11 s, but a live owner that sits on a call is not |
+| `routing-lost-request` | 30 s on a sound connection | It was **weaker**, and is back at 11 s: see above |
 | `test_a_slow_store` | No retry signal | Sound: writers wait for credit. It checks the bound, progress and every row, and the dead and full stores still need the signal |
 | `FollowingTest`, `LostLogTest`, `FrozenOwnerTest` | The owner's reads of its own log are left out | Sound: each write now reads earlier ones back. An heir's reads still count, and every write is still held |
 | `test_damage.py` | The status may be degraded | Sound: only if it names the missing object. The scan must fail as before |

@@ -13,4 +13,4 @@ tried again for 30 s.
 **Test.** `RescueTest.aClaimThatTheStoreRefusesHoldsUpNoOtherNodesShards`. Its first form chose a node with no shard in that bucket, and
 failed in its set-up with and without the fix.
 
-**What is left.** A log whose reads hang still holds its heir's turn in that bucket until they time out.
+A log whose reads hung still held the turn, until [a later fix](new-slow-bucket-holds-up-the-others.md).

@@ -10,8 +10,18 @@
 
 **What failed.** The read was first sent beside the write, which often overtook it. The write now waits a tick.
 
-**Not done.** Neither node stops by itself. The older may be a frozen node that was replaced, or the right one beside a copied configuration, and the heartbeat does not say which.
+**One of them stops.** At first neither did. The older may be a frozen node that was replaced, or the right one beside a copied configuration, and the heartbeat does not say which.
+But the address leads to the one that peers and clients call. The two cannot talk, so each waits longer the better its case is, and goes on only while it sees the other's heartbeat move:
 
-**Test.** `StallTest.twoNodesOnOneAddress`.
+| the node | exits with status 1 after |
+| --- | --- |
+| is not called, and is the younger | 3 more sights |
+| is not called, and is the older | 6 more |
+| is called, and is the younger | 12 in all, unless the other is of an earlier release, which would never stop |
+| is called, and is the older | never |
+
+It hands nothing over, since that would speak for the other and delete its heartbeat. A supervisor that starts it again repeats the trouble, and the message, until `advertise` is put right.
+
+**Tests.** `StallTest.ofTwoNodesOnOneAddressOneStops` and `aFrozenNodeThatWakesAfterItWasReplacedIsTheOneThatStops`. They replace a case that wanted only the stall, and both failed before.
 
 **Cost.** One read for each node every 10 s, or two on several buckets.

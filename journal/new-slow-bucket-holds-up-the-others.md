@@ -1,0 +1,19 @@
+# A bucket that was slow, but answered, held up the tables of other buckets
+
+**Found by** a model-run reading of the code against `TheRestFinishes`, as a lead. The simulator showed each of these.
+
+| what was shared | how it showed | fix |
+| --- | --- | --- |
+| `row-memory` | Rows whose packs were slow to upload filled it, and every table got `busy`. [K20's reserve](k20-broken-table-fills-the-backlog.md) was only for a silent bucket | What any one other bucket holds counts for three quarters of it at most |
+| workers | Passes that waited to read their packs, and rounds that waited to read files, held every worker | A job that has had nothing to compute for 1 s counts only against jobs that read and write the same buckets |
+| maintenance | Two slow rounds took both of a node's places, and one took its shard's | A bucket gets one of the two places, and a shard has a line for each bucket |
+| [a rescue's turn](new-rescue-waits-for-a-refused-claim.md) | One log whose reads hung kept an heir from another node's shards | After 3 s a turn ends if its bucket answers a probe promptly. A store that is slow for all does not |
+
+**Rejected.** A fixed share of the workers for each bucket would leave some idle in a burst on one. Simply freeing every waiting worker would let thousands of slow passes in, a second's worth at a time, ahead of the sound ones.
+
+**Tests.** `FullBacklogTest.soDoRowsThatWaitForABucketThatStillAnswers`, the two cases of `SharedFateTest` about packs and maintenance, and `RescueTest.norDoesALogWhoseReadsHang`. Each failed before.
+
+**A wrong turn.** The first test sent batches of 300 rows, and broke `BatchesAreAtomic`. The simulator numbers at most 64 rows in a batch.
+
+**Cost.** On several buckets, rows can take a quarter more than `row-memory`, more jobs than `workers` can be under way while some wait, and a node maintains one table at a time in each bucket.
+A sound job can wait 1.5 s for its worker. A cluster on one bucket is unchanged, apart from the rescue's probe.
