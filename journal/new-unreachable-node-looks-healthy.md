@@ -15,4 +15,12 @@ its stall names the certificate, the address and the firewall. It is not ready u
 
 **Tests.** Two in `IsolationTest`, with the hidden node at each place in the order of addresses.
 
-**Cost.** Such a node is found out after about 10 s, twice as long as a full cut takes. The lower of only two nodes can be ready for that long.
+**Cost.** Such a node is found out after about 10 s, twice as long as a full cut takes.
+
+## The lower of two passed a roll's gate
+
+A later independent model-run test of the operator's tools restarted the lower of two nodes with the wrong certificate. It was ready at once, and `status` was `healthy` for 5 s, so a scripted roll went on.
+The tie was decided by a test that takes 5 s to come true, and readiness, once won, is kept.
+
+A new run now wins a tie only against a peer that has pinged it, or that it has failed to reach for 4.8 s. `ofTwoNodesOneThatStartsOutOfReachIsNeverReady` fails without this.
+Beside a peer that it cannot reach, the lower of two is ready 4.8 s later than it was.

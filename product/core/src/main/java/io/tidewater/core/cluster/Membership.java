@@ -235,7 +235,7 @@ public final class Membership {
      * silence counts towards a cut only while both ends say, in their heartbeats, that a ping would not wait there.
      */
     private void judgeCut() {
-        metPeers = metPeers || isMost(peer -> peer.everReached && peer.everCalled);
+        metPeers = metPeers || isMost(Peer::wasMet, this::mayYetOnlyAnswer);
         List<Peer> near = peers.values().stream().filter(peer -> peer.watched).toList();
         long unanswered = near.stream()
                 .filter(peer ->
@@ -244,11 +244,12 @@ public final class Membership {
         if (unanswered == 0 || 2 * unanswered < near.size()) {
             answeredNanos = lastTickNanos;
         }
-        if (isMost(this::isInTouch)) {
+        if (isMost(this::isInTouch, this::onlyAnswers)) {
             cutNanos = 0;
             inTouchMillis = loop.wallMillis();
         } else if (!ownStatus.get().lagging()
-                && !isMost(peer -> isInTouch(peer) || (peer.status != null && peer.status.lagging()))) {
+                && !isMost(
+                        peer -> isInTouch(peer) || (peer.status != null && peer.status.lagging()), this::onlyAnswers)) {
             cutNanos += timing.tick().toNanos() + latenessNanos;
         }
     }
@@ -442,6 +443,13 @@ public final class Membership {
                                 .toNanos();
     }
 
+    /** The same for a run that has just begun, which waits to see. */
+    private boolean mayYetOnlyAnswer(Peer peer) {
+        return peer.everReached
+                ? !peer.everCalled
+                : loop.nanoTime() - peer.reachedNanos <= timing.isolation().toNanos();
+    }
+
     private Duration pingInterval(Peer peer) {
         return peer.watched ? timing.tick() : timing.farPingInterval(peers.size());
     }
@@ -453,17 +461,20 @@ public final class Membership {
 
     /**
      * Of two equal sides of a cut, the one with the lowest address counts as the larger. That node gives way if the other
-     * side cannot reach it, since clients may not either.
+     * side cannot reach it, since clients may not either. A peer that cannot reach the store has no say: it could take no shard,
+     * and its trouble is the likelier reason that its pings do not arrive.
      */
-    private boolean isMost(Predicate<Peer> onThisSide) {
-        List<Peer> live = peers.values().stream().filter(peer -> !peer.dead).toList();
+    private boolean isMost(Predicate<Peer> onThisSide, Predicate<Peer> cannotReachThisNode) {
+        List<Peer> live = peers.values().stream()
+                .filter(peer -> !peer.dead && (peer.status == null || peer.status.storeReachable()))
+                .toList();
         long side = 1 + live.stream().filter(onThisSide).count();
         if (2 * side != live.size() + 1) {
             return 2 * side > live.size() + 1;
         }
         Peer lowest = live.getFirst();
         return address.compareTo(lowest.address) < 0
-                ? live.stream().noneMatch(this::onlyAnswers)
+                ? live.stream().noneMatch(cannotReachThisNode)
                 : onThisSide.test(lowest) || (lowest.status != null && lowest.status.draining());
     }
 

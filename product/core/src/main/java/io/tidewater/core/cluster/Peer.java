@@ -68,6 +68,11 @@ final class Peer {
         this.nextReadNanos = now;
     }
 
+    /** Whether pings have ever gone both ways. */
+    boolean wasMet() {
+        return everReached && everCalled;
+    }
+
     /** Statuses can arrive out of order, by two roads, and from an earlier run of the process. */
     boolean isNews(NodeStatus heard) {
         return heard.beat() > beatByRun.getOrDefault(heard.run(), -1L);

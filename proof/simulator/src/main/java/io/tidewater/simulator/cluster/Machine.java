@@ -57,6 +57,11 @@ public final class Machine {
         return node.counters().get(what);
     }
 
+    /** What its readiness depends on, besides its status. */
+    public boolean hasMetPeers() {
+        return node.hasMetPeers();
+    }
+
     /** What the node's HTTP routes would forward their calls through. */
     public Caller forwarder() {
         return node.caller();

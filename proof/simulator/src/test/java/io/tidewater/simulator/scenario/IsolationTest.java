@@ -1,5 +1,6 @@
 package io.tidewater.simulator.scenario;
 
+import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.NodeStatus;
@@ -9,9 +10,11 @@ import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
 import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** A node that reaches the store, but whose pings go unanswered, or that gets none. */
@@ -113,6 +116,57 @@ class IsolationTest {
 
             assertThat(statusAt(story, other, other).shards()).hasSize(6);
             assertThat(story.count(Counters.Count.CLAIMS_LOST)).isEqualTo(lost);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, 0", "0, 1, 15", "1, 1, 15", "0, 2, 0", "2, 2, 15"})
+    void peersThatCanSendNothingDoNotOutvoteTheSoundNode(int number, int mutes, int secondsBeforeTheStore) {
+        try (var story = new Story(Story.hasty().shards(6), 1)) {
+            Machine sound = story.cluster.machines().get(number);
+            story.peersOf(sound).stream().skip(mutes).forEach(Machine::kill);
+            story.pass(10);
+            List<Machine> mute = story.peersOf(sound).subList(0, mutes);
+            story.cluster.network().hold(request -> mute.stream().anyMatch(peer -> peer.host() == request.sender()));
+            story.pass(secondsBeforeTheStore);
+            mute.forEach(peer -> story.hold(sentBy(peer)));
+            story.pass(40);
+
+            NodeStatus status = statusAt(story, sound, sound);
+            assertThat(status.draining()).isFalse();
+            assertThat(status.shards()).hasSize(6);
+        }
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void ofTwoNodesOneThatStartsOutOfReachIsNeverReady(int number) {
+        try (var story = new Story(Story.hasty().shards(6), 1)) {
+            story.cluster.machines().getLast().kill();
+            Machine hidden = story.cluster.machines().get(number);
+            story.await(hidden.stop());
+            var firewall =
+                    story.cluster.network().hold(request -> request.address().equals(hidden.address()));
+            hidden.start();
+            story.pass(30);
+            assertThat(hidden.hasMetPeers()).isFalse();
+
+            firewall.lift();
+            story.until(hidden::hasMetPeers);
+        }
+    }
+
+    @Test
+    void ofTwoNodesTheLowerBecomesReadyBesideOneThatNobodyCanReach() {
+        try (var story = new Story(Story.hasty().shards(6), 1)) {
+            story.cluster.machines().getLast().kill();
+            Machine sound = story.cluster.machines().getFirst();
+            String hidden = story.cluster.machines().get(1).address();
+            story.await(sound.stop());
+            story.cluster.network().hold(request -> request.address().equals(hidden));
+            sound.start();
+
+            story.until(sound::hasMetPeers);
         }
     }
 
