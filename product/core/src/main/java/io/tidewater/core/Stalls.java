@@ -1,12 +1,17 @@
 package io.tidewater.core;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Scheduler;
 import java.time.Duration;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -27,6 +32,7 @@ public final class Stalls {
 
     private final Scheduler clock;
     private final Set<Work> unfinished = new LinkedHashSet<>();
+    private final Map<TableName, Work> oldestByTable = new HashMap<>();
     private NodeStatus.Stalled found = NodeStatus.Stalled.NOTHING;
     private long lookedNanos;
 
@@ -36,8 +42,13 @@ public final class Stalls {
     }
 
     /** Watches a piece of work until it is ended. {@code what} reads well before "has made no progress". */
-    public synchronized Work begin(String what) {
-        var work = new Work(what);
+    public Work begin(String what) {
+        return begin(what, null);
+    }
+
+    /** The same for work that may be one table's. */
+    public synchronized Work begin(String what, @Nullable TableName table) {
+        var work = new Work(what, table);
         unfinished.add(work);
         return work;
     }
@@ -54,20 +65,32 @@ public final class Stalls {
             found = new NodeStatus.Stalled(
                     stalled.size(),
                     stalled.stream().limit(MOST_TOLD).map(Work::tell).toList());
+            oldestByTable.clear();
+            stalled.stream()
+                    .filter(work -> work.table != null)
+                    .forEach(work -> oldestByTable.putIfAbsent(work.table, work));
         }
         return found;
+    }
+
+    /** As of the same look, and whether or not it is among the few that a status tells of. */
+    public synchronized Optional<NodeStatus.Stall> oldestOf(TableName table) {
+        found();
+        return Optional.ofNullable(oldestByTable.get(table)).map(Work::tell);
     }
 
     /** One piece of work. */
     public final class Work {
         private final String what;
+        private final @Nullable TableName table;
         private long progressNanos;
         private long progressMillis;
         private String cause = "";
         private boolean logged;
 
-        private Work(String what) {
+        private Work(String what, @Nullable TableName table) {
             this.what = what;
+            this.table = table;
             progressed();
         }
 

@@ -588,6 +588,7 @@ components:
         open_generation: {type: integer, format: int64}
         table: {$ref: '#/components/schemas/TableReply'}
         progress: {$ref: '#/components/schemas/ProgressReply'}
+        stall: {$ref: '#/components/schemas/Stall'}
     RoutesReply:
       type: object
       required: [result, routes, nodes]

@@ -139,6 +139,7 @@ public sealed interface Reply {
      * @param generations unmerged generations that follow those; the one numbered {@code openGeneration} is open
      * @param table from the home, the base table at the same instant
      * @param progress absent when no pass is wanted, and when read from the store
+     * @param stall the table's work that has waited longest at this tablet's owner, if any has stalled
      */
     @JsonTypeName("tablet")
     record TabletView(
@@ -152,7 +153,8 @@ public sealed interface Reply {
             List<Generation> generations,
             long openGeneration,
             @Nullable Table table,
-            @Nullable Progress progress)
+            @Nullable Progress progress,
+            NodeStatus.@Nullable Stall stall)
             implements Reply {}
 
     /**

@@ -71,7 +71,8 @@ record Diagnosis(Reply.Status status) {
                 ofShardHolding(view.definition().name(), view.tablet())
                         .filter(reason ->
                                 reason.health() != DEGRADED || reason.text().contains(cause)),
-                own.stream());
+                Stream.concat(
+                        own.stream(), Stream.ofNullable(view.stall()).map(stall -> stalled(stall, view.owner()))));
     }
 
     static Optional<Reason> ofTablet(Reply.TabletView view) {
@@ -129,14 +130,16 @@ record Diagnosis(Reply.Status status) {
     private static Stream<Reason> stalls(NodeStatus node) {
         List<NodeStatus.Stall> oldest = node.stalled().oldest();
         int untold = node.stalled().count() - oldest.size();
+        String others = "work has stalled on " + node.address() + " in " + untold + " more places";
         return Stream.concat(
-                        oldest.stream()
-                                .map(stall -> stall.what() + " has made no progress on " + node.address() + " since "
-                                        + Units.instant(stall.sinceMillis()) + ": " + stall.cause()),
-                        untold == 0
-                                ? Stream.empty()
-                                : Stream.of("work has stalled on " + node.address() + " in " + untold + " more places"))
-                .map(text -> new Reason(UNHEALTHY, text, readLog(node.address())));
+                oldest.stream().map(stall -> stalled(stall, node.address())),
+                untold == 0 ? Stream.empty() : Stream.of(new Reason(UNHEALTHY, others, readLog(node.address()))));
+    }
+
+    private static Reason stalled(NodeStatus.Stall stall, String address) {
+        String text = stall.what() + " has made no progress on " + address + " since "
+                + Units.instant(stall.sinceMillis()) + ": " + stall.cause();
+        return new Reason(UNHEALTHY, text, readLog(address));
     }
 
     private static Optional<Reason> cutFromStore(NodeStatus node) {

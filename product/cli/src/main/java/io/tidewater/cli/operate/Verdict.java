@@ -28,6 +28,7 @@ record Verdict(List<Reason> reasons) {
 
     Verdict {
         reasons = reasons.stream()
+                .distinct()
                 .sorted(Comparator.comparing(Reason::health).reversed())
                 .toList();
     }

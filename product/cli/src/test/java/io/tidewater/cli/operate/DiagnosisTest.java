@@ -16,6 +16,7 @@ import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.operate.Verdict.Health;
 import io.tidewater.cli.operate.Verdict.Reason;
 import java.util.List;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class DiagnosisTest {
@@ -49,6 +50,18 @@ class DiagnosisTest {
                         "merging shop.orders has made no progress on http://a since 1970",
                         "pack 3 is damaged",
                         "2 more");
+    }
+
+    @Test
+    void aTableWhoseMergeHasStalledIsUnhealthy() {
+        var running = new Progress(Progress.State.RUNNING, 0, null, null);
+        var stall = new NodeStatus.Stall("merging shop.orders", 0, "a worker is still reading and encoding it");
+
+        var verdict = new Verdict(
+                cluster(true, true).ofShardAndTablet(view(running, stall)).toList());
+
+        assertThat(verdict.exit()).isEqualTo(Exit.FAILED);
+        assertThat(verdict.toString()).startsWith("unhealthy\n  merging shop.orders has made no progress on http://a");
     }
 
     @Test
@@ -104,8 +117,11 @@ class DiagnosisTest {
     }
 
     private static Reason tablet(Progress progress) {
+        return Diagnosis.ofTablet(view(progress, null)).orElseThrow();
+    }
+
+    private static Reply.TabletView view(Progress progress, NodeStatus.@Nullable Stall stall) {
         var table = new TableDefinition(ORDERS, "id", 1, List.of(Schema.parse("id long")), List.of());
-        var view = new Reply.TabletView(table, 0, "7", 1, "http://a", 0, List.of(), List.of(), 2, null, progress);
-        return Diagnosis.ofTablet(view).orElseThrow();
+        return new Reply.TabletView(table, 0, "7", 1, "http://a", 0, List.of(), List.of(), 2, null, progress, stall);
     }
 }

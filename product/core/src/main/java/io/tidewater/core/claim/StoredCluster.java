@@ -84,7 +84,7 @@ public final class StoredCluster {
         if (tablet == null) {
             throw Manifest.noSuchTable(ref).toException();
         }
-        return views(manifest).tablet(tablet, false, false, null);
+        return views(manifest).tablet(tablet);
     }
 
     /** A short log replays to an old version, which would pass for the current one. */

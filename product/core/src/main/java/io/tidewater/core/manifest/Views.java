@@ -1,6 +1,7 @@
 package io.tidewater.core.manifest;
 
 import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
@@ -39,8 +40,17 @@ public final class Views {
         return new Reply.Table(home.definition(), home.home().base(), receipt(home));
     }
 
+    /** Without what only a running owner knows. */
+    public Reply.TabletView tablet(Tablet tablet) {
+        return tablet(tablet, false, false, null, null);
+    }
+
     public Reply.TabletView tablet(
-            Tablet tablet, boolean withRows, boolean withoutSchemas, Reply.@Nullable Progress progress) {
+            Tablet tablet,
+            boolean withRows,
+            boolean withoutSchemas,
+            Reply.@Nullable Progress progress,
+            NodeStatus.@Nullable Stall stall) {
         Generations rows = tablet.generations();
         Numbering numbering = tablet.numbering();
         List<Generation> generations = rows.unmerged().stream()
@@ -68,6 +78,7 @@ public final class Views {
                 generations,
                 numbering.shown(rows.open()),
                 tablet.isHome() ? table(tablet) : null,
-                progress);
+                progress,
+                stall);
     }
 }

@@ -109,7 +109,10 @@ final class Maintainer {
                     endStall();
                 } else if (tenure.log().isOpen()) {
                     stall = stall == null
-                            ? tenure.stalls().begin("maintaining " + home.ref().table())
+                            ? tenure.stalls()
+                                    .begin(
+                                            "maintaining " + home.ref().table(),
+                                            home.ref().table())
                             : stall;
                     stall.blame(tenure.report("maintenance of " + home.ref().table(), failure));
                     tenure.retry(failures++, () -> queue(this));

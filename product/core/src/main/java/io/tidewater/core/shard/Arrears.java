@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Stalls;
@@ -12,6 +13,7 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Reads from a shard's manifest what its owner still has to do, and registers that with {@link Stalls}. It goes by the
@@ -45,21 +47,26 @@ final class Arrears {
         debts = new LinkedHashMap<>();
         Manifest manifest = tenure.manifest();
         if (tenure.log().waitingForStore().isPositive()) {
-            owe("the log of shard " + manifest.shard(), manifest.position(), "the store has not taken its next object");
+            owe(
+                    "the log of shard " + manifest.shard(),
+                    null,
+                    manifest.position(),
+                    "the store has not taken its next object");
         }
         waiting.forEachTable((table, letIn) ->
-                owe("appending to " + table, letIn, "other calls leave no room in the node (request-memory)"));
+                owe("appending to " + table, table, letIn, "other calls leave no room in the node (request-memory)"));
         for (Tablet tablet : manifest.tablets()) {
             long retired = tablet.generations().retiredThrough();
             if (tablet.hasIntent()) {
                 owe(
                         (tablet.isDropped() ? "dropping " : "giving every tablet the schema of ")
                                 + tablet.ref().table(),
+                        tablet.ref().table(),
                         tablet.home().installedSchemas(),
                         tenure.failureOf(tablet).orElse("it waits for the shards of the table's other tablets"));
             }
             if (retired < tablet.generations().sealedThrough() && !merger.isResting(tablet)) {
-                owe("merging " + tablet, retired, whyUnmerged(tablet, retired + 1));
+                owe("merging " + tablet, tablet.ref().table(), retired, whyUnmerged(tablet, retired + 1));
             }
         }
         earlier.values().forEach(paid -> paid.work().end());
@@ -78,9 +85,9 @@ final class Arrears {
                 });
     }
 
-    private void owe(String what, long mark, String cause) {
+    private void owe(String what, @Nullable TableName table, long mark, String cause) {
         Debt old = earlier.remove(what);
-        Stalls.Work work = old == null ? tenure.stalls().begin(what) : old.work();
+        Stalls.Work work = old == null ? tenure.stalls().begin(what, table) : old.work();
         if (old != null && old.mark() != mark) {
             work.progressed();
         }

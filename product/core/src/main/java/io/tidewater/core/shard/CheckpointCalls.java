@@ -163,7 +163,12 @@ final class CheckpointCalls {
 
     CompletableFuture<Reply> read(Call.ReadTablet call) {
         return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
-                .thenApply(tablet -> views.tablet(tablet, call.withRows(), call.withoutSchemas(), stateOf(tablet)));
+                .thenApply(tablet -> views.tablet(
+                        tablet,
+                        call.withRows(),
+                        call.withoutSchemas(),
+                        stateOf(tablet),
+                        tenure.stalls().oldestOf(call.table()).orElse(null)));
     }
 
     /** A shard's status tells of one tablet's trouble only. */

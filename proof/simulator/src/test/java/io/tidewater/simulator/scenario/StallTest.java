@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.TableFolders;
@@ -38,6 +39,35 @@ class StallTest {
             story.pass(5);
             assertThat(stalls(story)).isEmpty();
         }
+    }
+
+    @Test
+    void eachTableTellsOfItsOwnThoughTheStatusHasRoomForFew() {
+        try (var story = new Story()) {
+            List<TableName> stuck = IntStream.range(0, 8)
+                    .mapToObj(i -> TableName.parse("shop.stuck" + i))
+                    .toList();
+            for (TableName table : stuck) {
+                story.await(story.client.createTable(table, 1));
+                story.await(story.client.open(table, "job").thenCompose(writer -> writer.append(1)));
+            }
+            var hang = story.hold(Story.uploading(".metadata"));
+            stuck.forEach(story.client::checkpoint);
+            story.pass(40);
+            assertThat(stuck)
+                    .allSatisfy(table -> assertThat(viewOf(story, table).stall())
+                            .extracting(NodeStatus.Stall::what)
+                            .isEqualTo("merging " + table));
+            assertThat(viewOf(story, ORDERS).stall()).isNull();
+
+            hang.lift();
+            story.until(() ->
+                    stuck.stream().allMatch(table -> viewOf(story, table).stall() == null));
+        }
+    }
+
+    private static Reply.TabletView viewOf(Story story, TableName table) {
+        return (Reply.TabletView) story.await(story.ask(story.owner(), new Call.ReadTablet(table, null, 0, false)));
     }
 
     @Test
