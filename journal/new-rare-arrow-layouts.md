@@ -14,3 +14,6 @@
 
 **Two more,** from a later model-run test. An extension type over a dictionary still hid nanoseconds, and inside a list it made Arrow abort the process, so it too travels as its storage.
 A Polars Series that was one value of a row lost its nanoseconds when it was iterated, and is now read as a Polars frame is. Each has a case in the same file.
+
+**And a third.** An extension type over a list of another extension type hid them as well, because the search for nanoseconds stopped at the inner one. It now looks into every
+extension's storage. An independent model-run test of these fixes found it, and `test_nor_does_one_inside_another` failed before.

@@ -44,6 +44,18 @@ def test_an_extension_type_does_not_hide_nanoseconds(tw: Client, table: str, tim
     assert tw.scan(table).to_arrow()["at"].to_pylist() == [datetime(1970, 1, 1, microsecond=1)]
 
 
+def test_nor_does_one_inside_another(tw: Client) -> None:
+    table = tw.create_table(f"layouts.t{uuid4().hex}", {"at": pa.list_(pa.timestamp("us"))}).name
+    lists = pa.ListArray.from_arrays([0, 1, 2], pa.opaque(TIMES.type, "tick", "shop").wrap_array(TIMES))
+    rejected = []
+
+    with tw.stream(table, "job", on_rejected=lambda _, why: rejected.append(str(why))) as stream:
+        stream.append(pa.table({"at": pa.opaque(lists.type, "ticks", "shop").wrap_array(lists)}))
+
+    assert [why.partition(",")[0] for why in rejected] == ["row 2"]
+    assert tw.scan(table).to_arrow()["at"].to_pylist() == [[datetime(1970, 1, 1, microsecond=1)]]
+
+
 @pytest.mark.parametrize("give", [list, iter])
 def test_nor_does_a_polars_series_that_is_one_value(tw: Client, give: Callable[[Any], Any]) -> None:
     table = tw.create_table(f"layouts.t{uuid4().hex}", {"at": pa.list_(pa.timestamp("us"))}).name

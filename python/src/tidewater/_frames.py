@@ -213,6 +213,8 @@ def _is_refused(arrow: pa.DataType) -> bool:
 
 
 def holds(arrow: pa.DataType, is_kind: Callable[[pa.DataType], bool]) -> bool:
+    if isinstance(arrow, pa.BaseExtensionType):
+        return holds(arrow.storage_type, is_kind)
     return is_kind(arrow) or any(holds(arrow.field(at).type, is_kind) for at in range(arrow.num_fields))
 
 
