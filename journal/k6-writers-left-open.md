@@ -16,6 +16,9 @@ their clients. They use the new `abandonWritersAtEnd()`.
 **Tests.** Five cases of `OpenWritersTest`, and the `posix._exit` case of `test_unheard_exits.py`, failed before the fix. The script
 that showed the bug passes.
 
+**A status that wraps.** An independent model-run test of the fixes found that `os._exit(256)` lost queued rows and ended with status 0, since the system keeps
+only the low byte. A failed `os.system` returns such numbers. The wrapper now goes by that byte, and a case of `test_exits.py` failed before.
+
 **Still open.** A Python job that binds `_exit` before it imports `tidewater`, and calls that, still exits 0. The call goes straight
 to the system and runs no handler, so only an `append` that always waits could cover it. It has a test that is expected to fail.
 Java's `Runtime.halt(0)` is the same.

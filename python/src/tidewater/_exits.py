@@ -46,7 +46,8 @@ def _wrap_exit() -> None:
 
 
 def _exit_once_stored(status: int) -> NoReturn:
-    if status == 0:
+    # Only the low byte is kept, so the 256 of a failed `os.system` ends well too.
+    if status % 256 == 0:
         _store_or_fail()
     _exit(status)
 
