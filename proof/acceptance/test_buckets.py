@@ -144,3 +144,26 @@ def test_a_restarted_node_keeps_away_from_an_added_bucket_that_refuses_it(frail:
 
     write_and_checkpoint(frail, TABLES, 2)
     assert "cannot use an added bucket" in frail.log()
+
+
+def test_a_bucket_that_lies_in_another_or_holds_one_is_not_added(frail: FrailCluster):
+    frail.start_nodes()
+    frail.kill_nodes()
+    for _ in range(2):
+        frail.run("bucket", "add", "s3://lake/frail-2", "--yes")
+    before = listing(frail, "")
+
+    for url in ("s3://lake/frail/more", "s3://lake/frail/shards/", "s3://lake/frail-2/more", "s3://lake"):
+        assert b"overlaps the cluster's s3://lake/frail" in frail.run("bucket", "add", url, "--yes", expect=1).stderr
+
+    assert listing(frail, "") == before
+
+
+def test_no_cluster_is_made_of_buckets_that_overlap(frail: FrailCluster):
+    frail.env["TIDEWATER_STORE"] = "s3://lake/frail,s3://lake/frail/more"
+
+    frail.launch_nodes()
+
+    wait_until(lambda: all(node.poll() for node in frail.nodes) or "Listening at" in frail.log(), "a verdict")
+    assert "overlaps the cluster's" in frail.log()
+    assert listing(frail, "") == []

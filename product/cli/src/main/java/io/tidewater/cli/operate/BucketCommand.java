@@ -79,7 +79,7 @@ public final class BucketCommand implements Group {
                 if (await(ClusterFile.open(objects)).level() < Envelope.FORMAT_VERSION) {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "upgrade the cluster's nodes first");
                 }
-                await(new AddedBucket(buckets.admit(url)).addTo(objects));
+                await(new AddedBucket(buckets.admit(url, objects.buckets().added())).addTo(objects));
                 return urlsOf(objects);
             });
             return report(

@@ -19,6 +19,7 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.IntConsumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -159,9 +160,16 @@ public final class ClusterBuckets {
         return striped(given.stream().map(BlockingBucket::bucket).toList(), identity, false);
     }
 
-    /** Tests a bucket that is to be added, and marks it so that no other cluster takes it. Gives its URL in full. */
-    public String admit(String url) {
+    /**
+     * Tests a bucket that is to be added, and marks it so that no other cluster takes it. Gives its URL in full.
+     *
+     * @param earlier the URLs of those that have been added
+     */
+    public String admit(String url, List<String> earlier) {
         var added = new BlockingBucket(opener.apply(url));
+        if (!earlier.contains(added.url())) {
+            requireApart(added, Stream.concat(urls.stream(), earlier.stream()).toList());
+        }
         Optional<Identity> identity = Identity.in(given.getFirst());
         if (!isMarked(added, placeOfAdded(), identity)) {
             BucketContents.anyData(added).ifPresent(key -> {
@@ -171,6 +179,16 @@ public final class ClusterBuckets {
         StoreProbe.check(added, placeOfAdded());
         identity.ifPresent(ours -> ours.requireSame(ours.offerTo(added), added));
         return added.url();
+    }
+
+    /** One's objects would be taken for the other's, and go with it when that is emptied for a restore. */
+    private static void requireApart(BlockingBucket bucket, List<String> others) {
+        for (String other : others) {
+            if (!other.equals(bucket.url()) && (bucket.url().startsWith(other) || other.startsWith(bucket.url()))) {
+                throw bucket.unfit(
+                        "overlaps the cluster's " + other + ". Give it a prefix beside that one, or another bucket");
+            }
+        }
     }
 
     /** Nothing only if no bucket holds data. */
@@ -219,6 +237,9 @@ public final class ClusterBuckets {
     /** Marks every bucket of a new cluster, or of one that an earlier release made. All must answer. */
     private Identity identify(Optional<ClusterFile> cluster, int roots) {
         Optional<Identity> earlier = cluster.isPresent() ? checkUnidentified() : Optional.empty();
+        if (cluster.isEmpty()) {
+            given.forEach(bucket -> requireApart(bucket, urls));
+        }
         // The first goes alone, so that a rival with a list of another length marks no other bucket.
         StoreProbe.check(given.getFirst(), placeOf(0));
         forEachBucket(i -> StoreProbe.check(given.get(i), placeOf(i)));

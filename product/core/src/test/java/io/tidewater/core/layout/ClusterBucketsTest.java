@@ -284,7 +284,7 @@ class ClusterBucketsTest {
     @Test
     void anotherClustersAddedBucketIsNeverTouched() {
         run(first);
-        buckets(first).admit("s3://added");
+        buckets(first).admit("s3://added", List.of());
         String file = "objects/tables/ab-1/file";
         added.put(file, DATA).join();
         var before = Map.copyOf(added.objects());
@@ -304,7 +304,8 @@ class ClusterBucketsTest {
         run(first);
         added.put(IN_FIRST, DATA).join();
 
-        assertThatThrownBy(() -> buckets(first).admit("s3://added")).hasMessageContaining("it holds " + IN_FIRST);
+        assertThatThrownBy(() -> buckets(first).admit("s3://added", List.of()))
+                .hasMessageContaining("it holds " + IN_FIRST);
     }
 
     private ClusterBuckets buckets(Bucket... given) {
