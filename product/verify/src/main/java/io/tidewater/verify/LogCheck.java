@@ -6,6 +6,7 @@ import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.core.claim.Replay;
 import io.tidewater.core.claim.Witness;
 import io.tidewater.core.cluster.Heartbeat;
+import io.tidewater.core.cluster.Trials;
 import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Filing;
 import io.tidewater.core.layout.Keys;
@@ -85,7 +86,11 @@ final class LogCheck {
             faults.add("object %s is not one that Tidewater writes", key);
         } else if (name.group(2).equals("snapshots")) {
             Snapshot.decode(key, fetch(key));
-        } else if (!Keys.isLogTrial(key)) {
+        } else if (Keys.isLogTrial(key)) {
+            if (!await(store.find(key)).map(Trials::isTrial).orElse(true)) {
+                faults.add("object %s is not one that Tidewater writes: only zeros go to position 0", key);
+            }
+        } else {
             LogObject.decode(ShardId.parse(name.group(1), roots), Keys.numberIn(key), fetch(key));
         }
     }

@@ -172,6 +172,16 @@ class DamageTest {
     }
 
     @Test
+    void positionZeroMayHoldOnlyATrial() {
+        String key = "shards/000/log/000000000000";
+        bucket.put(key, new byte[100]);
+        assertThat(verify().sound()).isTrue();
+
+        bucket.put(key, new byte[] {0, 1});
+        assertFault(key, "not one that Tidewater writes");
+    }
+
+    @Test
     void nothingCanBeCheckedWithoutTheClusterObject() {
         bucket.put(Keys.CLUSTER, new byte[1]);
         assertThatThrownBy(this::verify).hasMessageContaining("object cluster");

@@ -7,6 +7,7 @@ import io.tidewater.core.layout.Origin;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.Striping;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -46,6 +47,11 @@ public final class Trials {
             return store.overwrite(probe, zeros).thenRun(() -> store.overwrite(probe, new byte[0]));
         }
         return write(key, zeros);
+    }
+
+    /** Whether this is what a trial writes. */
+    public static boolean isTrial(byte[] content) {
+        return Arrays.equals(content, new byte[content.length]);
     }
 
     private CompletableFuture<?> write(String key, byte[] zeros) {

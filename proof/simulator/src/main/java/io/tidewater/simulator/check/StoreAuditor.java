@@ -1,5 +1,6 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.core.cluster.Trials;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
@@ -48,6 +49,9 @@ final class StoreAuditor implements SimulatedStore.Observer {
     public void stored(StoreRequest request) {
         if (request.key().startsWith(Keys.UPLOADS)) {
             archive.keep(request);
+        }
+        if (Keys.isLogTrial(request.key()) && !Trials.isTrial(request.bytes())) {
+            throw Promise.AcknowledgedRowsAppearOnce.broken(request.key() + " holds more than a trial, and is never read");
         }
         history.shardOf(request.key())
                 .ifPresent(shard -> history.landed(shard, request)
