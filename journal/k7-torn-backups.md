@@ -14,3 +14,16 @@ needed. Only `verify` reads further into a base table.
 **Tests.** `test_restore.py` runs the procedure, and a torn copy. The script takes the refusal by `accept-loss` for a failed run, and gives no verdict.
 
 **Cost.** About two one-byte reads for each table when its home changes owner, four at a time for each shard. A backup needs a stop.
+
+## A copy that lacks one data file or manifest
+
+A tester's lead, which real processes bore out: `accept-loss --restored` exited with 0, and nodes were healthy while every scan of the table failed. Neither looked below the manifest list.
+
+The command now reads every key that each base table reaches, and lists the table's folders (`BaseFiles`). It also looks for the merges that a tablet away from its home has yet to
+have published. A new owner does the same for the current snapshot of each home. It begins one `sweep-interval` after the takeover and reads one table at a time, ten a second by default.
+Looking at once was rejected, since it would compete with the checkpoints that a takeover has held up.
+
+**Test.** Both cases of `test_a_copy_that_lacks_one_file_of_a_base_table_is_refused_and_is_not_healthy` failed before.
+
+**Cost.** For each table with rows, at each change of owner: two reads, one for each manifest, and a listing of its folder. A file of format 1 takes a read of its own.
+Until a node has come to a table, it cannot know, so the procedure's `accept-loss` and `verify` still come first.

@@ -107,6 +107,13 @@ def test_a_writer_whose_rows_the_home_lost_is_stopped_and_the_table_can_be_mende
     frail.run("verify")
 
 
+def test_a_table_that_is_ahead_of_its_offsets_is_named_as_losing_rows_too(frail: FrailCluster) -> None:
+    lose_a_checkpoint(frail, 1)
+
+    for told in (frail.run("accept-loss", "--dry-run").stdout, frail.run("accept-loss", "--yes").stderr):
+        assert re.search(f"{TABLE} loses any rows .* offsets no longer count", told.decode())
+
+
 def test_a_writer_whose_rows_outlived_its_stream_is_stopped(frail: FrailCluster) -> None:
     lose_a_checkpoint(frail, 1)
     accepted = frail.json("accept-loss", "--yes")

@@ -6,9 +6,22 @@ import time
 from contextlib import suppress
 from pathlib import Path
 
+import pytest
+
 from frail import FrailCluster
 from harness import PATIENCE_S, wait_until
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, notes, post, put_back, stop_nodes
+from repairs import (
+    NO_PACKS,
+    TABLE,
+    Writer,
+    copy,
+    create,
+    delete,
+    notes,
+    post,
+    put_back,
+    stop_nodes,
+)
 from test_buckets import fill
 from test_known_buckets import move_some_to_an_added_bucket
 
@@ -64,6 +77,30 @@ def test_a_torn_copy_is_refused_by_name_and_is_not_healthy(frail: FrailCluster) 
     frail.start_nodes("--sweep-interval", "200ms")
     frail.await_status(f"(?s)^degraded.*{TABLE} cannot be read: object objects/")
     frail.run("table", "drop", TABLE, "--yes")
+    frail.await_status("^healthy")
+
+
+@pytest.mark.parametrize("kind", [r"\.parquet$", r"(?<!\.list)\.avro$"], ids=["data file", "manifest"])
+def test_a_copy_that_lacks_one_file_of_a_base_table_is_refused_and_is_not_healthy(
+    frail: FrailCluster, kind: str
+) -> None:
+    frail.start_nodes()
+    create(frail)
+    commit(Writer(frail), "kept")
+    stop_nodes(frail)
+    whole = copy(frail)
+    (lacking,) = frail.keys(f"^objects/tables/.*{kind}")
+    delete(frail, [lacking])
+    torn = copy(frail)
+    named = f"{TABLE} cannot be read: object {lacking} is missing"
+
+    for flags in ([], ["--restored"]):
+        assert named in frail.run("accept-loss", "--yes", *flags, expect=1).stderr.decode()
+    assert copy(frail) == torn
+
+    frail.start_nodes("--sweep-interval", "200ms")
+    frail.await_status(f"(?s)^degraded.*{re.escape(named)}")
+    frail.on_object("PUT", lacking, whole[lacking])
     frail.await_status("^healthy")
 
 

@@ -39,6 +39,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.concurrent.ForkJoinPool;
 import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.PartitionSpec;
@@ -92,6 +93,12 @@ public final class IcebergLake implements Lake {
         this.rewriter = new Rewriter(store, manifests, commits, history, maintenance);
         // The table's checkpoints wait for an alter, so it must not queue behind other tables' compactions.
         this.forAlters = new Rewriter(store, manifests, commits, history, decoding);
+    }
+
+    /** For a command. It reads each version once, so a cache would only take memory. */
+    public static IcebergLake forOneReading(ObjectStore objects) {
+        Executor pool = ForkJoinPool.commonPool();
+        return new IcebergLake(objects, pool, pool, Runnable::run, 1 << 20, History.DEFAULT_KEEP);
     }
 
     /** Has scans read files from memory for a moment after they are made. */
@@ -217,10 +224,23 @@ public final class IcebergLake implements Lake {
         snapshots.stream()
                 .skip(1)
                 .forEach(snapshot -> keys.addAll(Summary.of(snapshot).replacedKeys()));
+        return history.keysOf(metadata)
+                .thenAccept(keys::addAll)
+                .thenCompose(_ -> addFiles(contents, metadata.parseSpec(), keys));
+    }
+
+    @Override
+    public CompletableFuture<List<String>> filesOf(BaseTable base) {
+        return versions.fetch(base)
+                .thenComposeAsync(
+                        contents -> addFiles(contents, contents.parseMetadata().parseSpec(), new ArrayList<>()),
+                        maintenance);
+    }
+
+    private CompletableFuture<List<String>> addFiles(Contents contents, PartitionSpec spec, List<String> keys) {
         contents.manifests().forEach(manifest -> keys.add(store.keyOf(manifest.path())));
         // A few manifests at a time, since a large table's would not all fit in memory.
-        PartitionSpec spec = metadata.parseSpec();
-        CompletableFuture<?> listed = history.keysOf(metadata).thenAccept(keys::addAll);
+        CompletableFuture<?> listed = Futures.done();
         for (List<Manifest> some : contents.manifests().stream()
                 .gather(Gatherers.windowFixed(MANIFESTS_AT_ONCE))
                 .toList()) {

@@ -14,14 +14,12 @@ import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.audit.Audit;
-import io.tidewater.lake.history.History;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.parquet.ParquetReader;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.concurrent.ForkJoinPool;
 import java.util.concurrent.atomic.LongAdder;
 
 /** Checks each table's base table against its home, and its home against its tablets. */
@@ -30,9 +28,6 @@ final class TableCheck {
     private static final int TABLES_AT_ONCE = 64;
 
     private static final int FILES_AT_ONCE = 4;
-
-    /** Each version is read once, so a cache would only take memory. */
-    private static final long CACHE_BYTES = 1 << 20;
 
     final LongAdder tables = new LongAdder();
     final LongAdder baseRows = new LongAdder();
@@ -46,13 +41,7 @@ final class TableCheck {
 
     TableCheck(ObjectStore store, List<Manifest> manifests, Inventory inventory, Faults faults) {
         this.store = new LakeStore(store);
-        this.lake = new IcebergLake(
-                store,
-                ForkJoinPool.commonPool(),
-                ForkJoinPool.commonPool(),
-                Runnable::run,
-                CACHE_BYTES,
-                History.DEFAULT_KEEP);
+        this.lake = IcebergLake.forOneReading(store);
         this.manifests = manifests;
         this.inventory = inventory;
         this.faults = faults;

@@ -17,6 +17,7 @@ import io.tidewater.store.StripedBucket;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -60,6 +61,9 @@ class SpareHeartbeatTest {
 
     @Test
     void itIsNoWholeBackup() {
-        assertThat(new Salvage(store, true, 0).plan().losses()).containsExactly(new Salvage.Loss("000", 0, 5));
+        assertThat(new Salvage(store, _ -> CompletableFuture.completedFuture(List.of()), true, 0)
+                        .plan()
+                        .losses())
+                .containsExactly(new Salvage.Loss("000", 0, 5));
     }
 }

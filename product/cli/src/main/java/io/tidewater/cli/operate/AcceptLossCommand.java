@@ -10,6 +10,8 @@ import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.StoreFlags;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.core.claim.Salvage;
+import io.tidewater.core.port.Lake;
+import io.tidewater.lake.IcebergLake;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -48,7 +50,8 @@ public final class AcceptLossCommand extends Action {
     public Exit run(Terminal terminal) {
         return store.read(terminal, objects -> {
             try {
-                return run(new Salvage(objects, restored, System.currentTimeMillis()), terminal);
+                Lake lake = IcebergLake.forOneReading(objects);
+                return run(new Salvage(objects, lake::keysOf, restored, System.currentTimeMillis()), terminal);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -151,15 +154,17 @@ public final class AcceptLossCommand extends Action {
         if (plan.vanished().contains(table)) {
             return "is gone, with all its rows.";
         }
+        var fate = new StringBuilder("loses any rows that were written in the lost positions.");
         if (plan.holed().contains(table)) {
-            return "has lost rows that its streams' offsets count, so those streams are stopped.";
+            fate.append(" It has lost rows that its streams' offsets count, so those streams are stopped.");
         }
         if (plan.ahead().contains(table)) {
-            return "keeps rows that its streams' offsets no longer count, so those streams are stopped.";
+            fate.append(" It also holds rows that its streams' offsets no longer count, so those streams are stopped.");
         }
-        return plan.stopped().contains(table)
-                ? "has streams that an earlier run stopped, since their offsets may not match its rows."
-                : "loses any rows that were written in those positions.";
+        if (plan.stopped().contains(table)) {
+            fate.append(" An earlier run stopped some of its streams, since their offsets may not match its rows.");
+        }
+        return fate.toString();
     }
 
     private static String unreadable(Salvage.Plan plan) {

@@ -5,11 +5,15 @@ import static io.tidewater.api.time.Futures.await;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.layout.ClusterFile;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardMap;
+import io.tidewater.core.manifest.BaseFiles;
+import io.tidewater.core.manifest.Home;
 import io.tidewater.core.manifest.Mending;
 import io.tidewater.core.manifest.Needs;
 import io.tidewater.core.manifest.Snapshot;
@@ -25,9 +29,12 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.stream.Collectors;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Finds the shards whose logs have lost objects, and lets them carry on from what is left. It bars every log, works out
@@ -71,15 +78,24 @@ public final class Salvage {
     }
 
     private final ObjectStore store;
+    private final BaseFiles baseFiles;
     private final List<ShardId> roots;
     private final long nowMillis;
     private final Witness witness;
     private final Map<String, Long> uploadEpochs;
     private boolean restored;
 
-    /** @param restored whether the store was put back whole, so that every log may have lost an end that nothing shows */
-    public Salvage(ObjectStore store, boolean restored, long nowMillis) {
+    /**
+     * @param keysOf reads every key that a version of a base table reaches
+     * @param restored whether the store was put back whole, so that every log may have lost an end that nothing shows
+     */
+    public Salvage(
+            ObjectStore store,
+            Function<BaseTable, CompletableFuture<List<String>>> keysOf,
+            boolean restored,
+            long nowMillis) {
         this.store = store;
+        this.baseFiles = new BaseFiles(store, keysOf);
         this.roots = new ShardMap(await(ClusterFile.open(store)).roots()).shards();
         this.restored = restored;
         this.nowMillis = nowMillis;
@@ -225,18 +241,39 @@ public final class Salvage {
 
     private SortedMap<TableName, String> unreadable(List<Remnant> shards) {
         List<Tablet> tablets = tabletsIn(shards.stream()).toList();
+        Map<TableName, Home> homes = tablets.stream()
+                .filter(Tablet::isHome)
+                .collect(Collectors.toMap(tablet -> tablet.ref().table(), Tablet::home));
+        Function<Tablet, Stream<String>> needs = tablet -> Stream.concat(
+                Needs.of(tablet), unpublished(tablet, homes.get(tablet.ref().table())));
         Map<String, String> missing = tablets.stream()
-                .flatMap(Needs::of)
+                .flatMap(needs)
                 .distinct()
                 .gather(Gatherers.mapConcurrent(
                         AT_ONCE, key -> await(Needs.lack(store, key)).map(lack -> Map.entry(key, lack))))
                 .flatMap(Optional::stream)
                 .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
         var unreadable = new TreeMap<TableName, String>();
-        tablets.forEach(tablet -> Needs.of(tablet)
+        tablets.forEach(tablet -> needs.apply(tablet)
                 .filter(missing::containsKey)
                 .forEach(key -> unreadable.putIfAbsent(tablet.ref().table(), missing.get(key))));
+        homes.keySet().removeAll(unreadable.keySet());
+        homes.entrySet().stream()
+                .gather(Gatherers.mapConcurrent(
+                        AT_ONCE,
+                        home -> await(baseFiles.lackOf(home.getValue().base()))
+                                .map(lack -> Map.entry(home.getKey(), lack))))
+                .flatMap(Optional::stream)
+                .forEach(lack -> unreadable.put(lack.getKey(), lack.getValue()));
         return unreadable;
+    }
+
+    /** The files of the tablet's merges that its home, if it still has one, has not published. */
+    private static Stream<String> unpublished(Tablet tablet, @Nullable Home home) {
+        return tablet.generations().merges().stream()
+                .filter(merge -> home != null && merge.to() > home.published().get(tablet.index()))
+                .flatMap(merge -> merge.files().stream())
+                .map(DataFile::key);
     }
 
     /** The next owner trims all of it. */

@@ -51,6 +51,9 @@ public interface Lake {
     /** Every key that this version reaches, its own included. */
     CompletableFuture<List<String>> keysOf(BaseTable base);
 
+    /** The keys that a scan of this version reads after its manifest list. */
+    CompletableFuture<List<String>> filesOf(BaseTable base);
+
     /** Starts reading what a commit on this version will need. */
     void prefetch(BaseTable base);
 

@@ -26,6 +26,7 @@ import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
@@ -68,7 +69,7 @@ class MissingRowsTest {
     void withoutItTheShardIsRefusedUntilTheLossIsAccepted() {
         assertThatThrownBy(this::replay).hasMessageContaining(Keys.log(SHARD, 4) + " is missing");
 
-        var salvage = new Salvage(store, false, 0);
+        var salvage = new Salvage(store, _ -> CompletableFuture.completedFuture(List.of()), false, 0);
         Salvage.Plan plan = salvage.plan();
         assertThat(plan.holed()).containsExactly(TABLE.name());
         salvage.accept(plan);

@@ -37,6 +37,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -85,7 +86,7 @@ class SalvageTest {
         bucket.delete(List.of(Keys.log(home.shard(), 2)));
         var before = new TreeMap<>(bucket.objects());
 
-        Salvage.Plan plan = new Salvage(store, false, NOW).plan();
+        Salvage.Plan plan = salvage(store, false, NOW).plan();
 
         assertThat(plan.losses()).containsExactly(new Salvage.Loss(home.shard().name(), 1, 3));
         assertThat(plan.vanished()).containsExactly(NAME);
@@ -113,7 +114,7 @@ class SalvageTest {
             assertThat(rowsAway()).isEqualTo(1);
             assertThat(stored(HOME).numbering()).isEqualTo(stored(AWAY).numbering());
             assertThat(stored(HOME).numbering().base()).isPositive();
-            assertThat(new Salvage(store, false, NOW).plan().barred()).isEmpty();
+            assertThat(salvage(store, false, NOW).plan().barred()).isEmpty();
         }
         assertThat(survived).isGreaterThan(4);
     }
@@ -121,10 +122,10 @@ class SalvageTest {
     @Test
     void aPlainRunFinishesARestoreThatWasKilledAtItsSecondBar() {
         var bars = new AtomicInteger();
-        var killed = new Salvage(
-                beforeEachWrite(() -> assertThat(bars.getAndIncrement()).isZero()), true, NOW);
+        var killed =
+                salvage(beforeEachWrite(() -> assertThat(bars.getAndIncrement()).isZero()), true, NOW);
         assertThatThrownBy(() -> killed.accept(killed.plan()));
-        assertThat(new Salvage(store, false, NOW).plan().barred()).hasSize(1);
+        assertThat(salvage(store, false, NOW).plan().barred()).hasSize(1);
 
         accept(store);
 
@@ -213,7 +214,7 @@ class SalvageTest {
                 accept(beforeEachWrite(() -> assertThat(bucket.objects().keySet())
                         .noneMatch(key -> key.startsWith(Keys.snapshotsOf(away.shard()))))));
 
-        Salvage.Plan rerun = new Salvage(store, false, NOW).plan();
+        Salvage.Plan rerun = salvage(store, false, NOW).plan();
 
         assertThat(rerun.ahead()).isEmpty();
         assertThat(rerun.stopped()).containsExactly(NAME);
@@ -224,11 +225,11 @@ class SalvageTest {
         var base = new BaseTable("objects/tables/0123456789abcdef-1/1-000-0-v.metadata.json", null, null, false);
         log(home, new LogRecord.Published(HOME, "metadata", base, List.of(), null, List.of(), List.of()));
 
-        assertThat(new Salvage(store, true, NOW).plan().unreadable()).containsEntry(NAME, "buckets/1");
+        assertThat(salvage(store, true, NOW).plan().unreadable()).containsEntry(NAME, "buckets/1");
     }
 
     private void restore(long atMillis) {
-        var salvage = new Salvage(store, true, atMillis);
+        var salvage = salvage(store, true, atMillis);
         salvage.accept(salvage.plan());
     }
 
@@ -281,7 +282,7 @@ class SalvageTest {
         List.of(Keys.logOf(away.shard()), Keys.snapshotsOf(away.shard()), Keys.NODES)
                 .forEach(folder -> bucket.put(folder, new byte[0]));
 
-        assertThat(new Salvage(store, false, NOW).plan().losses()).isEmpty();
+        assertThat(salvage(store, false, NOW).plan().losses()).isEmpty();
         assertThat(rowsAway()).isEqualTo(1);
     }
 
@@ -323,7 +324,7 @@ class SalvageTest {
         append();
         String last = Keys.log(away.shard(), away.position());
         damage(last);
-        assertThat(new Salvage(store, false, NOW).plan().losses())
+        assertThat(salvage(store, false, NOW).plan().losses())
                 .containsExactly(new Salvage.Loss(away.shard().name(), away.position() - 1, away.position()));
 
         accept(store);
@@ -347,7 +348,7 @@ class SalvageTest {
         String snapshot = saveAndTrim(away);
         damage(snapshot);
 
-        Salvage.Plan plan = new Salvage(store, false, NOW).plan();
+        Salvage.Plan plan = salvage(store, false, NOW).plan();
         accept(store);
 
         assertThat(plan.losses()).containsExactly(new Salvage.Loss(away.shard().name(), 1, away.position()));
@@ -370,7 +371,7 @@ class SalvageTest {
         bucket.put(marker, new byte[40]);
         bucket.delete(List.of(away.snapshot().key()));
 
-        assertThat(new Salvage(store, false, NOW).plan().losses()).isEmpty();
+        assertThat(salvage(store, false, NOW).plan().losses()).isEmpty();
         accept(store);
 
         assertThat(rowsAway()).isEqualTo(1);
@@ -409,7 +410,7 @@ class SalvageTest {
     }
 
     private static void accept(ObjectStore objects) {
-        var salvage = new Salvage(objects, false, NOW);
+        var salvage = salvage(objects, false, NOW);
         salvage.accept(salvage.plan());
     }
 
@@ -466,5 +467,9 @@ class SalvageTest {
 
     private static ShardId shardOf(TabletRef tablet) {
         return new ShardMap(2).shardAt(HashSpace.positionOf(NAME, tablet.index()));
+    }
+
+    private static Salvage salvage(ObjectStore objects, boolean restored, long nowMillis) {
+        return new Salvage(objects, _ -> CompletableFuture.completedFuture(List.of()), restored, nowMillis);
     }
 }

@@ -135,6 +135,11 @@ public final class ToyLake implements Lake {
     }
 
     @Override
+    public CompletableFuture<List<String>> filesOf(BaseTable base) {
+        return keysOf(base);
+    }
+
+    @Override
     public void prefetch(BaseTable base) {
         // Nothing is cached, so that every commit depends on its parent still being stored.
     }
