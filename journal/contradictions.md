@@ -30,7 +30,7 @@ entry that is linked.
 | X22 | A reader may pause five minutes, but packs stay for one | fixed in part | [Both clients carry on](k24-scans-of-many-unmerged-rows.md) among any number of rows. Tried: a plain reader that paused over a merge, for seven times `pack-retention`, got every row. One that is cut off for memory is open: K24 |
 | X23 | Wrong clocks shortened receipts | fixed | [They no longer do](k13-wrong-clocks-shorten-receipts.md). A drop still ends a receipt, and Python still reads one through a node, as stated |
 | X24 | Readers failed on widened columns, and on other buckets | fixed in part | [Manifests are rewritten](k30-stock-readers-fail-loudly.md), and [a table brings its endpoint](k29-tables-in-several-places.md). Tried, and open: a table with files at two endpoints (K29), and PyIceberg's filter on a snapshot from before a widening (K10) |
-| X25 | "Safe to send again", but only while remembered | fixed in part | [An open names the writer that it replaces](k12-stale-open-fences-live-writer.md), and needs no memory; old clients' do not: K12. A `create_table` that arrives after its table's drop and 10,000 more in its shard still makes an empty table. The table routes are not calls |
+| X25 | "Safe to send again", but only while remembered | fixed in part | [An open names the writer that it replaces](k12-stale-open-fences-live-writer.md), and needs no memory; old clients' do not: K12. [A late `create_table` makes no table](x25-late-creation.md), however many drops came between. The table routes are not calls |
 | X26 | Is `internal` worth retrying? | manual corrected | Its outcome is unknown, and it needs an operator first. Every code of an append now has its row |
 | X27 | A deposed node may still deliver replies | stands | They are for objects stored under its claim. No protocol can recall a reply that is on its way |
 | X28 | `busy` and `limit_exceeded` outside a takeover | stands | Bounded memory needs a refusal. Writers wait for credit rather than being refused, the queue of passes refuses nothing, and nothing is dropped in silence |

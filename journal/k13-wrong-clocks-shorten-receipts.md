@@ -20,3 +20,8 @@ second later.
 
 **A clock that is behind** also brought forward the deletion of a version that a look-up had given, so trash now falls due by the store's time too.
 `ReceiptLifeTest.aClockThatHasLongBeenBehindDeletesNothingEarlyOnceItIsSetRight` fails without that.
+
+**Its receipts were born expired.** An independent model-run test of the cluster saw that a node which is behind by more than `retention` named a time in the past, and the manual allowed it.
+A log object's `retention_millis` now includes how far its writer's clock is surely behind the store's, and a receipt names the sum that its last object recorded. Dating the object itself by the store was
+rejected: that time also gives the age of unmerged rows, which a node compares with its own clock. `aClockThatIsBehindGivesTheWholeRetentionAndKeepsToIt` was 580 s short before. The store's `Date` has
+whole seconds, so a slow node's receipt may still be about a second short.

@@ -16,7 +16,6 @@ import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.manifest.Views;
 import io.tidewater.core.record.TabletRef;
 import io.tidewater.store.ObjectStore;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -112,6 +111,6 @@ public final class StoredCluster {
     }
 
     private Views views(Manifest manifest) {
-        return new Views(manifest, store, Duration.ZERO);
+        return new Views(manifest, store, manifest::writtenAtMillis);
     }
 }

@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import java.nio.charset.StandardCharsets;
 import java.util.Base64;
 import java.util.Optional;
+import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
@@ -24,6 +25,7 @@ public final class Keys {
     public static final String SHARDS = "shards/";
     public static final String UPLOADS = "objects/";
     public static final String TRASH = "trash/";
+    public static final String DROPPED = "dropped/";
 
     private static final String MARKS = "/marks/";
     private static final int DIGITS = 12;
@@ -130,6 +132,11 @@ public final class Keys {
     /** What the keys of one upload start with. */
     public static String upload(String uploadsOfEpoch, long number) {
         return uploadsOfEpoch + padded(number, DIGITS) + "-";
+    }
+
+    /** An empty object, for a tombstone that the shard or one of its relatives no longer holds. An id may be any text. */
+    public static String tombstone(ShardId shard, String tableId) {
+        return DROPPED + shard.rootName() + "/" + UUID.nameUUIDFromBytes(tableId.getBytes(StandardCharsets.UTF_8));
     }
 
     public static String trashOf(ShardId shard) {

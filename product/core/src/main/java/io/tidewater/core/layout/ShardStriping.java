@@ -16,8 +16,8 @@ public record ShardStriping(boolean childrenApart) implements Striping {
 
     private static final Pattern NUMBERED =
             Pattern.compile("(?:" + TableFolders.ALL + "\\w+-|" + PROBES + "|" + Keys.MIRRORS + ")(\\d{1,9})(?:/|$)");
-    private static final Pattern OF_A_SHARD =
-            Pattern.compile("(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH) + ")(\\d{1,9})([ab]*)/");
+    private static final Pattern OF_A_SHARD = Pattern.compile(
+            "(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH, Keys.DROPPED) + ")(\\d{1,9})([ab]*)/");
 
     @Override
     public int stripeOf(String key, int first) {

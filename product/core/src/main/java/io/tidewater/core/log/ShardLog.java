@@ -60,7 +60,8 @@ public final class ShardLog {
     private boolean flushQueued;
     private int urgent;
     private long heldBytes;
-    private long latestWrittenAtMillis;
+    private long readableUntilMillis;
+    private long promisedUntilMillis;
     private long sentNanos;
     private long nextSendNanos;
 
@@ -71,7 +72,8 @@ public final class ShardLog {
         this.counters = counters;
         this.continuity = new Continuity(env, manifest);
         this.retention = retention;
-        this.latestWrittenAtMillis = manifest.writtenAtMillis();
+        this.readableUntilMillis = manifest.writtenAtMillis() + retention.toMillis();
+        this.promisedUntilMillis = readableUntilMillis;
         this.gather = gather;
         this.nextSendNanos = env.loop().nanoTime();
     }
@@ -163,9 +165,14 @@ public final class ShardLog {
         closed.thenRun(action);
     }
 
+    /** How long the versions that were current at the last object stay readable. */
+    public long readableUntilMillis() {
+        return readableUntilMillis;
+    }
+
     /** No receipt that this owner has given lasts longer, whatever its clock has done. */
     public long promisedUntilMillis() {
-        return latestWrittenAtMillis + retention.toMillis();
+        return promisedUntilMillis;
     }
 
     /** The memory held by records that are not applied yet. */
@@ -225,16 +232,25 @@ public final class ShardLog {
         List<LogRecord> records =
                 sending.stream().map(Entry::record).filter(Objects::nonNull).toList();
         long epoch = manifest.epoch() + (sending.getFirst().record() instanceof LogRecord.Claim ? 1 : 0);
+        long now = env.loop().wallMillis();
         var object = new LogObject(
                 manifest.shard().name(),
                 manifest.position() + 1,
                 epoch,
-                env.loop().wallMillis(),
-                retention.toMillis(),
+                now,
+                retention.toMillis() + lagBehindStore(now),
                 records);
         Futures.supplyAsync(object::encode, env.background())
                 .thenAccept(bytes -> store(object, bytes))
                 .exceptionallyAsync(this::halt, env.loop());
+    }
+
+    /** Receipts name a time on the store's clock, so a node that is behind it promises that much more. */
+    private long lagBehindStore(long nowMillis) {
+        return env.store()
+                .storeTime(Keys.logOf(manifest.shard()))
+                .map(time -> Math.max(0, time.earliestMillis() - nowMillis))
+                .orElse(0L);
     }
 
     /** A fence goes alone, and is always last in the queue. */
@@ -285,7 +301,8 @@ public final class ShardLog {
 
     private void counted(LogObject object) {
         Iterator<Reply> outcomes = manifest.apply(object).iterator();
-        latestWrittenAtMillis = Math.max(latestWrittenAtMillis, object.writtenAtMillis());
+        readableUntilMillis = object.writtenAtMillis() + Objects.requireNonNull(object.retentionMillis());
+        promisedUntilMillis = Math.max(promisedUntilMillis, readableUntilMillis);
         counters.increment(Counters.Count.LOG_OBJECTS);
         List<Entry> stored = sending;
         sending = List.of();

@@ -19,6 +19,7 @@ import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.SequencedSet;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -28,8 +29,8 @@ import org.jspecify.annotations.Nullable;
 public final class Manifest {
     private static final Reply DONE = new Reply.Done();
 
-    /** A tombstone stops a late copy of a creation, and none is as late as this many other drops in one shard. */
-    private static final int MOST_TOMBSTONES = 10_000;
+    /** A tombstone stops a late copy of a creation. The owner moves older ones to the store. */
+    public static final int MOST_TOMBSTONES = 10_000;
 
     private static final int TOMBSTONE_BYTES = 128;
     private static final int TABLET_BYTES = 700;
@@ -247,10 +248,7 @@ public final class Manifest {
     private Reply create(LogRecord.Create create) {
         TableDefinition definition = create.definition();
         if (tombstones.contains(definition.id())) {
-            return Reply.Failure.of(
-                    ErrorCode.NO_SUCH_TABLE,
-                    "cannot create \"" + definition.name() + "\": a table with id " + definition.id()
-                            + " has been dropped, and a new table needs a new id");
+            return wasDropped(definition);
         }
         if (named(definition.name(), 0) == null) {
             var home = new Home(
@@ -366,6 +364,13 @@ public final class Manifest {
         return Reply.Failure.of(ErrorCode.INTERNAL, what + " of " + tablet + " does not follow from the last one");
     }
 
+    public static Reply.Failure wasDropped(TableDefinition table) {
+        return Reply.Failure.of(
+                ErrorCode.NO_SUCH_TABLE,
+                "cannot create \"" + table.name() + "\": a table with id " + table.id()
+                        + " has been dropped, and a new table needs a new id");
+    }
+
     public static Reply.Failure noSuchTable(TabletRef ref) {
         String which = ref.tableId() == null
                 ? ""
@@ -394,6 +399,11 @@ public final class Manifest {
 
     public boolean hasTombstone(String tableId) {
         return tombstones.contains(tableId);
+    }
+
+    /** Oldest first. */
+    public SequencedSet<String> tombstones() {
+        return Collections.unmodifiableSequencedSet(tombstones);
     }
 
     public ShardId shard() {

@@ -8,20 +8,20 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.ObjectStore;
-import java.time.Duration;
 import java.util.List;
+import java.util.function.LongSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** A manifest's tablets as replies. They are true of the instant at which its last object was stored. */
 public final class Views {
     private final Manifest manifest;
     private final ObjectStore store;
-    private final Duration retention;
+    private final LongSupplier readableUntilMillis;
 
-    public Views(Manifest manifest, ObjectStore store, Duration retention) {
+    public Views(Manifest manifest, ObjectStore store, LongSupplier readableUntilMillis) {
         this.manifest = manifest;
         this.store = store;
-        this.retention = retention;
+        this.readableUntilMillis = readableUntilMillis;
     }
 
     /** The version was current when the last object was sent, and its files outlive its successor by the retention. */
@@ -32,7 +32,7 @@ public final class Views {
                 home.definition().id(),
                 store.locationOf(base.metadataKey()),
                 base.snapshotId(),
-                manifest.writtenAtMillis() + retention.toMillis(),
+                readableUntilMillis.getAsLong(),
                 home.numbering().shown(home.home().published()));
     }
 

@@ -27,10 +27,12 @@ final class Intents {
     private static final int COLUMNS_AT_ONCE = 20_000;
 
     private final Tenure tenure;
+    private final Tombstones tombstones;
     private final Map<Tablet, CompletableFuture<Void>> underWay = new LinkedHashMap<>();
 
-    Intents(Tenure tenure) {
+    Intents(Tenure tenure, Tombstones tombstones) {
         this.tenure = tenure;
+        this.tombstones = tombstones;
         tenure.log()
                 .onClose(() -> underWay.values()
                         .forEach(done -> done.completeExceptionally(tenure.log().moved())));
@@ -98,10 +100,8 @@ final class Intents {
                         table.tablets(),
                         index -> new Call.RemoveTablet(table.name(), table.id(), index))
                 .thenCompose(_ -> filesOf(home))
-                .thenCompose(files -> tenure.log()
-                        .commit(
-                                new LogRecord.Remove(table.name(), table.id(), 0, withFolders(table, files)),
-                                ShardLog.Pace.NOW));
+                .thenCompose(files -> tombstones.commit(
+                        new LogRecord.Remove(table.name(), table.id(), 0, withFolders(table, files))));
     }
 
     /** The folders go whole, orphans and all, since no sweep looks in them again. Only format 1 put files elsewhere. */

@@ -73,11 +73,12 @@ public final class Shard {
         lacks = new Lacks(tenure);
         lacks.start();
 
-        var intents = new Intents(tenure);
+        var tombstones = new Tombstones(tenure);
+        var intents = new Intents(tenure, tombstones);
         var lookup = new Lookup(tenure, intents);
-        var views = new Views(manifest, node.env().store(), node.settings().retention());
+        var views = new Views(manifest, node.env().store(), tenure.log()::readableUntilMillis);
         reinstaller = new Reinstaller(tenure, node.oldPeers());
-        tables = new TableCalls(tenure, lookup, intents, views, publisher, waiters, reinstaller);
+        tables = new TableCalls(tenure, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
         streams = new StreamCalls(tenure, lookup, node, patrol, load);
         checkpoints = new CheckpointCalls(tenure, lookup, views, merger, publisher, waiters, lacks, node.oldPeers());
     }

@@ -33,6 +33,7 @@ final class TableCalls {
     private final Manifest manifest;
     private final Lookup lookup;
     private final Intents intents;
+    private final Tombstones tombstones;
     private final Views views;
     private final Publisher publisher;
     private final Waiters waiters;
@@ -42,6 +43,7 @@ final class TableCalls {
             Tenure tenure,
             Lookup lookup,
             Intents intents,
+            Tombstones tombstones,
             Views views,
             Publisher publisher,
             Waiters waiters,
@@ -50,6 +52,7 @@ final class TableCalls {
         this.manifest = tenure.manifest();
         this.lookup = lookup;
         this.intents = intents;
+        this.tombstones = tombstones;
         this.views = views;
         this.publisher = publisher;
         this.waiters = waiters;
@@ -105,10 +108,8 @@ final class TableCalls {
                                         .thenApply(_ -> version))
                                 .thenCompose(version -> tenure.upload(
                                                 version.uploads(), tenure.dueNow(definition.name()))
-                                        .thenCompose(_ -> tenure.log()
-                                                .commit(
-                                                        new LogRecord.Create(definition, version.base(), lot.number()),
-                                                        Pace.NOW))))
+                                        .thenCompose(_ -> tombstones.commit(
+                                                new LogRecord.Create(definition, version.base(), lot.number())))))
                 .thenRun(() -> Optional.ofNullable(manifest.named(definition.name(), 0))
                         .ifPresent(intents::finish));
     }
@@ -186,8 +187,9 @@ final class TableCalls {
     CompletableFuture<Reply> remove(Call.RemoveTablet call) {
         reinstaller.beforeRemove(call);
         Tablet tablet = manifest.named(call.table(), call.tablet());
-        return tenure.log()
-                .submit(new LogRecord.Remove(call.table(), call.tableId(), call.tablet(), List.of()), Pace.NOW)
+        return tombstones
+                .commit(new LogRecord.Remove(call.table(), call.tableId(), call.tablet(), List.of()))
+                .<Reply>thenApply(_ -> new Reply.Done())
                 .whenComplete((_, _) -> Optional.ofNullable(tablet).ifPresent(waiters::changed));
     }
 

@@ -73,7 +73,7 @@ class ReinstallerTest {
     }
 
     private Caller home() {
-        Reply view = new Views(manifest, store, Duration.ZERO).tablet(manifest.named(NAME, 0));
+        Reply view = new Views(manifest, store, manifest::writtenAtMillis).tablet(manifest.named(NAME, 0));
         return new Caller() {
             @Override
             @SuppressWarnings("unchecked") // It is only asked to read the home.

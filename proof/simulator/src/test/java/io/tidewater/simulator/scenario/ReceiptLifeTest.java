@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
@@ -51,6 +52,23 @@ class ReceiptLifeTest {
         setClocks(Duration.ZERO);
         story.pass(10);
 
+        assertThat(story.cluster.store().objects().keySet()).contains(version);
+    }
+
+    @Test
+    void aClockThatIsBehindGivesTheWholeRetentionAndKeepsToIt() {
+        setClocks(Duration.ofMinutes(-10));
+        story.write(1);
+        long asked = story.client.host().wallMillis();
+
+        Receipt receipt = story.await(story.client.checkpoint(Story.ORDERS));
+
+        assertThat(receipt.readableUntilMillis() - asked).isBetween(20_000L, 25_000L);
+        String version = story.tablet(0).home().base().metadataKey();
+        checkpoint();
+        setClocks(Duration.ZERO);
+        story.restartOwner();
+        story.until(() -> story.client.host().wallMillis() >= receipt.readableUntilMillis());
         assertThat(story.cluster.store().objects().keySet()).contains(version);
     }
 
