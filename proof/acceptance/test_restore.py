@@ -1,6 +1,7 @@
 """The manual's backup and restore, and what a cluster makes of one that was done wrongly."""
 
 import re
+import signal
 import subprocess
 import time
 from contextlib import suppress
@@ -8,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from frail import FrailCluster
+from frail import FrailCluster, behave
 from harness import PATIENCE_S, wait_until
 from repairs import (
     NO_PACKS,
@@ -20,6 +21,8 @@ from repairs import (
     notes,
     post,
     put_back,
+    shards_of,
+    signal_nodes,
     stop_nodes,
 )
 from test_buckets import fill
@@ -289,3 +292,62 @@ def test_the_status_of_a_damaged_table_names_its_own_file(frail: FrailCluster) -
     for table, file in files.items():
         frail.await_status(re.escape(file), table)
         assert [each for each in files.values() if each in frail.status(table)] == [file]
+
+
+def test_a_snapshot_from_before_a_restore_hides_nothing_however_far_its_log_had_come(frail: FrailCluster) -> None:
+    """An earlier restore of the same backup is the quick way for a log to come a million positions further."""
+    backup = back_up_one_row(frail)
+    frail.run("accept-loss", "--restored", "--yes")
+    frail.start_nodes("--pack-interval", "100ms")
+    snapshots = f"^shards/{shards_of(frail)[0]}/snapshots/"
+    writer = Writer(frail)
+    for _ in range(50):
+        writer.append("undone")
+    reached = max(frail.keys(snapshots.replace("snapshots", "log"))).replace("log", "snapshots")
+
+    def has_a_later_snapshot() -> bool:
+        writer.append("undone")
+        return max(frail.keys(snapshots)) > reached
+
+    wait_until(has_a_later_snapshot, "a later snapshot")
+    frail.kill_nodes()
+    late = copy(frail, snapshots)
+    put_back(frail, backup)
+    frail.run("accept-loss", "--restored", "--yes")
+    frail.start_nodes(*NO_PACKS)
+    Writer(frail).append("new")
+    stop_nodes(frail)
+
+    # As if their owner had been paused while it sent them.
+    for key in late.keys() - frail.keys(snapshots):
+        frail.on_object("PUT", key, late[key])
+
+    frail.start_nodes()
+    assert notes(frail) == ["kept", "new"]
+
+
+@pytest.mark.parametrize("snapshots_land", [False, True])
+def test_woken_nodes_forget_a_split_that_a_restore_undid(frail: FrailCluster, snapshots_land: bool) -> None:
+    backup = back_up_one_row(frail)
+    frail.start_nodes(*NO_PACKS)
+    (parent,) = shards_of(frail)
+    frail.run("shard", "split", parent, "--yes")
+    Writer(frail).append("undone")
+    frail.proxy.mischief = lambda _: 503  # For what they had sent when they were paused.
+    signal_nodes(frail, signal.SIGSTOP)
+    late = copy(frail, f"^shards/{parent}[ab]/snapshots/") if snapshots_land else {}
+    while copy(frail) != backup:
+        put_back(frail, backup)
+    frail.run("accept-loss", "--restored", "--yes", "--endpoint", f"http://127.0.0.1:{frail.proxy.store_port}")
+    for key, content in late.items():
+        frail.on_object("PUT", key, content)
+
+    frail.proxy.mischief = behave
+    signal_nodes(frail, signal.SIGCONT)
+
+    wait_until(lambda: "handle" in post(frail, f"{TABLE}/streams/job/open"), "the shard to be served")
+    Writer(frail).append("new")
+    stop_nodes(frail)
+    assert frail.json("accept-loss", "--dry-run") == {"accepted": []}
+    frail.start_nodes()
+    assert notes(frail) == ["kept", "new"]

@@ -67,12 +67,15 @@ final class Remains {
     }
 
     private void descend(ShardId shard, Start start) {
-        // Nodes never forget a split that they have heard of, so one that is known stands even if nothing is left of
-        // it.
+        // A split that is known stands even if nothing is left of it, unless the shard has been mended without it.
         boolean hasChildren = shard.children().stream()
                 .anyMatch(child -> witness.reached(child) > 0
                         || !await(store.list(Keys.SHARDS + child.name(), "", 1)).isEmpty());
         Remnant left = read(shard, start, hasChildren ? 0 : witness.reached(shard));
+        if (hasChildren && hasOutlivedChildren(left.manifest())) {
+            hasChildren = false;
+            left = read(shard, start, witness.reached(shard));
+        }
         Manifest manifest = left.manifest();
         if (!manifest.isSplit() && !hasChildren) {
             unsplit.add(left);
@@ -91,6 +94,19 @@ final class Remains {
         for (ShardId child : shard.children()) {
             descend(child, new Start(closed ? Snapshot.empty(child) : last.childState(child), last.canBequeath()));
         }
+    }
+
+    /** A node that was paused through a restore leaves traces of the children that it knew, all from before the leap. */
+    private boolean hasOutlivedChildren(Manifest parent) {
+        return !parent.isSplit()
+                && Mending.wasMended(parent)
+                && parent.shard().children().stream()
+                        .flatMap(child -> Stream.concat(
+                                Stream.of(witness.reached(child)),
+                                await(store.list(Keys.SHARDS + child.name())).stream()
+                                        .filter(key -> !key.endsWith("/"))
+                                        .map(Keys::numberIn)))
+                        .allMatch(position -> position < parent.position());
     }
 
     private Remnant read(ShardId shard, Start start, long witnessed) {

@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -29,6 +30,9 @@ public final class Replay {
      * once, and hundreds of reads that share its link would each need a connection, and time out together.
      */
     private static final int WINDOW = 24;
+
+    /** Accepting a loss leaves a hole of billions of positions. The first few show it, and no more are asked for. */
+    private static final int MOST_UNLISTED = 10_000;
 
     /** Each new attempt follows a snapshot that was stored during the last, so many in a row mean a sick store. */
     private static final int MOST_ATTEMPTS = 8;
@@ -59,6 +63,18 @@ public final class Replay {
 
         Torn(String key, String how) {
             super(ErrorCode.CORRUPT, "object " + key + " " + how);
+        }
+    }
+
+    /** The shard has no snapshot, and the log of one of its ancestors keeps ending without the split that would make it. */
+    static final class Unsplit extends TidewaterException {
+        private static final long serialVersionUID = 1;
+
+        final transient ShardId ancestor;
+
+        Unsplit(ShardId ancestor) {
+            super(ErrorCode.UNAVAILABLE, "the log of shard " + ancestor + " holds no split");
+            this.ancestor = ancestor;
         }
     }
 
@@ -159,7 +175,45 @@ public final class Replay {
                                 return retry(shard, attempt);
                             });
                         }))
-                .thenCompose(result -> result == null ? retry(shard, attempt) : Futures.completed(result));
+                .thenCompose(result -> result == null ? awaitSplit(shard, attempt) : Futures.completed(result));
+    }
+
+    private CompletableFuture<Result> awaitSplit(ShardId child, int attempt) {
+        if (attempt == MOST_ATTEMPTS) {
+            throw new Unsplit(child.parent(roots).orElseThrow());
+        }
+        return load(child, attempt + 1);
+    }
+
+    /**
+     * Gives what was loaded, unless the ancestor's log has passed the position that the shard had reached. Then the shard
+     * starts afresh if the ancestor has split since, and is {@link Unsplit} if not. An unreadable ancestor shows nothing.
+     */
+    CompletableFuture<Result> checkDescent(
+            ShardId shard, long position, ShardId ancestor, CompletableFuture<Result> loaded) {
+        return load(ancestor)
+                .handle((result, failure) -> {
+                    if (failure != null || result.manifest().position() <= position) {
+                        return loaded;
+                    }
+                    if (!result.manifest().isSplit()) {
+                        throw new Unsplit(ancestor);
+                    }
+                    boolean isParent = shard.parent(roots).orElseThrow().equals(ancestor);
+                    Snapshot last = result.manifest().snapshot();
+                    return isParent && last.canBequeath() ? inherit(shard, last) : loaded;
+                })
+                .thenCompose(checked -> checked);
+    }
+
+    /** Nearest first. */
+    List<ShardId> ancestorsOf(ShardId shard) {
+        return Stream.iterate(
+                        shard.parent(roots),
+                        Optional::isPresent,
+                        last -> last.orElseThrow().parent(roots))
+                .map(Optional::orElseThrow)
+                .toList();
     }
 
     private CompletableFuture<Result> retry(ShardId shard, int attempt) {
@@ -227,8 +281,8 @@ public final class Replay {
         return store.list(Keys.logOf(shard), Keys.log(shard, position), Integer.MAX_VALUE);
     }
 
-    private static long lastOf(List<String> log, long ifEmpty) {
-        return log.isEmpty() ? ifEmpty : Keys.numberIn(log.getLast());
+    private static long lastOf(List<String> log, long after) {
+        return log.isEmpty() ? after : Math.min(Keys.numberIn(log.getLast()), after + log.size() + MOST_UNLISTED);
     }
 
     private CompletableFuture<Manifest> apply(ShardId shard, CompletableFuture<Manifest> start, long from, long last) {

@@ -217,6 +217,8 @@ public final class Salvage {
         copyAside(trash);
         await(store.delete(trash));
         states.forEach(this::save);
+        // By these a node that wakes knows that a shard has outlived any children of its lost part.
+        states.forEach(state -> await(witness.keep(state.shard().name(), state.position())));
     }
 
     private void requireNoMoreThan(Plan plan, List<Remnant> shards) {

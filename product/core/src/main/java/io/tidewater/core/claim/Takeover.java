@@ -51,6 +51,9 @@ public final class Takeover {
 
     public record FoundSplit() implements Outcome {}
 
+    /** The shard does not exist, since this ancestor has not split. A restore may have undone that. */
+    public record FoundNoSplit(ShardId ancestor) implements Outcome {}
+
     private final Environment env;
     private final Replay replay;
     private final ShardId shard;
@@ -96,7 +99,7 @@ public final class Takeover {
 
     /** Goes on from a replay that was begun elsewhere. */
     public CompletableFuture<Outcome> runFrom(CompletableFuture<Replay.Result> loaded) {
-        CompletableFuture<Replay.Result> replayed = marksRead.thenCompose(_ -> loaded);
+        CompletableFuture<Replay.Result> replayed = marksRead.thenCompose(_ -> unlessOutlived(loaded));
         CompletableFuture<Outcome> outcome = Futures.pending();
         Scheduler.Timer stuck = env.loop().schedule(STUCK, () -> {
             if (!replayed.isDone()) {
@@ -122,6 +125,22 @@ public final class Takeover {
         return outcome;
     }
 
+    /** A child's snapshot may have landed after a restore undid its split. An ancestor has then gone further than it has. */
+    private CompletableFuture<Replay.Result> unlessOutlived(CompletableFuture<Replay.Result> loaded) {
+        return loaded.handle((replayed, failure) -> {
+                    if (failure != null && TidewaterException.from(failure).code() != ErrorCode.CORRUPT) {
+                        return loaded;
+                    }
+                    long position = failure == null ? replayed.manifest().position() : witness.reached(shard);
+                    return replay.ancestorsOf(shard).stream()
+                            .filter(ancestor -> witness.seen(ancestor.name()) > position)
+                            .findFirst()
+                            .map(ancestor -> replay.checkDescent(shard, position, ancestor, loaded))
+                            .orElse(loaded);
+                })
+                .thenCompose(checked -> checked);
+    }
+
     private CompletableFuture<Outcome> goOnFrom(Replay.Result replayed) {
         Manifest manifest = replayed.manifest();
         boolean seemsNew = manifest.position() == replayed.snapshotPosition()
@@ -134,6 +153,9 @@ public final class Takeover {
     }
 
     private CompletableFuture<Outcome> unlessSplit(Throwable failure) {
+        if (TidewaterException.from(failure) instanceof Replay.Unsplit unsplit) {
+            return CompletableFuture.completedFuture(new FoundNoSplit(unsplit.ancestor));
+        }
         CompletableFuture<Boolean> split =
                 TidewaterException.from(failure).code().retryable() ? hasDescendant() : Futures.completed(false);
         return split.thenCompose(found -> found ? Futures.completed(new FoundSplit()) : Futures.failed(failure));

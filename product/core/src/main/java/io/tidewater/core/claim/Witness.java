@@ -128,7 +128,8 @@ public final class Witness {
                 .thenRun(() -> {});
     }
 
-    private synchronized long seen(String shard) {
+    /** How far this very shard is known to have come. */
+    synchronized long seen(String shard) {
         return seen.getOrDefault(shard, 0L);
     }
 

@@ -23,7 +23,7 @@ public record BaseFiles(ObjectStore store, Function<BaseTable, CompletableFuture
     /** One that is gone, if any is. Other damage is left to `verify`, and to whoever reads the table. */
     public CompletableFuture<Optional<String>> lackOf(BaseTable base) {
         if (base.manifestListKey() == null) {
-            return CompletableFuture.completedFuture(Optional.empty());
+            return Futures.completed(Optional.empty());
         }
         return keysOf.apply(base).thenCompose(this::lackAmong).exceptionally(failure -> {
             TidewaterException cause = TidewaterException.from(failure);
@@ -46,12 +46,11 @@ public record BaseFiles(ObjectStore store, Function<BaseTable, CompletableFuture
                 .thenCompose(folders -> {
                     Set<String> seen = new HashSet<>();
                     folders.forEach(seen::addAll);
-                    CompletableFuture<Optional<String>> lack = CompletableFuture.completedFuture(Optional.empty());
+                    CompletableFuture<Optional<String>> lack = Futures.completed(Optional.empty());
                     for (String key : keys) {
                         if (seen.add(key)) {
-                            lack = lack.thenCompose(found -> found.isPresent()
-                                    ? CompletableFuture.completedFuture(found)
-                                    : Needs.lack(store, key));
+                            lack = lack.thenCompose(
+                                    found -> found.isPresent() ? Futures.completed(found) : Needs.lack(store, key));
                         }
                     }
                     return lack;

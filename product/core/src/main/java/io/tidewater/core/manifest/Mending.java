@@ -24,6 +24,12 @@ public final class Mending {
     /** Positions, epochs and tokens leap by this, so that none that the lost part gave out is given out again. */
     public static final long LEAP = 1_000_000;
 
+    /** 2025 began. At 250 positions a second, a key's 12 digits last for over a century from then. */
+    private static final long FIRST_MILLIS = 1_735_689_600_000L;
+
+    private static final long MILLIS_PER_POSITION = 4;
+    private static final long HIGHEST_BY_CLOCK = 900_000_000_000L;
+
     private final List<Manifest> manifests;
     private final Set<ShardId> woundBack;
     private final long nowMillis;
@@ -95,7 +101,7 @@ public final class Mending {
         Garbage garbage = Objects.requireNonNull(earlierGarbage.get(manifest.shard()));
         return new Snapshot(
                 mended.shard(),
-                lost ? bar + LEAP : bar,
+                lost ? Math.max(bar + LEAP, positionByClock()) : bar,
                 // Two restores of one backup must not give their uploads the same keys.
                 lastEpoch + nowMillis % LEAP,
                 null,
@@ -115,6 +121,14 @@ public final class Mending {
                 mended.packs(),
                 mended.schemas(),
                 mended.tablets());
+    }
+
+    /**
+     * A backup does not show how far its log went on, and a late snapshot from further on would hide all that follows the
+     * restore. No log keeps up with this count, even one that an earlier restore has moved up to it.
+     */
+    private long positionByClock() {
+        return Math.min(HIGHEST_BY_CLOCK, (nowMillis - FIRST_MILLIS) / MILLIS_PER_POSITION);
     }
 
     private void forgetMissingRows(Tablet tablet) {

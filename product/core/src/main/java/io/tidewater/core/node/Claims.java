@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * (absent) -> Taking    it is this node's turn, it was handed the shard, or it has split the parent
  * Taking   -> Serving   the claim is real
  * Taking   -> Refused   the shard cannot be read; from there to Serving, or if the cause may be this node's to (absent)
- * Taking   -> (absent)  the shard has a live owner, or has split
+ * Taking   -> (absent)  the shard has a live owner, has split, or does not exist
  * Serving  -> Leaving   it is being handed over
  * Serving  -> (absent)  it has split, or was lost
  * Leaving  -> (absent)  the successor has been told
@@ -228,6 +228,7 @@ final class Claims {
             switch (outcome) {
                 case Takeover.Won won -> serve(id, won, Duration.ofNanos(loop.nanoTime() - began));
                 case Takeover.FoundSplit _ -> succeed(id, Takeover::run);
+                case Takeover.FoundNoSplit(ShardId ancestor) -> forgetSplit(ancestor, id);
                 case Takeover.Yielded _ -> enter(id, null);
             }
         });
@@ -293,6 +294,13 @@ final class Claims {
         map.markSplit(parent);
         parent.children().forEach(child -> take(child, start));
         enter(parent, null);
+    }
+
+    /** Its descendants that are served here are then let go of, like any shard that is not on the map. */
+    private void forgetSplit(ShardId ancestor, ShardId tried) {
+        LOG.warn("shard {} does not exist: the log of shard {} holds no split", tried, ancestor);
+        map.undoSplit(ancestor);
+        enter(tried, null);
     }
 
     private void enter(ShardId id, @Nullable State next) {

@@ -71,7 +71,7 @@ final class Succession {
             ShardId id = shard.manifest().shard();
             Directory.Holder holder = directory.holderOf(id);
             if (map.isSplit(id)) {
-                shard.log().close("another node has split it");
+                shard.log().close("another node has split it, or a restore has undone the split that made it");
             } else if (holder != null
                     && holder.shard().epoch() > shard.manifest().epoch()) {
                 shard.log().close(holder.node().address() + " has claimed it");

@@ -1,12 +1,12 @@
 package io.tidewater.simulator.check;
 
-import io.tidewater.core.cluster.Trials;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.cluster.Trials;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.record.LogRecord;
@@ -51,7 +51,8 @@ final class StoreAuditor implements SimulatedStore.Observer {
             archive.keep(request);
         }
         if (Keys.isLogTrial(request.key()) && !Trials.isTrial(request.bytes())) {
-            throw Promise.AcknowledgedRowsAppearOnce.broken(request.key() + " holds more than a trial, and is never read");
+            throw Promise.AcknowledgedRowsAppearOnce.broken(
+                    request.key() + " holds more than a trial, and is never read");
         }
         history.shardOf(request.key())
                 .ifPresent(shard -> history.landed(shard, request)
