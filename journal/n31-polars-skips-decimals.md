@@ -24,3 +24,7 @@ went from 0 rows of 5 to all, with no commit.
 
 **Cost.** A widening takes as long as writing the table's manifests, 18 s for 350 MB on a busy machine, and the table's checkpoints wait. One pass over the manifests of each
 inherited table with decimals. Up to 40 bytes a file for each decimal past the 100th field: see [what that did](new-decimal-bounds-swell-manifests.md).
+
+**Still open.** Polars fails with a `SchemaError` on a file that has the decimal's narrower type, until maintenance has rewritten it. The second script excuses that error, and a model
+that ran every script again noticed that the known issues had left it out. No row is wrong. Only rewriting the whole table inside the widening would close it, which was
+[rejected for N32](n32-pyiceberg-not-equal.md). `OutdatedFilesTest` has it as expected to fail.

@@ -71,6 +71,20 @@ class OutdatedFilesTest {
     }
 
     @Test
+    @ExpectedToFail(
+            value = "N65: older files keep a decimal's narrow type until maintenance reaches them",
+            withExceptions = AssertionError.class)
+    void theVersionThatWidensADecimalHasItsNewTypeInEveryFile() {
+        var table = new TestTable("d decimal(12,2)");
+        table.append(Rows.of(table.schema(), 1, _ -> List.of("-5.00")));
+
+        table.alter(table.schema().widen("d", Type.parse("decimal(38,2)")));
+
+        assertThat(fieldsIn(table).map(fields -> fields.getLast().getPrecision()))
+                .containsOnly(38);
+    }
+
+    @Test
     void settledFilesGainItToo() {
         var table = new TestTable("name string not null", "name");
         for (int commit = 0; commit < 32; commit++) {
