@@ -82,6 +82,23 @@ A further model read the last changes, and did not run them either.
 
 That reading also found that `FrozenOwnerTest` decoded every write to a log, so that a trial at position 0 by the woken owner would have failed it by chance. It had not been seen. The test now passes over that one key, as the reader proposed.
 
+One more model read the changes that had had no second reader.
+
+| test | change | verdict |
+| --- | --- | --- |
+| history check's `cluster.py` | Nodes reach each other and the buckets through relays | **Weaker.** A relay accepted connections for a dead node, so no peer was ever refused, and the takeover that follows at once was never met. A relay now refuses while its target does (`test_relay.py`), and the nodes' logs show those takeovers again |
+| history check's `faults.py` | Eight more kinds, and rolls | Stricter: the old kinds keep their lengths. A roll takes another fault's turn, and five new kinds wait until no old node is left |
+| history check's `local.py` and README | Three runs meet every fault, with deletion and waits judged | Stricter. `merges-per-version=6` is the old default. Without `faketime`, `scripts/test` skips all three runs, which fails in CI |
+| `test_values.py` | The cases no longer tell clients from files | Stricter: Python must refuse the nanoseconds that it dropped. No case left a way in |
+| `CopiedBucketTest` | A heartbeat gives the last beat that each bucket took | As strict: the old cases keep their assertions, and five are new |
+| `ReadBackTest`, `IsolationTest` | New cases | Stricter: no old one changed |
+| `ReplyMemoryTest` | An expected failure passes | Stricter: a third reply must not fit |
+| `KnownHandicapsTest` | A case left | Stricter: it is in `HandicapTest` with the same 60 s, and checks that the trial is deleted |
+| `ShutdownHooksTest`, `test_arrow_layouts.py` | Parameters, new cases, shared helpers | Stricter: each old case is one of the parameters |
+| `test_rolling_upgrade.py` | A fixture builds the last release | As strict: the history check has the same options. Its two expected failures would also be met by an assertion that fails in their set-up |
+| `FrozenOwnerTest` | It decodes no write to position 0 | As strict: the pattern matches only a key of zeros, the trial is still held, and no assertion changed |
+| `LevelsTest` | See above | **Narrower.** It missed a run that is spelt out to be written, and any cost for each row and leaf elsewhere in packing. A case there and one in `WideListsTest` now bound the memory that those allocate. A loop that allocates nothing still goes unseen, since only a clock shows it |
+
 **Chance failures that were closed.** The first three were found by reading. A killed node's last write could still be in the tests' proxy, and land after a test had listed or damaged the bucket, so stopping nodes now waits for it.
 `test_lost_log.py` slept 4 s for a heartbeat. `test_restore.py` took any new trash list for one of the lost part. Two strict expected failures in `test_known_readers.py` passed when a pause before their receipt let maintenance join the files, so they read the append's own snapshot.
 

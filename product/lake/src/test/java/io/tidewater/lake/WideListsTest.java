@@ -2,8 +2,12 @@ package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
+import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.core.port.Block;
+import java.lang.management.ManagementFactory;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
@@ -18,6 +22,19 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** A list that is null or empty has a level in every leaf below it, however few bytes the row takes. */
 class WideListsTest {
     private static final int ROWS = 500_000;
+
+    @Test
+    void aWideListThatIsLeftOutTakesNoMemoryForEachRowAndField() {
+        int fields = 1_000;
+        var table = tableOf(fields);
+        var ids = new RowBatch(Schema.parse("id int"), ROWS, List.of(new Column.Ints(new int[ROWS], null)));
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+        long before = threads.getCurrentThreadAllocatedBytes();
+
+        table.packed(ids.project(table.schema()));
+
+        assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan((long) ROWS * fields / 2);
+    }
 
     @Test
     void aWideListThatFewRowsHaveIsPackedInLittleRoom() {

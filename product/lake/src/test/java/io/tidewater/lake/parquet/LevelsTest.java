@@ -2,9 +2,11 @@ package io.tidewater.lake.parquet;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.sun.management.ThreadMXBean;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import java.lang.management.ManagementFactory;
 import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.stream.Collectors;
@@ -30,6 +32,22 @@ class LevelsTest {
                     .sum();
 
             assertThat(steps).isLessThan(ROWS);
+        }
+    }
+
+    /** The run is longer than any buffer that a workspace keeps, so spelling it out would take new memory. */
+    @Test
+    void aRunIsNotSpeltOutToBeWritten() {
+        int count = 1 << 26;
+        var levels = new Levels();
+        levels.add(1, count);
+        var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
+
+        try (var work = Workspace.borrow()) {
+            long before = threads.getCurrentThreadAllocatedBytes();
+            levels.write(2, work, new ByteSink(16));
+
+            assertThat(threads.getCurrentThreadAllocatedBytes() - before).isLessThan(count / Byte.SIZE);
         }
     }
 
