@@ -18,11 +18,11 @@ from follow_with_pyiceberg import rows_since
 from follow_with_spark import follow
 from pyiceberg.catalog.rest import RestCatalog
 from pyspark.errors import StreamingQueryException
-from pyspark.sql import SparkSession
+from pyspark.sql import DataFrame, SparkSession
 from pyspark.sql.streaming.query import StreamingQuery
 
 from conftest import running
-from harness import CLEAN_ENV, ROOT, SPARK_ENV, Cluster, DevCluster, iceberg_jars, wait_until
+from harness import CLEAN_ENV, PATIENCE_S, ROOT, SPARK_ENV, Cluster, DevCluster, iceberg_jars, wait_until
 
 HISTORY_S = 1
 
@@ -217,6 +217,48 @@ def test_a_stream_gives_the_new_digits_of_a_widened_decimal(
             query.stop()
 
     assert {row.price for row in rows.json(str(tmp_path / "rows")).collect()} == set(prices)
+
+
+def replace(cluster: Cluster, table: str, rows: int) -> None:
+    with tidewater.connect(cluster.env["TIDEWATER_URL"]) as client:
+        client.drop_table(table)
+    commit(cluster, table, range(rows))
+
+
+def test_a_running_stream_fails_if_its_table_is_replaced_between_two_batches(
+    usual: Cluster, spark: SparkSession, tmp_path: Path
+) -> None:
+    commit(usual, "history.swapped", range(1))
+    sink = spark.readStream.format("iceberg").load("usual.history.swapped").writeStream
+
+    def read_and_replace(rows: DataFrame, _: int) -> None:
+        rows.collect()
+        replace(usual, "history.swapped", 2)
+
+    with pytest.raises(StreamingQueryException, match="UUID does not match"):
+        sink.foreachBatch(read_and_replace).start(checkpointLocation=str(tmp_path)).awaitTermination(PATIENCE_S)
+
+
+def test_a_stream_that_resumes_on_a_replaced_table_fails_or_gets_all_of_it(
+    usual: Cluster, spark: SparkSession, tmp_path: Path
+) -> None:
+    def run() -> None:
+        sink = spark.readStream.format("iceberg").load("usual.history.again").writeStream.trigger(once=True)
+        sink.start(str(tmp_path / "rows"), "parquet", checkpointLocation=str(tmp_path / "state")).awaitTermination()
+
+    commit(usual, "history.again", range(1))
+    run()
+    replace(usual, "history.again", 2)
+    with pytest.raises(StreamingQueryException, match="expired or removed"):
+        run()
+
+    # A table without a snapshot sends the stream back to the start.
+    replace(usual, "history.again", 0)
+    run()
+    commit(usual, "history.again", range(1, 3))
+    run()
+
+    assert copied(spark, tmp_path) == [0, 1, 2]
 
 
 @pytest.fixture(scope="module")
