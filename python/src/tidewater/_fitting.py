@@ -125,6 +125,7 @@ class Fitter:
     def _from_arrow(self, given: pa.Table, rejected: dict[int, str]) -> list[pa.Table]:
         if not given.num_rows:
             return []
+        self._check_ranges(given.schema)
         table = _frames.sliceable(given)
         if table is None:
             self._check_columns(given.column_names, [_sample_of_arrow(column) for column in given.columns])
@@ -144,6 +145,15 @@ class Fitter:
 
         converted = iter(self._converted(inexact(), rejected))
         return [next(converted) if part is None else part for part in parts]
+
+    def _check_ranges(self, given: pa.Schema) -> None:
+        """The note outlives a sort, so the values that it stands for could land beside the wrong rows."""
+        absent = {name.lower() for name in self.schema.names} - {name.strip().lower() for name in given.names}
+        for name in _frames.noted_ranges(given) if absent else []:
+            if name.strip().lower() in absent:
+                why = f'"{name}" is a pandas index of which the Arrow table has only a note, and would be null'
+                how = "append the frame itself, or make the table with preserve_index=True"
+                raise TidewaterError(ErrorCode.BAD_ROWS, f"{why}: {how}")
 
     def _from_pandas(self, frame: Any, rejected: dict[int, str]) -> list[pa.Table]:
         if not len(frame):

@@ -146,6 +146,12 @@ def with_named_index(frame: Any) -> Any:
     return flat
 
 
+def noted_ranges(schema: pa.Schema) -> list[str]:
+    """The named index levels of which pandas has left Arrow only a start and a step."""
+    levels = (schema.pandas_metadata or {}).get("index_columns", [])
+    return [str(level["name"]) for level in levels if isinstance(level, dict) and level.get("name") is not None]
+
+
 def _exact_level(index: Any, name: Any) -> list[Any] | None:
     """The values of a level for which pandas would guess a type, such as floats for integers beside a missing one."""
     if not hasattr(index, "levels"):
