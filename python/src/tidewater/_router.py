@@ -11,6 +11,7 @@ from ._errors import ErrorCode, TidewaterError
 from ._protocol import NEVER_RELAYED, Health, Message, Transport, position_of_call, reply_of
 from ._search import RouteSearch
 from ._timing import RETRY
+from ._wire import as_json
 
 # A hand-over takes one hint, or two if this client is far behind. More suggest nodes that disagree.
 _HINTS_FOLLOWED_AT_ONCE = 2
@@ -85,6 +86,9 @@ class Router:
         transport.watcher = self
 
     def call(self, call: Message, on_retry: Callable[[TidewaterError], None] | None = None) -> asyncio.Future[Message]:
+        if call["op"] != "append":
+            # A job's argument that cannot be sent must raise here, and not among the connection's other calls.
+            as_json(call | {"rows": ""})
         if self._connect_timeout is not None and self._connect_timer is None and not self._nodes.ever_answered:
             self._connect_timer = self._loop.call_later(self._connect_timeout, self._connect_timed_out)
         pending = _Pending(call, position_of_call(call), self._loop.create_future(), on_retry)

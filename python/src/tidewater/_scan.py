@@ -25,6 +25,7 @@ from ._readers import AllOrFailure
 from ._session import Session
 from ._tables import Tables
 from ._timing import RETRY
+from ._wire import as_json
 
 T = TypeVar("T")
 
@@ -51,7 +52,7 @@ class _Download(io.RawIOBase):
             address = _choose(table, await session.router.call(ROUTES), failures)
             try:
                 if address is not None:
-                    post = session.http.post(address, path, json.dumps(request).encode())
+                    post = session.http.post(address, path, as_json(request))
                     return cls(session, address, await _while_alive(session, address, post))
             except TidewaterError as refusal:
                 if not refusal.code.retryable:

@@ -1,6 +1,7 @@
 """The frames of docs/connection.md, as bytes."""
 
 import json
+import operator
 import struct
 from collections.abc import Iterator
 from enum import IntEnum
@@ -43,13 +44,13 @@ def frame(kind: Kind, number: int, head: bytes = b"", rows: bytes | memoryview =
 
 def call(number: int, fields: Message) -> Frame:
     if "rows" not in fields:
-        return frame(Kind.CALL, number, _json(fields))
-    head = _json(fields | {"rows": ""})
+        return frame(Kind.CALL, number, as_json(fields))
+    head = as_json(fields | {"rows": ""})
     return frame(Kind.CALL_WITH_ROWS, number, _LENGTH.pack(len(head)) + head, fields["rows"])
 
 
 def bind(stream: int, append: Message) -> Frame:
-    return frame(Kind.BIND, stream, _json(append | {"offset": 0, "sequence": 0, "cursor": None, "rows": ""}))
+    return frame(Kind.BIND, stream, as_json(append | {"offset": 0, "sequence": 0, "cursor": None, "rows": ""}))
 
 
 def append(number: int, stream: int, fields: Message) -> Frame:
@@ -105,5 +106,6 @@ class Reader:
         return frames
 
 
-def _json(fields: Message) -> bytes:
-    return json.dumps(fields, separators=(",", ":")).encode()
+def as_json(fields: Message) -> bytes:
+    """An integer may be of any class, such as NumPy's. What JSON cannot spell raises."""
+    return json.dumps(fields, separators=(",", ":"), allow_nan=False, default=operator.index).encode()
