@@ -199,6 +199,34 @@ def test_rows_that_are_not_stored_fail_the_process(cluster: Cluster, table: str,
     assert "stored at least up to offset 0" in said and said.endswith("exit 1"), said
 
 
+@pytest.mark.parametrize(
+    ("handlers", "status"),
+    [
+        ("atexit.register(client.close)", 1),
+        ("atexit.register(stream.close)", 1),
+        ("atexit.register(acknowledged.result)", 1),
+        ("atexit.register(stream.abandon); atexit.register(stream.close)", 0),
+        ("acknowledged.exception(); atexit.register(stream.close)", 0),
+        ("acknowledged.exception(); late = fenced(); early.append(lambda: late.append([{'id': 9}]))", 1),
+    ],
+)
+def test_what_an_exit_handler_raises_tells_nobody(table: str, tmp_path: Path, handlers: str, status: int) -> None:
+    script = f"""
+        client = tidewater.connect()
+        def fenced():
+            stream = client.stream(TABLE, "job")
+            client.stream(TABLE, "job")
+            return stream
+        stream = fenced()
+        acknowledged = stream.append([dict(id=9)])
+        {handlers}
+        """
+
+    done = run(script, tmp_path, table)
+
+    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
+
+
 def test_the_wrapped_exec_functions_pass_for_the_originals() -> None:
     assert pickle.loads(pickle.dumps(os.execv)) is os.execv
     assert (os.execve in os.supports_fd) == any(each.__name__ == "execve" for each in os.supports_fd)

@@ -9,7 +9,7 @@ from contextlib import suppress
 from dataclasses import dataclass, field
 from functools import partial
 from queue import Empty, SimpleQueue
-from threading import get_ident
+from threading import get_ident, main_thread
 from typing import Any, ClassVar, Protocol
 
 from ._errors import ErrorCode, TidewaterError
@@ -188,6 +188,11 @@ class Outbox:
         self._told = True
         Outbox._owed.pop(self, None)
 
+    def shown(self) -> None:
+        """The failure is about to be raised. If that is in an exit handler, Python may only log it."""
+        if get_ident() != main_thread().ident or main_thread().is_alive():
+            self.told()
+
     def copied_to(self, copy: asyncio.Future[Any]) -> None:
         """The failure has been passed to a future of asyncio's, at which the job may never look."""
         self._copies.append(copy)
@@ -225,7 +230,7 @@ class Outbox:
     def _raise_failure(self) -> None:
         if self._failure is not None:
             if not self.loop.in_callback():
-                self.told()
+                self.shown()
             raise TidewaterError(self._failure.code, self._failure.message)
 
 
@@ -261,7 +266,7 @@ class _Acknowledgement(Future[int]):
         ):
             self._outbox.copied_to(copy)
         elif get_ident() not in self._threads_in_callbacks:
-            self._outbox.told()
+            self._outbox.shown()
         return failure
 
     def result(self, timeout: float | None = None) -> int:

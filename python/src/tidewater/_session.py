@@ -38,7 +38,7 @@ def _closed() -> TidewaterError:
 
 
 def _cut_off(outbox: Outbox) -> TidewaterError:
-    outbox.told()
+    outbox.shown()
     why = f"rows of {outbox.name} may not be stored: a callback went on appending while the client closed"
     return TidewaterError(ErrorCode.UNAVAILABLE, f"{why}; {outbox.progress}")
 

@@ -62,8 +62,8 @@ public final class OpenWriters {
         }
     }
 
-    /** A shutdown hook may append. */
-    void appended() {
+    /** A shutdown hook may append, or let a failure go unheard. */
+    void changed() {
         END.noteChange(() -> UNSETTLED.values().stream().anyMatch(client -> client.onClientsThread.getAsBoolean()));
     }
 

@@ -223,9 +223,22 @@ public final class StreamWriter {
     }
 
     private synchronized void noteFailureSeen() {
+        if (writers != null && failure != null && !failureSeen && !superseded) {
+            HookFailures.ifOneEndsThisThread(this::noteFailureUnheard);
+        }
         failureSeen = failure != null;
         givenUpOn = bufferedBytes > 0;
         track();
+    }
+
+    private void noteFailureUnheard() {
+        synchronized (this) {
+            failureSeen = superseded;
+            track();
+        }
+        if (writers != null) {
+            writers.changed();
+        }
     }
 
     private void fail(TidewaterException cause) {
@@ -281,7 +294,7 @@ public final class StreamWriter {
             nextOffset += encoded.rowCount();
         }
         if (writers != null) {
-            writers.appended();
+            writers.changed();
         }
         return outcomeOf(acknowledged);
     }

@@ -1,0 +1,53 @@
+package io.tidewater.client;
+
+import static io.tidewater.client.ShutdownHooksTest.ROW;
+import static io.tidewater.client.ShutdownHooksTest.connect;
+import static io.tidewater.client.ShutdownHooksTest.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.wire.Reply;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** The JVM only prints what a shutdown hook throws. */
+@Timeout(120)
+class ThrowingHooksTest {
+    @ParameterizedTest
+    @ValueSource(strings = {"client", "writer", "future"})
+    void aFailureThatEndsAHookFailsTheJvm(String waitedFor) throws Exception {
+        assertThat(run(Job.class, waitedFor))
+                .contains("Exception in thread", "tidewater: rows of")
+                .endsWith("exit 1");
+    }
+
+    @Test
+    void unlessTheJobHadSeenItBefore() throws Exception {
+        assertThat(run(Job.class, "seen")).endsWith("exit 0");
+    }
+
+    static final class Job {
+        private Job() {}
+
+        public static void main(String[] arguments) {
+            Tidewater client = connect(
+                    Duration.ofSeconds(60),
+                    append -> CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced")));
+            TableWriter writer = client.stream("web.clicks", "job");
+            CompletableFuture<Long> stored = writer.append(ROW);
+            if (arguments[0].equals("seen")) {
+                stored.exceptionally(thrown -> 0L).join();
+            }
+            Runnable hook = switch (arguments[0]) {
+                case "client" -> client::close;
+                case "future" -> stored::join;
+                default -> writer::close;
+            };
+            Runtime.getRuntime().addShutdownHook(new Thread(hook));
+        }
+    }
+}
