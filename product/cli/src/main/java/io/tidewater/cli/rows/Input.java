@@ -151,7 +151,9 @@ public final class Input {
         if (file != null) {
             return Channels.newInputStream(openOnDisk());
         }
-        return name.equals(STDIN) ? terminal.in() : Files.newInputStream(Path.of(name));
+        InputStream pipe = name.equals(STDIN) ? terminal.in() : Files.newInputStream(Path.of(name));
+        // The other formats show by themselves that they were cut short.
+        return streamed.equals(Optional.of(FileFormat.CSV)) ? new PipedLines(pipe) : pipe;
     }
 
     private LocalParquetFile openParquet() throws IOException {
