@@ -1,6 +1,7 @@
 package io.tidewater.lake.iceberg;
 
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
 import java.util.List;
@@ -20,13 +21,13 @@ public record FieldChange(@Nullable Type from, Type to, boolean repeated) {
 
     /** The id of the last schema that made such a change, or 0 if none did. */
     public static int lastIn(TableDefinition table, Predicate<FieldChange> wanted) {
-        int id = table.schemaId();
+        return lastIn(table.schemas(), wanted);
+    }
+
+    static int lastIn(List<Schema> schemas, Predicate<FieldChange> wanted) {
+        int id = schemas.size() - 1;
         while (id > 0
-                && !isBetween(
-                        table.schemas().get(id - 1).fields(),
-                        table.schemas().get(id).fields(),
-                        false,
-                        wanted)) {
+                && !isBetween(schemas.get(id - 1).fields(), schemas.get(id).fields(), false, wanted)) {
             id--;
         }
         return id;
