@@ -10,6 +10,9 @@ Independent model-run tests suspected these from the code, or saw them once. *Re
 | Clients take another cluster's routes | [Fixed](n2-copy-joins-the-original.md), but for a copy at the original's addresses |
 | A null in a required nested field passes `withOnRejected` by | Fixed with [N70](n70-uuid-lengths.md): `aNullInARequiredElementIsRejectedWithItsRow` |
 | A Python callback's `append` at the exit raises | It also left its rows unchecked. [Fixed](new-callback-appends-at-the-exit.md) |
+| Python's `close()` does not wait for callbacks' appends | Real. [Fixed](new-close-drops-callbacks-appends.md) |
+| NaN in a Series or a set inside a frame's cell | Real. [Fixed](new-nan-inside-a-frames-cell.md) |
+| A Spark stream runs across a drop and re-creation of its table | Run, and sound. A running stream fails on the new UUID, and a resumed one on its missing snapshot. One that resumes while the new table is empty goes back to the start, and gets each of that table's rows once. `test_history.py` has all three |
 | Over 1,024 streams on one Python connection | Run, and sound: 1,300 streams, a tenth of them with batches of 300 kB, stored each row once under the right cursor |
 | Dictionaries that decode to over 2 GiB | Real. [Fixed](new-rare-arrow-layouts.md) |
 | Run-end-encoded nanoseconds raise pyarrow's error | Real, and extension types hid nanoseconds. [Both fixed](new-rare-arrow-layouts.md) |

@@ -34,3 +34,7 @@ Both rejected ways were then run in Spark, on copies of the served metadata. The
 
 Each gains one expired commit and brings back a silent loss, so neither was kept. For the root to give all its rows, every manifest would have to be written again with its id at each expiry.
 `test_history.py` has that as expected to fail, beside a test that the later commits have no gap.
+
+**Making it loud** was run too. With an empty delete manifest in the root's list, `.changes` failed with "Delete files are currently not supported", while a read at the root and changes after it stayed right.
+It was not kept. `.changes` means the changes of the commits that are kept, on any Iceberg table, and it would then fail on every table older than `history`, with a false reason. It also needs a new stored list at each expiry.
+The library checks nothing else of a snapshot in such a scan, so no other way is left.

@@ -14,3 +14,14 @@ expected to fail, and the catalog's manual names the limit.
 **Tried again,** with `d > 1` over a NaN. A table, a reader, a dataset, and an object with only `__arrow_c_stream__`, with or without `__arrow_c_schema__`, all
 lose the row, and none of them has met Tidewater. Besides the bare capsule, only a source with a `string_view` column keeps it, since DuckDB then filters by itself.
 That would mean a column that the table lacks, for every reader of a receipt, so it was not kept.
+
+**And again,** after reading DuckDB's source. It takes the types from one export and the rows from another, and has pyarrow filter the second:
+
+| the source | `d > 1` and `d in (0, 1.5)` | why it was not kept |
+| --- | --- | --- |
+| floats in a dictionary | still miss the rows | |
+| floats in runs | raise | So does a filter on another column |
+| floats in an extension type | raise | Every filter on a float fails, also on tables without a NaN, and `pyarrow.table(receipt)` gets that type too |
+| a subclass of pyarrow's `Dataset` | reach our own code, as pyarrow's expressions | pyarrow has no public way to take one apart, and an inherited property crashed the process |
+
+Nothing that an exporter can do is left. DuckDB's development branch keeps NaN under `>` and `>=`, which 1.5.5 does not yet.
