@@ -25,6 +25,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.slf4j.LoggerFactory;
@@ -182,14 +183,19 @@ public final class Tenure {
     /** The same for rounds that may be long. Each is given a task to run whenever it has got a step further. */
     public void repeatInSteps(Duration interval, Function<Runnable, CompletableFuture<Void>> round) {
         int chore = chores++;
-        after(spread(interval), () -> runRound(chore, interval, round));
+        after(spread(interval), () -> runRound(chore, interval, round, 0));
     }
 
-    private void runRound(int chore, Duration interval, Function<Runnable, CompletableFuture<Void>> round) {
-        // A round that follows a failure may only be taking the same first steps again.
-        boolean again = rounds.containsKey(chore);
+    /** @param oldSteps the most that a round took and then failed, since one last ended. So many may be the same steps again */
+    private void runRound(
+            int chore, Duration interval, Function<Runnable, CompletableFuture<Void>> round, long oldSteps) {
         Stalls.Work work = rounds.computeIfAbsent(chore, _ -> stalls.begin(upkeep));
-        Runnable stepped = again ? () -> {} : work::progressed;
+        var steps = new AtomicLong();
+        Runnable stepped = () -> {
+            if (steps.incrementAndGet() > oldSteps) {
+                work.progressed();
+            }
+        };
         Futures.done().thenCompose(_ -> round.apply(stepped)).whenComplete((_, failure) -> {
             if (failure == null) {
                 rounds.remove(chore);
@@ -197,7 +203,9 @@ public final class Tenure {
             } else {
                 work.blame(report("a chore", failure));
             }
-            after(interval, () -> runRound(chore, interval, round));
+            after(
+                    interval,
+                    () -> runRound(chore, interval, round, failure == null ? 0 : Math.max(oldSteps, steps.get())));
         });
     }
 

@@ -14,8 +14,10 @@ import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.Rule;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.IntStream;
@@ -197,23 +199,75 @@ class StallTest {
 
     @Test
     void aLongSweepIsNoStallWhileItGetsOn() {
-        try (var story = new Story()) {
-            for (int i = 0; i < 80; i++) {
-                story.await(story.client.createTable(new TableName("shop", "t" + i), 1));
-            }
-            var listings = story.hold(request ->
-                    request.verb() == StoreRequest.Verb.LIST && request.key().startsWith(TableFolders.ALL));
+        try (var story = withManyTables()) {
+            var listings = story.hold(StallTest::listsAFolder);
             story.restartOwner();
             story.untilHit(listings);
-            for (int step = 0; step < 12; step++) {
-                story.pass(3);
-                listings.release(Integer.MAX_VALUE);
-            }
+            releaseSlowly(story, listings);
             assertThat(stalls(story)).isEmpty();
 
             story.pass(90);
             assertThat(stalls(story)).anyMatch(stall -> stall.what().startsWith("the upkeep of shard"));
         }
+    }
+
+    @Test
+    void aLongSweepAfterAnOutageIsNoStallOnceItGetsFurtherThanBefore() {
+        try (var story = withManyTables()) {
+            var outage = story.when(StallTest::listsAFolder, Fate.FAILS);
+            story.restartOwner();
+            story.until(() -> hasStalledUpkeep(story));
+            story.pass(30);
+            var listings = story.hold(StallTest::listsAFolder);
+            outage.lift();
+            story.untilHit(listings);
+
+            releaseSlowly(story, listings);
+
+            assertThat(stalls(story)).isEmpty();
+        }
+    }
+
+    @Test
+    void aSweepThatAlwaysFailsAtTheSameFolder() {
+        try (var story = withManyTables()) {
+            var folders = new LinkedHashSet<String>();
+            story.when(
+                    request -> {
+                        if (listsAFolder(request) && folders.size() < 10) {
+                            folders.add(request.key());
+                        }
+                        return listsAFolder(request) && !folders.contains(request.key());
+                    },
+                    Fate.FAILS);
+            story.restartOwner();
+            story.pass(120);
+
+            assertThat(hasStalledUpkeep(story)).isTrue();
+        }
+    }
+
+    private static Story withManyTables() {
+        var story = new Story();
+        for (int i = 0; i < 80; i++) {
+            story.await(story.client.createTable(new TableName("shop", "t" + i), 1));
+        }
+        return story;
+    }
+
+    private static boolean listsAFolder(StoreRequest request) {
+        return request.verb() == StoreRequest.Verb.LIST && request.key().startsWith(TableFolders.ALL);
+    }
+
+    private static void releaseSlowly(Story story, Rule<?, ?> listings) {
+        for (int step = 0; step < 12; step++) {
+            story.pass(3);
+            listings.release(Integer.MAX_VALUE);
+        }
+    }
+
+    private static boolean hasStalledUpkeep(Story story) {
+        return stalls(story).stream().anyMatch(stall -> stall.what().startsWith("the upkeep of shard"));
     }
 
     @Test
