@@ -16,12 +16,12 @@ import java.util.function.IntSupplier;
 final class Lane {
     private static final double WIDEST = 256;
     /** A third of what S3 takes in one round trip. A refusal costs a connection, so it is better to find the rest. */
-    private static final double FIRST = 64;
+    static final double FIRST = 64;
 
     /** More would mean that the node or its link is the limit, and each new connection's handshake makes that worse. */
     private static final int ENOUGH_FOR_A_NODE = 512;
 
-    private static final double NARROWEST = 2;
+    static final double NARROWEST = 2;
     private static final double GROWTH_AT_LIMIT = 0.05;
     /** Added each round trip whatever the window's size, which evens out the shares of several nodes. */
     private static final double GROWTH_PER_ROUND = 1;
@@ -36,12 +36,13 @@ final class Lane {
     private final Scheduler scheduler;
     private final IntSupplier inFlightToAll;
     private final DueQueue<Request<?>> waiting = new DueQueue<>();
-    private double window = FIRST;
+    private double window;
     private int inFlight;
     private long successesInARow;
 
     /** @param inFlightToAll counts the node's requests of this kind to every bucket */
-    Lane(Scheduler scheduler, IntSupplier inFlightToAll) {
+    Lane(Scheduler scheduler, IntSupplier inFlightToAll, double window) {
+        this.window = window;
         this.inFlightToAll = inFlightToAll;
         this.scheduler = scheduler;
     }
@@ -98,12 +99,19 @@ final class Lane {
 
     private void advance() {
         while (inFlight < window && !waiting.isEmpty()) {
-            start(waiting.take(scheduler.nanoTime()));
+            Request<?> next = waiting.take(scheduler.nanoTime());
+            // Its folder may have changed lanes while it waited.
+            Lane proper = next.lane();
+            if (proper.equals(this)) {
+                start(next);
+            } else {
+                proper.admit(next);
+            }
         }
     }
 
     private void start(Request<?> request) {
-        if (request.send()) {
+        if (request.send(this)) {
             inFlight++;
         }
     }

@@ -40,7 +40,7 @@ final class Request<T> {
     private final long sizeBytes;
     private final Supplier<CompletableFuture<T>> call;
     private final Predicate<T> conclusive;
-    private final Lane lane;
+    private final Lanes lanes;
     private final FairShare link;
     private final Responsiveness responsiveness;
     private final Due due;
@@ -81,7 +81,7 @@ final class Request<T> {
         this.sizeBytes = plan.sizeBytes();
         this.call = plan.call();
         this.conclusive = plan.conclusive();
-        this.lane = traffic.lane(purpose, plan.key());
+        this.lanes = traffic.lanes(purpose, plan.key());
         this.hedging = traffic.hedging(purpose, sizeBytes);
         this.link = traffic.link(purpose);
         this.responsiveness = traffic.responsivenessAt(key);
@@ -95,7 +95,11 @@ final class Request<T> {
     }
 
     Due due() {
-        return due;
+        return lanes.placeOf(key, due);
+    }
+
+    Lane lane() {
+        return lanes.of(key);
     }
 
     /** Of a namespace's turn in the queue. */
@@ -104,7 +108,7 @@ final class Request<T> {
     }
 
     /** Sends an attempt, unless the request has finished while it queued. Clocks start here, after our own queue. */
-    boolean send() {
+    boolean send(Lane lane) {
         awaitingTurn = false;
         if (finished) {
             return false;
@@ -120,7 +124,7 @@ final class Request<T> {
             traffic.hedges.incrementAndGet();
         }
         traffic.countSent(purpose.verb);
-        var attempt = new Attempt(now);
+        var attempt = new Attempt(now, lane);
         racing.add(attempt);
         Futures.watch(attempt.reply)
                 .whenCompleteAsync(
@@ -138,7 +142,7 @@ final class Request<T> {
     private void awaitTurn() {
         if (!finished && !awaitingTurn) {
             awaitingTurn = true;
-            lane.admit(this);
+            lane().admit(this);
         }
     }
 
@@ -153,7 +157,8 @@ final class Request<T> {
         } else {
             scheduler.schedule(hedging.delay().dividedBy(4), () -> succeed(value));
         }
-        lane.releaseAnswered(scheduler.nanoTime() - attempt.sentNanos);
+        lanes.answered(key, traffic.isThrottled());
+        attempt.lane.releaseAnswered(scheduler.nanoTime() - attempt.sentNanos);
     }
 
     private void failed(Attempt attempt, Throwable thrown) {
@@ -167,10 +172,11 @@ final class Request<T> {
         retryOrGiveUp(cause, throttled);
         if (throttled) {
             traffic.countThrottled();
-            lane.releaseThrottled(scheduler.nanoTime() - attempt.sentNanos);
+            lanes.throttled(key);
+            attempt.lane.releaseThrottled(scheduler.nanoTime() - attempt.sentNanos);
         } else {
             traffic.failures.incrementAndGet();
-            lane.releaseUnhelpful(scheduler.nanoTime() - attempt.sentNanos);
+            attempt.lane.releaseUnhelpful(scheduler.nanoTime() - attempt.sentNanos);
         }
     }
 
@@ -222,7 +228,7 @@ final class Request<T> {
         responsiveness.end(purpose.verb, answered);
         for (Attempt loser : List.copyOf(racing)) {
             retire(loser);
-            lane.release();
+            loser.lane.release();
         }
         return true;
     }
@@ -240,6 +246,7 @@ final class Request<T> {
 
     private final class Attempt {
         final long sentNanos;
+        final Lane lane;
         final CompletableFuture<T> reply = call.get();
         /** How long it may stand still. For a whole object it doubles after each timeout, since the size is unknown until the object arrives. */
         final Duration timeout =
@@ -249,7 +256,8 @@ final class Request<T> {
         final boolean sentToALiveStore = storeAnswers();
         Scheduler.Timer timer;
 
-        Attempt(long sentNanos) {
+        Attempt(long sentNanos, Lane lane) {
+            this.lane = lane;
             this.sentNanos = sentNanos;
             this.timer = purpose.hedges()
                     ? scheduler.schedule(hedging.delay().multipliedBy(1L << racing.size()), this::hedge)

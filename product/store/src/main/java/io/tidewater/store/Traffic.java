@@ -25,7 +25,7 @@ final class Traffic {
 
     private final AtomicLong throttles = new AtomicLong();
     private final AtomicLongArray sent = new AtomicLongArray(Verb.values().length);
-    private final Map<Limit, Lane> lanes = new HashMap<>();
+    private final Map<Limit, Lanes> lanes = new HashMap<>();
     private final Map<Kind, Hedging> hedging = new HashMap<>();
     private final Map<Integer, Responsiveness> stripes = new ConcurrentHashMap<>();
     private final FairShare outward;
@@ -45,9 +45,9 @@ final class Traffic {
     }
 
     /** Each bucket has its own rate limits, so one that throttles holds up no other. */
-    Lane lane(Purpose purpose, String key) {
+    Lanes lanes(Purpose purpose, String key) {
         return lanes.computeIfAbsent(
-                new Limit(stripeOf(key), purpose.writes()), _ -> new Lane(scheduler, link(purpose)::attempts));
+                new Limit(stripeOf(key), purpose.writes()), _ -> new Lanes(scheduler, link(purpose)::attempts));
     }
 
     /** Everything below 1 MiB takes about a round trip and is one class. Above that, each doubling is its own. */

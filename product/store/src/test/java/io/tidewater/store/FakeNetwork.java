@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /** A bucket on the far side of a network that deals each request a fate. */
 final class FakeNetwork implements Bucket {
@@ -48,6 +49,9 @@ final class FakeNetwork implements Bucket {
     final MemoryBucket bucket = new MemoryBucket();
     int cancelled;
 
+    @Nullable
+    String throttledPrefix;
+
     private final VirtualScheduler scheduler;
     private final Deque<Fate> scripted = new ArrayDeque<>();
     private Function<Boolean, Fate> usual = _ -> Fate.answered(40);
@@ -81,6 +85,9 @@ final class FakeNetwork implements Bucket {
 
     @Override
     public CompletableFuture<Void> put(String key, byte[] bytes) {
+        if (throttledPrefix != null && key.startsWith(throttledPrefix)) {
+            scripted.addFirst(Fate.throttled(40));
+        }
         return send(true, () -> bucket.put(key, bytes));
     }
 

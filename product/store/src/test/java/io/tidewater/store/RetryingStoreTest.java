@@ -10,6 +10,7 @@ import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -146,6 +147,26 @@ class RetryingStoreTest {
         time.advance(Duration.ofMillis(100));
 
         assertThat(healthy.bucket.objects()).hasSize(200);
+    }
+
+    @Test
+    void norDoesAThrottledFolderHoldUpTheRestOfItsBucket() {
+        network.throttledPrefix = "objects/hot/";
+        var early = new Due(time.nanoTime(), "web");
+        var hot = IntStream.range(0, 800)
+                .mapToObj(i -> store.upload("objects/hot/" + i, OURS, early))
+                .toList();
+        time.advance(Duration.ofSeconds(3));
+
+        var later = new Due(time.nanoTime(), "web");
+        IntStream.range(0, 100).forEach(i -> store.upload("objects/calm/" + i, OURS, later));
+        time.advance(Duration.ofSeconds(1));
+        assertThat(network.bucket.objects()).hasSize(100);
+        assertThat(store.counts().put()).isLessThan(500);
+
+        network.throttledPrefix = null;
+        time.advance(Duration.ofSeconds(3));
+        assertThat(hot).allMatch(upload -> upload.state() == Future.State.SUCCESS);
     }
 
     @Test
