@@ -1,6 +1,8 @@
 # A bucket that was slow, but answered, held up the tables of other buckets
 
 **Found by** a model-run reading of the code against `TheRestFinishes`, as a lead. The simulator showed each of these.
+An independent model-run test of the core showed the workers' case on real nodes. With one bucket frozen, passes of 150 partitions waited between their steps for uploads, and held all 64 workers.
+Checkpoints in the other bucket took minutes. With the fix they take 0.1 s.
 
 | what was shared | how it showed | fix |
 | --- | --- | --- |

@@ -20,7 +20,7 @@ But the address leads to the one that peers and clients call. The two cannot tal
 | is called, and is the younger | 12 in all, unless the other is of an earlier release, which would never stop |
 | is called, and is the older | never |
 
-It hands nothing over, since that would speak for the other and delete its heartbeat. A supervisor that starts it again repeats the trouble, and the message, until `advertise` is put right.
+On real processes the one that the address did not lead to exited after 56 s. It hands nothing over, since that would speak for the other and delete its heartbeat. A supervisor that starts it again repeats the trouble, and the message, until `advertise` is put right.
 
 **Tests.** `StallTest.ofTwoNodesOnOneAddressOneStops` and `aFrozenNodeThatWakesAfterItWasReplacedIsTheOneThatStops`. They replace a case that wanted only the stall, and both failed before.
 
