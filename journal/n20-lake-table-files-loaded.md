@@ -14,5 +14,14 @@ loads.
 in `proof/acceptance/test_load_choices.py`. They fail on the released build. The script that showed it now finds nothing
 wrong.
 
+**Two more layouts.** An independent model-run test of the clients copied one of Tidewater's own tables to disk and loaded
+`copy/*.parquet`: compacted rows came twice. Its metadata lies beside its data, and `LakeTables` looked only for a `metadata`
+folder. A data file with a checksum in its name is now refused beside such metadata, or in a folder named as a table's is.
+
+The same test suspected Databricks' output, where parts of failed and overwritten jobs stay beside `_started_N` and `_committed_N`.
+They did load. Refusing every such folder would refuse every export from Databricks, so a file loads if a marker lists it as added
+and none as removed. No Databricks was at hand: the test writes the markers itself, and one that cannot be read vouches for nothing.
+The tests are `test_so_are_those_of_tidewaters_own_tables` and `test_output_of_databricks_loads_only_as_far_as_it_is_committed`.
+
 **Cost and limits.** To load one such file on purpose, it has to be copied out. An Iceberg table whose data lies apart
 from its metadata cannot be recognised.

@@ -1,5 +1,7 @@
 """A load takes the files and values that were meant, or names the cause before it sends a row."""
 
+import json
+import subprocess
 from collections.abc import Iterator
 from datetime import date
 from itertools import count
@@ -12,7 +14,7 @@ import pyarrow.parquet as pq
 import pytest
 
 from conftest import running
-from harness import Cluster, DevCluster
+from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, Cluster, DevCluster
 
 NUMBERS = count()
 FIRST, SECOND = date(2026, 9, 1), date(2026, 9, 2)
@@ -153,6 +155,48 @@ def test_so_are_those_of_a_spark_stream(cluster: Cluster) -> None:
     place("out/_spark_metadata/0").touch()
 
     assert "Spark stream" in refusal(cluster, "out")
+
+
+def test_so_are_those_of_tidewaters_own_tables(cluster: Cluster) -> None:
+    save("rows.csv", 1)
+    cluster.run("table", "create", "choices.source", "--columns", "id long")
+    cluster.run("append", "choices.source", "rows.csv")
+    *_, folder, metadata = cluster.json("checkpoint", "choices.source")["metadata_location"].split("/")
+    part = "1-s0-2-0-0badcafe.parquet"
+    for name in ("copy", folder, "alone"):
+        save(f"{name}/{part}", 1)
+    place(f"copy/{metadata}").touch()
+
+    for argument in ("copy", "copy/*.parquet", folder):
+        assert "Iceberg table of Tidewater's" in refusal(cluster, argument)
+    assert load(cluster, "alone") == [(1, None)]
+
+
+def test_output_of_databricks_loads_only_as_far_as_it_is_committed(cluster: Cluster) -> None:
+    def write(job: int, removed: list[str] | None) -> None:
+        save(f"out/tid-{job}.csv", job)
+        place(f"out/_started_{job}").touch()
+        if removed is not None:
+            place(f"out/_committed_{job}").write_text(json.dumps({"added": [f"tid-{job}.csv"], "removed": removed}))
+
+    write(1, [])
+    assert load(cluster, "out") == [(1, None)]
+    write(2, None)
+    assert "tid-2.csv may be overwritten or unfinished" in refusal(cluster, "out")
+    write(2, ["tid-1.csv"])
+    assert "tid-1.csv may be overwritten or unfinished" in refusal(cluster, "out/*.csv")
+    assert load(cluster, "out/tid-2.csv") == [(2, None)]
+
+
+def test_a_closed_standard_input_is_an_error(cluster: Cluster) -> None:
+    cluster.run("table", "create", "choices.closed", "--columns", "id long")
+    command = ["sh", "-c", 'exec "$0" append choices.closed - --format csv <&-', str(LAUNCHER)]
+
+    done = subprocess.run(
+        command, env={**CLEAN_ENV, **cluster.env}, capture_output=True, timeout=PATIENCE_S, check=False
+    )
+
+    assert done.returncode == 1 and b"Bad file descriptor" in done.stderr
 
 
 @pytest.mark.parametrize("form", ["parquet", "feather"])

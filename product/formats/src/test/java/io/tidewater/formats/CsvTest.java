@@ -112,6 +112,15 @@ class CsvTest {
                 .hasMessageStartingWith("line 3, column \"v\"");
     }
 
+    @Test
+    void addressesAreNotTakenForGroupedThousands() throws IOException {
+        byte[] file = "host;bytes\n192.168.100.200;1.100.200.100\n10.100.255.101;1.100.200.256\n".getBytes(ISO_8859_1);
+        var options = new CsvOptions(ISO_8859_1, 0, new Notation(null, DecimalMark.COMMA));
+
+        assertThat(CSV.inferSchema(new ByteArrayInputStream(file), options, _ -> {}))
+                .hasToString("host string, bytes long");
+    }
+
     @ParameterizedTest
     @ValueSource(strings = {"UTF-16LE", "UTF-16BE", "UTF-8"})
     void aByteOrderMarkNamesTheEncoding(String encoding) throws IOException {

@@ -15,10 +15,15 @@ final class CsvColumnGuess {
     private static final Pattern AMOUNT_OR_DATE =
             Pattern.compile("[^\\p{L}\\p{Nd}]*+\\p{Nd}\\P{L}*+(?:\\p{L}\\P{L}*+){0,3}");
 
+    /** With a decimal comma, 192.168.100.200 also spells a number. It is one only among values that are no addresses. */
+    private static final Pattern ADDRESS =
+            Pattern.compile("(?:(?:1\\d\\d|2[0-4]\\d|25[0-5]|\\d\\d?)(?:\\.(?!$)|$)){4}");
+
     private final TypeGuess guess = new TypeGuess();
     private final Notation notation;
     private int sampled;
     private int amountsOrDates;
+    private boolean onlyAddresses = true;
     private @Nullable String cause;
 
     CsvColumnGuess(Notation notation) {
@@ -26,6 +31,7 @@ final class CsvColumnGuess {
     }
 
     void see(String value, long line) {
+        onlyAddresses = onlyAddresses && ADDRESS.matcher(value).matches();
         if (cause == null) {
             String plain = notation.toPlain(value);
             if (plain == null) {
@@ -46,7 +52,7 @@ final class CsvColumnGuess {
     }
 
     Type type() {
-        return guess.type();
+        return onlyAddresses && sampled > 0 ? Type.STRING : guess.type();
     }
 
     Optional<String> surprise(String column) {
