@@ -1,6 +1,6 @@
-# A running Spark stream gave null for the new digits of a widened decimal
+# A running Spark stream gives null for the new digits of a widened decimal
 
-**Found by** an independent model-run test of the clients and the stock readers.
+**Found by** an independent model-run test of the clients and the stock readers. **It is open.**
 
 **How it showed.** A stream was running when `decimal(5,2)` became `decimal(9,2)`. It wrote null for 1234567.89 and moved on, with no error. A stream that
 was restarted after the widening wrote the value. After `int` to `long` or `float` to `double` a running stream fails, and resumes rightly. A batch query that was planned earlier is refused.
@@ -16,15 +16,14 @@ but a catalog that was opened without a token sends none.
 
 **The remedy was not enough.** With Spark's default cache, a stream that was stopped, and started again in the same session just after the widening, also wrote null. It needed `REFRESH TABLE`.
 
-**Fix.** The one thing that Iceberg's Java library checks when it refreshes a table is the UUID. So the catalog serves that library a UUID that changes with each widening of a decimal. A running stream
-stops with "Table UUID does not match" before it reads a wider value, and a new query resumes from the same checkpoint. Stored files and pinned names keep the table's own id.
+**What was built, and taken out.** The one thing that Iceberg's Java library checks when it refreshes a table is the UUID. So the catalog was made to serve a UUID that changed with each widening of a decimal.
+PyIceberg's `refresh()` then raised, where it had given the right rows, so only requests whose `X-Client-Version` named the Java library got it. That worked: a running stream stopped with
+"Table UUID does not match" before it read a wider value, and a new query resumed from the same checkpoint.
 
-Serving it to everyone was tried through a proxy. PyIceberg's `refresh()` then raised, where it had given the right rows. So only a request whose `X-Client-Version` names the Java library gets it.
+It was taken out because it is false. Iceberg means a table's UUID never to change. Every engine on that library would have seen a new table, at each such widening and by turns during a rolling upgrade,
+and only Spark is tested here. [N27](n27-incremental-scan-skips-a-commit.md) and N28 both came from telling one reader something untrue. No true statement that a writer can make was found to stop the stream.
 
-**Test.** The running case of `test_a_stream_gives_the_new_digits_of_a_widened_decimal_or_stops` wrote null before the fix, as an expected failure. The test after it checks which changes alter the UUID.
-
-**Cost.** Iceberg means a table's UUID never to change, and this departs from that, on purpose. Any program on the Java library that holds the table must load it again after such a widening, and a catalog that records
-UUIDs sees a new table. At the upgrade, that happens once for each table that has had one. Each such look-up of an altered table with decimals parses its schemas.
+**Test.** `test_history.py` has the running stream as expected to fail, and the restarted one as passing.
 
 ## Beside it: Polars
 

@@ -1,7 +1,6 @@
 """Stock consumers that follow a table: they resume after many commits, and never miss rows in silence."""
 
 import itertools
-import json
 import os
 import shutil
 import subprocess
@@ -10,7 +9,6 @@ import time
 from collections.abc import Callable, Iterator
 from decimal import Decimal
 from pathlib import Path
-from urllib.request import Request, urlopen
 
 import pyarrow as pa
 import pytest
@@ -178,18 +176,23 @@ def test_available_now_outlives_the_snapshot_that_it_began_at(
     outlive(forgetful, "history.now", 0, run)
 
 
-@pytest.mark.parametrize("stopped", [True, False])
-def test_a_stream_gives_the_new_digits_of_a_widened_decimal_or_stops(
-    usual: Cluster, spark: SparkSession, tmp_path: Path, stopped: bool
+@pytest.mark.parametrize(
+    "restarted",
+    [
+        True,
+        pytest.param(
+            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Spark nulls what overflows")
+        ),
+    ],
+)
+def test_a_stream_gives_the_new_digits_of_a_widened_decimal(
+    usual: Cluster, spark: SparkSession, tmp_path: Path, restarted: bool
 ) -> None:
-    table, prices = f"history.widened_{stopped}", [Decimal("1.00"), Decimal("1234567.89")]
+    table, prices = f"history.widened_{restarted}", [Decimal("1.00"), Decimal("1234567.89")]
 
     def start() -> StreamingQuery:
         sink = spark.readStream.format("iceberg").load(f"usual.{table}").writeStream
         return sink.start(str(tmp_path / "rows"), "json", checkpointLocation=str(tmp_path / "state"))
-
-    def written() -> list[Decimal | None]:
-        return [row.price for row in spark.read.schema("price decimal(9,2)").json(str(tmp_path / "rows")).collect()]
 
     with tidewater.connect(usual.env["TIDEWATER_URL"]) as client:
 
@@ -203,47 +206,17 @@ def test_a_stream_gives_the_new_digits_of_a_widened_decimal_or_stops(
         query = start()
         try:
             query.processAllAvailable()
-            if stopped:
-                query.stop()
             client.widen_column(table, "price", "decimal(9,2)")
+            if restarted:
+                query.stop()
+                query = start()
             store(prices[1])
-            wait_until(lambda: not query.isActive or len(written()) == len(prices), "the stream's end")
-            assert written() == prices[:1]
-            assert stopped or "UUID does not match" in str(query.exception())
-            query = start()
-            wait_until(lambda: len(written()) == len(prices), "both rows")
+            rows = spark.read.schema("price decimal(9,2)")
+            wait_until(lambda: rows.json(str(tmp_path / "rows")).count() == len(prices), "both rows")
         finally:
             query.stop()
 
-    assert set(written()) == set(prices)
-
-
-def test_only_a_widened_decimal_changes_the_uuid_and_only_for_icebergs_java_library(usual: Cluster) -> None:
-    table = "history.identity"
-
-    def served(name: str = table, client: str = "Apache Iceberg 1.12.0") -> str:
-        url = f"{properties_of(usual)['uri']}/v1/namespaces/history/tables/{name.partition('.')[2]}"
-        with urlopen(Request(url, headers={"X-Client-Version": client}), timeout=PATIENCE_S) as answer:
-            return str(json.load(answer)["metadata"]["table-uuid"])
-
-    with tidewater.connect(usual.env["TIDEWATER_URL"]) as client:
-        own = client.create_table(table, {"n": pa.int32(), "prices": pa.list_(pa.decimal128(5, 2))}).id
-        client.widen_column(table, "n", "long")
-        client.add_column(table, "tax", "decimal(3,2)")
-        client.checkpoint(table)
-        assert served() == own
-
-        client.widen_column(table, "prices.element", "decimal(9,2)")
-        client.checkpoint(table)
-        first = served()
-        client.add_column(table, "note", "string")
-        client.checkpoint(table)
-        assert served() == first != own
-
-        client.widen_column(table, "tax", "decimal(4,2)")
-        receipt = client.checkpoint(table)
-        assert served() not in (own, first)
-        assert served(receipt.pinned_name) == served(client="PyIceberg 0.11.0") == own
+    assert {row.price for row in rows.json(str(tmp_path / "rows")).collect()} == set(prices)
 
 
 def replace(cluster: Cluster, table: str, rows: int) -> None:

@@ -1,7 +1,6 @@
 package io.tidewater.lake.iceberg;
 
 import io.tidewater.api.schema.Field;
-import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
 import java.util.List;
@@ -21,13 +20,13 @@ public record FieldChange(@Nullable Type from, Type to, boolean repeated) {
 
     /** The id of the last schema that made such a change, or 0 if none did. */
     public static int lastIn(TableDefinition table, Predicate<FieldChange> wanted) {
-        return lastIn(table.schemas(), wanted);
-    }
-
-    static int lastIn(List<Schema> schemas, Predicate<FieldChange> wanted) {
-        int id = schemas.size() - 1;
+        int id = table.schemaId();
         while (id > 0
-                && !isBetween(schemas.get(id - 1).fields(), schemas.get(id).fields(), false, wanted)) {
+                && !isBetween(
+                        table.schemas().get(id - 1).fields(),
+                        table.schemas().get(id).fields(),
+                        false,
+                        wanted)) {
             id--;
         }
         return id;

@@ -11,7 +11,6 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -19,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.UUID;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
 import org.apache.iceberg.PartitionSpecParser;
@@ -120,28 +118,9 @@ public record Metadata(
     public Metadata with(String otherLocation, Map<String, String> otherProperties) {
         var properties = new TreeMap<>(otherProperties);
         properties.put(TableProperties.DEFAULT_WRITE_METRICS_MODE, "counts");
-        return with(tableUuid, otherLocation, properties);
-    }
-
-    /**
-     * The table under a UUID that changes whenever a decimal is widened. A stream of Spark's keeps the types that it began
-     * with, and makes null of a value that has outgrown them. A changed UUID is all that makes it stop, while a new query
-     * can still resume from its checkpoint. See journal/new-spark-stream-nulls-widened-decimals.md.
-     */
-    public Metadata withUuidOfItsDecimals() {
-        if (schemas.size() < 2 || !schemas.getLast().toString().contains("decimal(")) {
-            return this;
-        }
-        int widened = FieldChange.lastIn(
-                schemas.stream().map(Schema::fromJson).toList(), change -> change.from() instanceof Type.Decimal);
-        UUID other = UUID.nameUUIDFromBytes((tableUuid + "/" + widened).getBytes(UTF_8));
-        return widened == 0 ? this : with(other.toString(), location, properties);
-    }
-
-    private Metadata with(String uuid, String otherLocation, Map<String, String> properties) {
         return new Metadata(
                 formatVersion,
-                uuid,
+                tableUuid,
                 otherLocation,
                 lastSequenceNumber,
                 lastUpdatedMs,

@@ -11,7 +11,6 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.connection.Budget;
 import io.tidewater.lake.IcebergLake;
-import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.server.calls.ReplyMemory;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
@@ -106,23 +105,14 @@ final class LookUps {
                 ReplyMemory.take(exchange, nameIn(exchange.parameters()).table(), small ? 0 : stored.length);
         try {
             parts.addAll(exchange.await(MetadataFiles.inTurn(
-                    key, small ? 0 : (long) PARSED_GROWTH * stored.length, () -> {
-                        Metadata table = Metadata.parse(key, stored);
-                        boolean mayBeFollowed = withHistory && isFromIcebergsJavaLibrary(exchange);
-                        return lake.withHistory(
-                                mayBeFollowed ? table.withUuidOfItsDecimals() : table, withHistory, onlyCurrent);
-                    })));
+                    key,
+                    small ? 0 : (long) PARSED_GROWTH * stored.length,
+                    () -> lake.withHistory(key, stored, withHistory, onlyCurrent))));
             parts.add(new byte[] {'}'});
             return answerOf(exchange, parts);
         } finally {
             sending.release();
         }
-    }
-
-    /** Other clients read in the types that they have just loaded, so a changed UUID would only break their refresh. */
-    private static boolean isFromIcebergsJavaLibrary(Exchange exchange) {
-        String client = exchange.header("X-Client-Version");
-        return client != null && client.startsWith("Apache Iceberg ");
     }
 
     /** A long history goes out as the reader takes it, so that many readers of it cost little memory. */
