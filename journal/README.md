@@ -241,19 +241,26 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | X7 | [A Python job that called `exec` lost its queued rows](x7-exec-dropped-queued-rows.md) |
 | X9 | [Loads left out rows of empty cells and hidden names without a word](x9-rows-left-out-in-silence.md) |
 | X17 | [PyIceberg still missed rows in the files of 0.1.0](x17-files-of-the-first-release.md) |
+| X25 | [A `create_table` that came 10,000 drops late made its table again](x25-late-creation.md) |
 | X32 | [A node whose clock was 15 minutes wrong could not use the store](x32-wrong-clock-cut-off.md) |
 | X36 | [Checkpoints from the command line could not trip the alert for slow ones](x36-short-polls-hid-slow-checkpoints.md) |
 | | [A node with an absolute name refused its own certificate](new-absolute-name-refuses-its-certificate.md) |
+| | [`--like --decimal-mark comma` made a long of a column of addresses](new-addresses-taken-for-numbers.md) |
 | | [Log writes waited in the queue of scans' reads](new-appends-queue-behind-scans.md) |
 | | [A plain `multiprocessing.Process` could append only five batches a second](new-appends-wait-in-a-plain-process.md) |
 | | [An Arrow stream that was cut between two messages loaded in part](new-arrow-stream-cut-between-messages.md) |
 | | [A future that was wrapped for asyncio and never awaited made a job exit 0 without its rows](new-asyncio-hides-a-failed-stream.md) |
 | | [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](new-bar-passes-for-own-object.md) |
 | | [A node that could not read the store blocked takeovers and hung scans, once its peers had restarted](new-blind-node-holds-every-shard.md) |
+| | [`bucket add` took a prefix inside the cluster's own](new-bucket-inside-a-bucket.md) |
 | | [What a Python callback appended during the exit was not waited for](new-callback-appends-at-the-exit.md) |
 | | [A done-callback that called `result()` made a Python job exit 0 without its rows](new-callback-hides-a-failed-stream.md) |
 | | [A client waited for ever when another cluster had taken its addresses](new-client-waits-for-a-replaced-cluster.md) |
+| | [Python's `Client.close()` did not wait for what callbacks appended](new-close-drops-callbacks-appends.md) |
+| | [A job that closed its client in an exit handler lost rows with exit 0](new-close-in-an-exit-handler.md) |
+| | [`append -` crashed when standard input was closed](new-closed-standard-input.md) |
 | | [Commands overlooked the heartbeats in other buckets](new-commands-overlook-spare-heartbeats.md) |
+| | [Ctrl-C on a pipeline stored half a line of CSV as a row](new-ctrl-c-stores-half-a-line.md) |
 | | [One damaged object stopped `accept-loss`](new-damage-stops-accept-loss.md) |
 | | [The fix for N31 swells the manifests of very wide tables of decimals](new-decimal-bounds-swell-manifests.md) |
 | | [A data set's description had Parquet files refused as an Iceberg table's](new-description-taken-for-iceberg.md) |
@@ -274,6 +281,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](new-hook-appends-after-a-temporary-file.md) |
 | | [A Java hook that appends under a lock stalls while another adds a temporary file](new-hook-with-a-lock-stalls.md) |
 | | [One Java hook's last appends went unchecked while another added a temporary file](new-hooks-race-past-the-check.md) |
+| | [One request with a huge text ended a small node](new-huge-text-ends-a-small-node.md) |
 | | [A cache disk that hung stopped packs, large appends and merges](new-hung-cache-disk.md) |
 | | [Python stored a `map()` or a generator as an empty list in a large batch](new-iterators-stored-empty.md) |
 | | [The Java client's exit check blocked a hook's join, and halted a hook in its catch](new-java-hooks-joined-and-halted.md) |
@@ -281,6 +289,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Adding thousands of columns to partitioned tables ran a node out of memory](new-joins-held-swollen-files.md) |
 | | [A JSON batch of too many rows was refused only after it had been built](new-json-over-the-limit-is-refused-slowly.md) |
 | | [A killed `accept-loss --restored`, finished without the flag, left old tickets valid](new-killed-restore-finished-plainly.md) |
+| | [A paused node's snapshot could land beyond a restored log](new-late-snapshot-beyond-the-leap.md) |
 | | [A snapshot's count of left-out rows overflowed](new-left-out-rows-overflow.md) |
 | | [Smaller faults of loading, from a tester's leads](new-loading-leads.md) |
 | | [`table locations` and `manifest --store` read a log that was known to be short](new-locations-of-a-short-log.md) |
@@ -288,11 +297,13 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A long sweep was reported as stalled](new-long-sweep-looks-stalled.md) |
 | | [A look-up that met a hand-over or a split answered without the merged rows](new-look-up-stale-during-hand-over.md) |
 | | [A look-up of a busy table on a slow store chased ever newer merges](new-look-ups-chase-a-busy-table.md) |
+| | [`accept-loss` said only that a table "keeps rows", though it lost most of them](new-loss-told-as-kept-rows.md) |
 | | [A bucket that no node could use went unreported](new-lost-bucket-looks-healthy.md) |
 | | [A lost `buckets/N` was not named, and `status TABLE` named another table's file](new-lost-bucket-record-unnamed.md) |
 | | [Thousands of jobs that added the same column hung the whole shard](new-many-alters-wedge-shard.md) |
 | | [Widenings of many tables at once had no shared bound on memory](new-many-widenings-at-once.md) |
 | | [A node with the wrong certificate or `node` token looked healthy, and gave good tokens a 401](new-misfit-node-looks-healthy.md) |
+| | [A node that could send nothing took the sound node out with it](new-mute-peer-outvotes-a-sound-node.md) |
 | | [NaN in a pandas Series of dicts was no longer null](new-nan-in-a-series-of-dicts.md) |
 | | [NaN inside a cell of a pandas frame was not null](new-nan-inside-a-frames-cell.md) |
 | | [`sweep-interval=999999d` kept a node from serving](new-never-as-a-duration.md) |
@@ -306,6 +317,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A null struct or map given as a pyarrow scalar was stored as a value](new-null-arrow-struct.md) |
 | | [Python could not append a batch whose lists of structs with a uuid were all null](new-null-lists-of-uuids.md) |
 | | [Spark and PyIceberg gave the rows of a null partition for `!=`](new-null-partition-is-unequal.md) |
+| | [One argument that JSON could not spell hung a Python client for good](new-numpy-integer-hangs-the-client.md) |
 | | [Restoring a backup from before the upgrade hung every running client](new-old-backup-gets-a-new-id.md) |
 | | [A clean restore of an old backup left its trash for ever, as the "last copy" of rows](new-old-trash-called-last-copy.md) |
 | | [Passes that waited for one bucket kept all others out of the pool](new-one-bucket-fills-the-pool.md) |
@@ -313,9 +325,11 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A pandas column of fixed-width bytes was cut at each value's first zero](new-pandas-bytes-cut-at-zero.md) |
 | | [`to_pandas()` failed on a list of uuids](new-pandas-fails-on-lists-of-uuids.md) |
 | | [Large ids in a pandas frame's named index were rounded when one was missing](new-pandas-index-rounds-ids.md) |
+| | [A trash list that landed while its permit was being dropped left its garbage for ever](new-permit-dropped-under-a-late-list.md) |
 | | [`probes/0` was both an object and a folder](new-probe-hides-marks.md) |
 | | [A split under a long queue of batches took part of a node's row memory for good](new-queue-behind-large-batch-overflows.md) |
 | | [A quiet table's metadata file grew with every round of a rewrite](new-quiet-table-metadata-grows.md) |
+| | [Python stored null for a pandas index that came in an Arrow table](new-range-index-in-an-arrow-table.md) |
 | | [Python mishandled three rarer layouts of Arrow](new-rare-arrow-layouts.md) |
 | | [A Python reader that had raised ended cleanly when it was read on](new-reader-ends-cleanly-after-an-error.md) |
 | | [Refusing `routes` could end a node's own feed of routes](new-refused-routes-end-the-feed.md) |
@@ -323,8 +337,10 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Sound shards waited 30 s behind a claim that the store refused](new-rescue-waits-for-a-refused-claim.md) |
 | | [`accept-loss --restored` accepted a torn copy, and dropped whole tables](new-restored-accepts-a-torn-copy.md) |
 | | [A Java job that timed out and resumed was told that its rows might be lost](new-resume-after-a-deadline.md) |
+| | [A bucket that came back stayed unusable while the first was down](new-returning-bucket-waits-for-the-first.md) |
 | | [After K21's fix, a node that came back to a busy cluster got no shard](new-returning-node-gets-nothing.md) |
 | | [Nodes ignored what release 0.1's heartbeats showed of a short log](new-short-log-unseen-at-the-upgrade.md) |
+| | [A bucket that was slow, but answered, held up the tables of other buckets](new-slow-bucket-holds-up-the-others.md) |
 | | [A scan of 300 rows waited 18 s behind other readers, if its table had a list](new-small-scans-wait-for-tables-with-lists.md) |
 | | [A split of a shard with over 1 GiB of rows in memory could not be finished](new-snapshot-over-a-gibibyte.md) |
 | | [A deposed owner could store its snapshot over a restored log](new-snapshot-over-anothers-log.md) |
@@ -332,10 +348,12 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A PySpark job that left its stream open succeeded without its rows](new-spark-task-drops-its-rows.md) |
 | | [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](new-split-in-a-heartbeat.md) |
 | | [A split moved sound tables into a bucket that was down](new-split-into-a-lost-bucket.md) |
+| | [`status TABLE` said `healthy` while that table's merge had stalled](new-stalled-table-is-healthy.md) |
 | | [A starting node refused catalog requests in Tidewater's own form](new-starting-node-catalog-error.md) |
 | | [A stranger with other tokens, at a dead node's address, ended open writers](new-strangers-401-ends-writers.md) |
 | | [The last survivor of many nodes replayed all their rows at once](new-survivor-replays-everything.md) |
 | | [Five ways in which unusual files changed values, with exit 0](new-text-files-change-values.md) |
+| | [One table that the store throttled held up its namespace's checkpoints for minutes](new-throttled-table-starves-its-namespace.md) |
 | | [With every node down, no example alert paged](new-total-outage-pages-nobody.md) |
 | | [A crash between a snapshot and its trim left an idle shard's old log](new-trim-cut-short.md) |
 | | [Two nodes on one address looked healthy](new-two-nodes-on-one-address.md) |
@@ -346,5 +364,6 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [`verify` found faults that were none](new-verify-finds-false-faults.md) |
 | | [`verify` read none of a table's data while a history segment was missing](new-verify-stops-at-a-history-segment.md) |
 | | [A paused node that woke after a restore or `accept-loss` had live files deleted](new-woken-node-files-trash.md) |
+| | [A woken node stopped a shard whose split a restore had undone](new-woken-node-knows-an-undone-split.md) |
 | | [An owner that woke late said that the store had lost an object](new-woken-owner-blames-the-store.md) |
 | | [A node with a wrong clock emptied a table's history](new-wrong-clock-empties-history.md) |

@@ -13,3 +13,4 @@
 **Test.** `test_a_last_line_without_its_end_waits_for_the_signal_that_may_have_cut_it` failed before the fix. It checks only the wait, since the race would make it depend on the machine's speed.
 
 **Cost and limits.** Such a load takes 2 s longer. A JVM that needs longer than that to act on a signal can still store the row, and so can a producer that dies alone: nothing in a pipe tells that from its end.
+`test_known_operations.py` has that producer, as an expected failure.

@@ -5,7 +5,7 @@ import subprocess
 import pytest
 
 from frail import FrailCluster
-from harness import CLEAN_ENV, LAUNCHER
+from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, DevCluster
 
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="N43: native libraries are unpacked at every start")
@@ -21,3 +21,14 @@ def test_a_node_starts_though_its_temporary_folder_takes_no_writes(frail: FrailC
 
     assert node.stdout is not None
     assert node.stdout.readline().startswith(b"ready")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pipe ends in the same way whether or not it was cut")
+def test_half_a_line_from_a_producer_that_died_is_not_stored(dev: DevCluster):
+    dev.run("table", "create", "shop.sales", "--columns", "amount long")
+    dies = "printf 'amount\\n1000\\n20'; kill -KILL $$"
+
+    with subprocess.Popen(["sh", "-c", dies], stdout=subprocess.PIPE) as producer:
+        dev.spawn("append", "shop.sales", "-", "--format", "csv", stdin=producer.stdout).wait(PATIENCE_S)
+
+    assert 20 not in dev.scan("shop.sales")["amount"].to_pylist()
