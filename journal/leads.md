@@ -43,3 +43,10 @@ Independent model-run tests and readings of the code left these suspicions. This
 | A total outage pages nobody | Real, fixed | [Alerts](new-total-outage-pages-nobody.md) |
 | Maintenance that always fails is no stall | Real, fixed | [Upkeep](new-failing-upkeep-looks-healthy.md) |
 | A home that cannot publish is only `degraded` | Its merge counts as stalled after 30 s | `StallTest.aMergeWhoseUploadHangsWithoutFailing` |
+| `accept-loss` does not say that a table loses rows | Real, fixed | [Kept rows](new-loss-told-as-kept-rows.md) |
+| `--restored` misses a lost data file or manifest | Real, fixed | [K7](k7-torn-backups.md) |
+| A paused node's snapshot lands beyond a restored log | Real, fixed | [Late snapshots](new-late-snapshot-beyond-the-leap.md) |
+| A slow clock gives a `readable_until` in the past | Real, fixed | [K13](k13-wrong-clocks-shorten-receipts.md) |
+| `bucket add` takes a prefix inside the cluster's | Real, fixed | [Nested buckets](new-bucket-inside-a-bucket.md) |
+| Dropping tables of 0.1.0 leaves files behind | Did not reproduce. A real 0.1.0 node made seven tables: empty, unmerged, altered, of two tablets, of 130 commits, and one that it dropped just before it was killed. After the upgrade and the other six drops, nothing was left under `objects/`. A damaged table's older files do stay, by rule R12 | `Intents.withFolders` |
+| `verify` and the simulator's auditor ignore log position 0 | True, and no replay reads it. Both now require a trial's zeros there | `DamageTest.positionZeroMayHoldOnlyATrial` |

@@ -17,3 +17,5 @@ again at once, under the same names, so a doubted child then starts from the new
 **Test.** Both cases of `test_woken_nodes_forget_a_split_that_a_restore_undid` failed before.
 
 **Cost.** The shard is unserved for the few seconds that this takes. If a log has really lost its split and one child has no snapshot, its sibling now waits for `accept-loss` too.
+
+**What this missed.** Two later model-run tests paused a node inside a child's takeover, after this check and before its claim. That node still served the undone history.
