@@ -17,5 +17,8 @@ A reader that a node cuts off for pausing is thereby always in the base table, w
 
 **It is open.** `test_known_scans.py` shows it with 24 plain readers of 15 MiB values on a heap of 768 MiB, and is expected to fail. Seven readers were not enough. The reader gets a broken response, never a short one that looks whole.
 
-Two ways were weighed, and neither was built. Never cutting a reader off would let any read token stop all large scans on a node, by reading a byte every few minutes. Moving what a parked scan keeps to disk
+Two ways were weighed. Never cutting a reader off would let any read token stop all large scans on a node, by reading a byte every few minutes. Moving what a parked scan keeps to disk
 must also cover its unmerged rows, whose packs are deleted under it, and encoding those takes the very memory that is lacking.
+
+**The second was then built in part,** as a trial: a scan that parks moved its unsent bytes to a temporary file. In that test all 24 readers got every row. With the same rows not yet merged, 11 of 24 were still cut off,
+since each keeps its packs. It was not kept. It cures only the merged case, and to be safe it would need a bound on the disk, past which readers are cut off again, and a way past [a disk that hangs](new-hung-cache-disk.md).
