@@ -20,7 +20,7 @@ Independent model-run tests and readings of the code left these suspicions. This
 | `verify` listed 7 and 13 strays after fault runs | Not traced. Strays cost only storage, and one way to make them is known | [K31](k31-late-uploads-stay.md) |
 | Two nodes on one address look healthy | Real, fixed. One of them stops | [One address](new-two-nodes-on-one-address.md) |
 | An `Error` in a step of `Async`, `allOf` or the store is swallowed | Real, fixed | [Errors](new-errors-vanish-in-futures.md) |
-| A slow bucket takes the workers, the maintenance and the memory of the others, and hung reads hold a rescue's turn | All real, fixed | [Slow buckets](new-slow-bucket-holds-up-the-others.md) |
+| A slow bucket takes the workers, the maintenance and the memory of the others, and hung reads hold a rescue's turn | All real, fixed, except for the memory of passes that wait for packs | [Slow buckets](new-slow-bucket-holds-up-the-others.md) |
 | A bucket that returns while the first is down stays unusable | Real, fixed | [Returning buckets](new-returning-bucket-waits-for-the-first.md) |
 | A body of 64 MiB is parsed before it is refused | Real, fixed. It ended a small node | [Huge texts](new-huge-text-ends-a-small-node.md) |
 | A woken owner says that the store has lost an object | Real, fixed | [Woken owners](new-woken-owner-blames-the-store.md) |
