@@ -24,4 +24,8 @@ On real processes the one that the address did not lead to exited after 56 s. It
 
 **Tests.** `StallTest.ofTwoNodesOnOneAddressOneStops` and `aFrozenNodeThatWakesAfterItWasReplacedIsTheOneThatStops`. They replace a case that wanted only the stall, and both failed before.
 
-**Cost.** One read for each node every 10 s, or two on several buckets.
+**The wrong one stopped.** An independent model-run test cut a node off from its peers, but not from the store, and replaced it. The replacement served for over two minutes, and then exited.
+The table assumes that both count sights at one pace. But a node that misses its peers beats 15 times as often, so it nearly always found its own heartbeat, and the other never did.
+A node that has seen a twin now beats at the quick pace too. `StallTest.soIsOneThatCannotReachItsPeersAndBeatsFasterThanItsReplacement` failed before.
+
+**Cost.** One read for each node every 10 s, or two on several buckets. After a sight, five heartbeats a second until five looks have found nothing.

@@ -216,7 +216,8 @@ public final class Membership {
         }
         if (!left
                 && now - lastHeartbeatNanos
-                        >= (anySuspect ? timing.quickHeartbeat() : timing.slowHeartbeat()).toNanos()) {
+                        >= (anySuspect || twins.isInSight() ? timing.quickHeartbeat() : timing.slowHeartbeat())
+                                .toNanos()) {
             if (twins.isDue()) {
                 // The heartbeat waits for the next tick, or it could overwrite what is looked for.
                 twins.look(ownStatus.get());

@@ -49,6 +49,11 @@ final class Twins {
         return ousted;
     }
 
+    /** This node must then beat as fast as the other may, or it would be seen less often than it sees, and give way first. */
+    boolean isInSight() {
+        return sightings > 0;
+    }
+
     boolean isDue() {
         return loop.nanoTime() - nextLookNanos >= 0;
     }

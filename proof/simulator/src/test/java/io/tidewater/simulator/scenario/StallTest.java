@@ -198,6 +198,23 @@ class StallTest {
     }
 
     @Test
+    void soIsOneThatCannotReachItsPeersAndBeatsFasterThanItsReplacement() {
+        try (var story = new Story(Story.hasty().shards(6), 6)) {
+            Machine first = story.freezeOwner();
+            Machine replacement = story.cluster.addTwinOf(first);
+            story.pass(30);
+            story.cluster.network().hold(request -> request.sender().equals(first.host()));
+
+            first.wake();
+            story.pass(200);
+
+            assertThat(replacement.host().dead()).isFalse();
+            assertThat(first.host().dead()).isTrue();
+            story.cluster.forget(first);
+        }
+    }
+
+    @Test
     void aLongSweepIsNoStallWhileItGetsOn() {
         try (var story = withManyTables()) {
             var listings = story.hold(StallTest::listsAFolder);
