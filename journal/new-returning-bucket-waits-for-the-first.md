@@ -11,5 +11,8 @@ first bucket is back, and a copy is refused from then on.
 
 **Tests.** `ClusterBucketsTest.aBucketThatComesBackWhileTheFirstIsDownIsUsed` and `ifThatWasACopyItIsGivenUpOnceTheFirstCanShowIt`. Both failed before.
 
+**What the fix missed.** An independent model-run test broke the first bucket with 403 instead. That counted as an answer, so the comparison was tried, and failed, for as long as it lasted.
+Only a bucket that can be read is now chosen. `soIsOneThatComesBackWhileTheFirstRefuses` failed before.
+
 **Cost.** One more read for each bucket at a start, and up to 10 s for each silent bucket that is asked. A node that was wrongly given a backup of its only other bucket can write to it
 until the first returns. A node that starts during the outage always could.

@@ -118,7 +118,7 @@ public final class ClusterBuckets {
                             IntStream.of(leader),
                             IntStream.range(0, given.size())
                                     .filter(i -> stripes.get(i) instanceof GuardedBucket other && other.hasPassed()))
-                    .filter(this::answers)
+                    .filter(this::isReadable)
                     .findFirst();
             witness.ifPresent(other -> CopiedBucket.ruleOut(numbered(other), numbered(number)));
             enlist(bucket, placeOf(number), identity);
@@ -137,8 +137,12 @@ public final class ClusterBuckets {
                 }));
     }
 
-    private boolean answers(int number) {
-        return !isDown(CompletableFuture.supplyAsync(() -> Identity.in(given.get(number)), Thread::startVirtualThread));
+    /** A bucket that refuses is no better a witness than one that is down. */
+    private boolean isReadable(int number) {
+        return Futures.await(
+                CompletableFuture.supplyAsync(() -> Identity.in(given.get(number)), Thread::startVirtualThread)
+                        .handle((_, failure) -> failure == null)
+                        .completeOnTimeout(false, PATIENCE.toMillis(), TimeUnit.MILLISECONDS));
     }
 
     private CopiedBucket.Numbered numbered(int number) {

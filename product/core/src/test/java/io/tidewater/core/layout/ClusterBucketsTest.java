@@ -166,6 +166,21 @@ class ClusterBucketsTest {
     }
 
     @Test
+    void soIsOneThatComesBackWhileTheFirstRefuses() {
+        run(first, second);
+        var firstFault = new AtomicReference<@Nullable IOException>();
+        var fault = new AtomicReference<@Nullable IOException>(new IOException("HTTP 500"));
+        Bucket store = buckets(failing(first, firstFault::get), failing(second, fault::get))
+                .openOrCreate(2);
+
+        firstFault.set(new RefusedException("HTTP 403"));
+        fault.set(null);
+
+        assertThat(store.get(IN_SECOND).join()).isPresent();
+        firstFault.set(null);
+    }
+
+    @Test
     void ifThatWasACopyItIsGivenUpOnceTheFirstCanShowIt() throws InterruptedException {
         run(first, second);
         var firstFault = new AtomicReference<@Nullable IOException>();
