@@ -17,4 +17,6 @@ nothing, and refuses it with `limit_exceeded`. Other nodes are exempt, since one
 
 **Tests.** `test_huge_bodies.py`, whose node died before the fix. `StrictReaderTest` holds that rows do not count, in JSON or CBOR.
 
+**What the fix missed.** An independent model-run test named the huge field `rows`, on a route that has none, and the node died as before. Those routes now limit the whole body, and `test_huge_bodies.py` has the case.
+
 **Cost.** A body of over 16 MiB is scanned twice. It still arrives whole before it is refused, within `request-memory`.

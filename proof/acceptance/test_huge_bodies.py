@@ -31,6 +31,7 @@ def test_huge_texts_and_lists_are_refused(frail: FrailCluster) -> None:
         text = json.dumps("c long, " * (mebibytes * MIB // 8))
         for url, method, body in [
             (tables, "POST", '{"table": "hard.huge", "columns": %s}'),
+            (tables, "POST", '{"rows": %s}'),
             (f"{tables}/hard.small", "PATCH", '{"add_column": "more", "type": %s}'),
             (f"{tables}/hard.small/scan", "POST", '{"where": %s}'),
             (f"{tables}/hard.small/checkpoint", "POST", '{"table": %s}'),

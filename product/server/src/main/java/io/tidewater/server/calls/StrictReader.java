@@ -70,10 +70,10 @@ public final class StrictReader {
         calls = mapper.readerFor(Call.class);
     }
 
-    /** A body written by hand, in which an unknown field is a typing mistake. An empty body is an empty object. */
+    /** A body written by hand, in which an unknown field is a typing mistake. It has no rows. An empty body is an empty object. */
     public <T> T read(byte[] body, Class<T> type) {
+        limitBytesBesideRows(body.length);
         try {
-            checkBytesBesideRows(body);
             T value = mapper.readerFor(type)
                     .with(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES)
                     .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
@@ -144,14 +144,18 @@ public final class StrictReader {
                         ? body.length
                         : parser.currentTokenLocation().getByteOffset();
                 rowBytes += rows ? end - start : 0;
-                if (end - rowBytes > Limits.MAX_BYTES_BESIDE_ROWS) {
-                    throw new TidewaterException(
-                            ErrorCode.LIMIT_EXCEEDED,
-                            "a request may have at most " + Limits.MAX_BYTES_BESIDE_ROWS + " bytes besides its rows");
-                }
+                limitBytesBesideRows(end - rowBytes);
             }
         } catch (IOException e) {
             throw explain(e);
+        }
+    }
+
+    private static void limitBytesBesideRows(long bytes) {
+        if (bytes > Limits.MAX_BYTES_BESIDE_ROWS) {
+            throw new TidewaterException(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "a request may have at most " + Limits.MAX_BYTES_BESIDE_ROWS + " bytes besides its rows");
         }
     }
 
