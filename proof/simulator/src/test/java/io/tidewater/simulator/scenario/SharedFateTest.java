@@ -27,6 +27,7 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The promise TheRestFinishes: calls that never end hold up no call for anything else. */
 class SharedFateTest {
@@ -180,6 +181,25 @@ class SharedFateTest {
             slowness.lift();
             stuck.forEach(story::await);
         }
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a pass's memory counts against the bucket of its files",
+            withExceptions = AssertionError.class)
+    void norDoTheyFillAnotherBucketsShareOfMemory() {
+        var story = new Story(cramped().shards(2), 1);
+        Machine only = leaveOneNode(story);
+        List<TableName> unlucky = fill(story, 120, table -> hasLogInSecondBucket(story, table));
+        List<TableName> sound = fill(story, 4, table -> !hasLogInSecondBucket(story, table));
+        story.pass(5);
+        only.disk().wipe();
+
+        story.hold(request -> !request.puts() && request.key().endsWith(".pack") && isInSecondBucket(request.key()));
+        unlucky.forEach(story.client::checkpoint);
+        story.pass(1);
+
+        sound.forEach(table -> assertEndsWithinSeconds(story, story.newClient().checkpoint(table), 5));
     }
 
     @Test
