@@ -5,18 +5,20 @@ import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A part of the {@link WorkerPool}'s memory, and the jobs that wait for it. A job holds its memory until its bucket has
- * taken its files, so one of several buckets gets half at most, and its further jobs step aside for the others'.
+ * A part of the {@link WorkerPool}'s memory, and the jobs that wait for it. A job holds its memory while it waits for the
+ * bucket that it reads, and for the one that it writes. So on several buckets a route gets no more than it leaves free, and its
+ * further jobs step aside for the others'.
  */
 final class Room {
     private final DueQueue<Job> queue = new DueQueue<>();
     private final Map<WorkerPool.Route, DueQueue<Job>> asides = new LinkedHashMap<>();
-    private final Map<Integer, Long> heldByBucket = new HashMap<>();
+    private final Map<WorkerPool.Route, Long> heldByRoute = new HashMap<>();
     private final long sizeBytes;
     private long heldBytes;
     private int encoding;
@@ -47,8 +49,8 @@ final class Room {
     }
 
     /** Counts memory in or out, and jobs that have yet to be encoded. */
-    void count(int bucket, long moreBytes, int moreEncoding) {
-        heldByBucket.merge(bucket, moreBytes, Long::sum);
+    void count(WorkerPool.Route route, long moreBytes, int moreEncoding) {
+        heldByRoute.merge(route, moreBytes, Long::sum);
         heldBytes += moreBytes;
         encoding += moreEncoding;
     }
@@ -74,19 +76,24 @@ final class Room {
     }
 
     private boolean exceedsShare(Job job) {
-        long own = heldFor(job);
-        return job.bucket() != Job.ANY_BUCKET && own > 0 && own + job.bytes() > sizeBytes / 2;
+        long own = heldByRoute.getOrDefault(job.route(), 0L);
+        return job.bucket() != Job.ANY_BUCKET && own > 0 && own + job.bytes() > sizeBytes - heldBytes - job.bytes();
     }
 
     /** One that is too large starts in an empty room, or beside files that only wait for one other bucket. */
     private boolean fits(Job job) {
         return heldBytes == 0
                 || heldBytes + job.bytes() <= sizeBytes
-                || (encoding == 0 && heldFor(job) == 0 && heldByBucket.containsValue(heldBytes));
+                || (encoding == 0 && isAllForOneBucketBut(job.bucket()));
     }
 
-    private long heldFor(Job job) {
-        return heldByBucket.getOrDefault(job.bucket(), 0L);
+    private boolean isAllForOneBucketBut(int own) {
+        List<Integer> buckets = heldByRoute.entrySet().stream()
+                .filter(held -> held.getValue() > 0)
+                .map(held -> held.getKey().to())
+                .distinct()
+                .toList();
+        return buckets.size() == 1 && !buckets.contains(own);
     }
 
     private DueQueue<Job> asideFor(Job job) {

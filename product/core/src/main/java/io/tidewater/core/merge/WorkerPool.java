@@ -92,7 +92,7 @@ public final class WorkerPool {
             this.checkpoints = triggered.remove(job) ? 1 : 0;
             this.due = due;
             this.room = room;
-            room.count(bucket, 0, encoding);
+            room.count(route, 0, encoding);
             triggeredStarted += checkpoints;
             running.add(this);
         }
@@ -115,9 +115,9 @@ public final class WorkerPool {
 
         /** Corrects what the job is taken to hold. */
         void holds(long bytes) {
-            room.count(bucket, -memory, -encoding);
+            room.count(route, -memory, -encoding);
             room = room.equals(maintenance) ? room : roomFor(bytes);
-            room.count(bucket, bytes, encoding);
+            room.count(route, bytes, encoding);
             memory = bytes;
             dispatchSoon();
         }
@@ -145,7 +145,7 @@ public final class WorkerPool {
         }
 
         private void stopEncoding() {
-            room.count(bucket, 0, -encoding);
+            room.count(route, 0, -encoding);
             encoding = 0;
         }
 
