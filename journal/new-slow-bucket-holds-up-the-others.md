@@ -17,8 +17,10 @@ Checkpoints in the other bucket took minutes. With the fix they take 0.1 s.
 
 **A wrong turn.** The first test sent batches of 300 rows, and broke `BatchesAreAtomic`. The simulator numbers at most 64 rows in a batch.
 
-**Still open.** An independent model-run test of this fix found that the pool's memory is still charged only to the bucket of a pass's files. Passes of 3 MB that waited for another bucket's packs filled
-that share, and a sound checkpoint took 27 s. `KnownRoomsTest` shows it. No fix was tried. Half for each route would not do, since two routes through the slow bucket would fill the room.
+**The passes' memory.** An independent model-run test of this fix found that it was still charged only to the bucket of a pass's files. Passes of 3 MB that waited for another bucket's packs filled
+that share, and a sound checkpoint took 27 s. Half for each pair of buckets would not do, since two pairs with the slow bucket in them would fill the room. Each pair may now hold as much as it leaves free:
+the first gets a half, the next a quarter, and so on. That checkpoint now takes 1 s at most. `RoomTest` and `SharedFateTest.norDoTheyFillAnotherBucketsShareOfMemory` failed before.
+In a burst on all buckets, part of the room now stays empty.
 
 **Cost.** On several buckets, rows can take a quarter more than `row-memory`, more jobs than `workers` can be under way while some wait, and a node maintains one table at a time in each bucket.
 A sound job can wait 1.5 s for its worker. A cluster on one bucket is unchanged, apart from the rescue's probe.

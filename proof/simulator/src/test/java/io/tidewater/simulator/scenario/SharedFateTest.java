@@ -27,7 +27,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
 
 /** The promise TheRestFinishes: calls that never end hold up no call for anything else. */
 class SharedFateTest {
@@ -184,9 +183,6 @@ class SharedFateTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "a pass's memory counts against the bucket of its files",
-            withExceptions = AssertionError.class)
     void norDoTheyFillAnotherBucketsShareOfMemory() {
         var story = new Story(cramped().shards(2), 1);
         Machine only = leaveOneNode(story);
