@@ -174,10 +174,12 @@ class DevCluster(Cluster):
     def __init__(self, directory: Path, *settings: str):
         self.directory = directory
         self.settings = [f"merge-age={NO_MERGES_BY_AGE}", *settings]
+        self.flags: list[object] = []
         self.env = {}
 
     def start(self) -> None:
-        self._serve("dev", "--dir", self.directory, "--port", 0, *(f"--set={setting}" for setting in self.settings))
+        settings = [f"--set={setting}" for setting in self.settings]
+        self._serve("dev", "--dir", self.directory, "--port", 0, *self.flags, *settings)
         words = shlex.split((self.directory / "env").read_text())
         self.env = dict(word.split("=", 1) for word in words if word != "export")
 

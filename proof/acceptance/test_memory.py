@@ -1,4 +1,4 @@
-"""Readers of tables that are small as stored and large in memory, on a small heap."""
+"""Tables that are small as stored and large in memory, on a small heap."""
 
 import json
 import time
@@ -13,8 +13,10 @@ from harness import PATIENCE_S, DevCluster
 
 
 @pytest.fixture
-def url(tmp_path) -> Iterator[str]:
+def url(tmp_path, request) -> Iterator[str]:
+    """Of three nodes, or as many as its parameter says."""
     cluster = DevCluster(tmp_path, "pack-interval=1h")
+    cluster.flags = ["--nodes", getattr(request, "param", 3)]
     cluster.env = {"JAVA_TOOL_OPTIONS": "-Xmx1g"}
     cluster.start()
     try:
@@ -72,3 +74,23 @@ def test_many_readers_of_a_receipt_of_a_wide_and_often_altered_table(url):
 
     with ThreadPoolExecutor(400) as readers:
         assert list(readers.map(read, range(400))) == [1] * 400
+
+
+@pytest.mark.parametrize("url", [1], indirect=True)
+@pytest.mark.parametrize("in_lists", [False, True])
+def test_a_burst_of_checkpoints_of_sparse_rows_in_many_partitions(url, in_lists):
+    """Each table's rows are under 1 MB in the log, and about 50 MB once they are decoded."""
+    fields = [f"c{i} long" for i in range(200)]
+    columns = f"k long, v list<struct<{', '.join(fields)}>>" if in_lists else ", ".join(["k long", *fields])
+    count, rest = (100, {"v": [{}] * 300}) if in_lists else (30_000, {})
+    rows = "".join(json.dumps({"k": row % 70, **rest}) + "\n" for row in range(count)).encode()
+    names = [f"ml.sparse{number}" for number in range(28)]
+    for name in names:
+        ask(f"{url}/v1/tables", {"table": name, "columns": columns, "partition_by": ["k"]})
+        handle = ask(f"{url}/v1/tables/{name}/streams/s/open")["handle"]
+        ask(f"{url}/v1/tables/{name}/streams/s/append?handle={handle}&offset=0", rows)
+
+    with ThreadPoolExecutor(len(names)) as callers:
+        list(callers.map(lambda name: ask(f"{url}/v1/tables/{name}/checkpoint"), names))
+
+    assert [ask(f"{url}/v1/tables/{name}/scan", {"count": True})["count"] for name in names] == [count] * len(names)

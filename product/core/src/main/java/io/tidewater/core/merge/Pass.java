@@ -8,8 +8,10 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.Counters;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.pack.DecodingMemory;
 import io.tidewater.core.pack.ReadAhead;
 import io.tidewater.core.pack.UnmergedRows;
+import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.Due;
@@ -97,13 +99,19 @@ final class Pass {
         }
         TableDefinition table = tablet.definition();
         String prefix = piece.number() == 0 ? keyPrefix : keyPrefix + "p" + piece.number();
+        Lake lake = tenure.env().lake();
+        DecodingMemory.Lease memory = worker.decodingMemory().lease();
         CompletableFuture<Step> first = reader.fetch(piece.packed())
-                .thenApplyAsync(
-                        ranges -> Step.of(tenure.env()
-                                .lake()
-                                .join(table, UnmergedRows.blocksOf(ranges, piece.logged()), prefix, pieceCount)),
+                .thenComposeAsync(
+                        ranges -> {
+                            List<Block> blocks = UnmergedRows.blocksOf(ranges, piece.logged());
+                            return memory.take(
+                                    UnmergedRows.decodingBytes(table, blocks, lake.blocks(), Lake.SORTING_BYTES),
+                                    () -> Step.of(lake.join(table, blocks, prefix, pieceCount)),
+                                    worker);
+                        },
                         worker);
-        return store(first, Futures.done(), keyPrefix, worker);
+        return store(first, Futures.done(), keyPrefix, worker, memory).whenComplete((_, _) -> memory.giveBack());
     }
 
     /**
@@ -114,15 +122,17 @@ final class Pass {
             CompletableFuture<Step> making,
             CompletableFuture<Void> before,
             String keyPrefix,
-            WorkerPool.Worker worker) {
+            WorkerPool.Worker worker,
+            DecodingMemory.Lease memory) {
         return tenure.resume(making).thenCompose(step -> {
             files.addAll(step.encoded.files());
             CompletableFuture<Void> stored = tenure.upload(step.encoded.uploads(), worker.due());
             Iterator<Lake.Encoded> rest = step.rest;
             if (rest.hasNext()) {
-                return before.thenCompose(
-                        _ -> store(Futures.supplyAsync(() -> Step.of(rest), worker), stored, keyPrefix, worker));
+                return before.thenCompose(_ ->
+                        store(Futures.supplyAsync(() -> Step.of(rest), worker), stored, keyPrefix, worker, memory));
             }
+            memory.giveBack();
             if (!pieces.isEmpty()) {
                 return Futures.allOf(before, stored).thenCompose(_ -> nextPiece(keyPrefix, worker));
             }

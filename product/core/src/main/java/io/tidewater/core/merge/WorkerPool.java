@@ -5,12 +5,15 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.Settings;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.pack.DecodingMemory;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -122,6 +125,12 @@ public final class WorkerPool {
             dispatchSoon();
         }
 
+        /** A job keeps decoded rows while it waits for its bucket, so each bucket's jobs have memory of their own. */
+        DecodingMemory decodingMemory() {
+            return decoding.computeIfAbsent(
+                    bucket, _ -> new DecodingMemory(settings.memoryBytes() / (bucket == Job.ANY_BUCKET ? 4 : 8)));
+        }
+
         /** Only uploads and commits remain. */
         void encoded() {
             stopEncoding();
@@ -166,6 +175,8 @@ public final class WorkerPool {
     /** Jobs that fill one room keep none out of another. */
     private final List<Room> rooms;
 
+    private final Map<Integer, DecodingMemory> decoding = new HashMap<>();
+    private final DecodingMemory packing;
     private final Set<Job> triggered = new HashSet<>();
     private final Set<Worker> running = new HashSet<>();
     private int workers;
@@ -183,6 +194,7 @@ public final class WorkerPool {
         this.small = new Room(settings.memoryBytes() / 8 * 3);
         this.large = new Room(settings.memoryBytes() / 4);
         this.maintenance = new Room(2 * Maintainer.roundBytes(settings));
+        this.packing = new DecodingMemory(settings.memoryBytes() / 8);
         this.rooms = List.of(small, large, maintenance);
     }
 
@@ -198,6 +210,11 @@ public final class WorkerPool {
     /** Runs the slices of work that needs no worker, in one order with those of passes. Thread-safe. */
     public Executor slices(Due due) {
         return slices.new Series(due);
+    }
+
+    /** Apart from that of passes, for which appends must not wait. Thread-safe. */
+    public DecodingMemory packingMemory() {
+        return packing;
     }
 
     /** Whether a checkpoint's pass is queued. */

@@ -26,6 +26,15 @@ public final class PackBuilder {
 
     private PackBuilder() {}
 
+    /** The {@link DecodingMemory} that {@link #build} needs. */
+    static long decodingBytes(List<Source> sources, BlockCodec codec) {
+        return sources.stream()
+                .mapToLong(source -> UnmergedRows.decodingBytes(
+                        source.definition(), UnmergedRows.blocksOf(List.of(), source.logged()), codec, 0))
+                .max()
+                .orElse(0);
+    }
+
     public static Built build(List<Source> sources, BlockCodec codec) {
         var blocks = new ArrayList<Block>();
         var entries = new ArrayList<LogRecord.PackEntry>();

@@ -5,10 +5,12 @@ import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.merge.WorkerPool;
+import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.Due;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Takes rows all the way into a pack that the log names. */
@@ -26,23 +28,29 @@ public final class PackWriter {
             Due due,
             Function<Stored, CompletableFuture<T>> name) {
         Environment env = tenure.env();
+        BlockCodec codec = env.lake().blocks();
         return tenure.uploads().withLot(lot -> {
             String key = lot.keyPrefix() + "rows.pack";
+            Executor slices = pool.slices(due);
+            Function<PackBuilder.Built, CompletableFuture<Stored>> store = pack -> {
+                CompletableFuture<Void> uploaded = env.store().upload(key, pack.bytes(), due);
+                env.cache().put(key, pack.bytes());
+                var described = new Stored(key, lot.number(), pack.bytes().length, pack.entries());
+                return uploaded.thenApply(_ -> described);
+            };
             CompletableFuture<Stored> stored = Futures.done()
-                    .thenComposeAsync(
-                            _ -> {
-                                PackBuilder.Built pack =
-                                        PackBuilder.build(sources, env.lake().blocks());
-                                CompletableFuture<Void> uploaded = env.store().upload(key, pack.bytes(), due);
-                                env.cache().put(key, pack.bytes());
-                                var described = new Stored(key, lot.number(), pack.bytes().length, pack.entries());
-                                return uploaded.thenApply(_ -> described);
-                            },
-                            pool.slices(due));
+                    .thenComposeAsync(_ -> build(sources, codec, pool, slices).thenCompose(store), slices);
             return tenure.resume(stored).thenCompose(pack -> {
                 tenure.counters().increment(Counters.Count.PACKS);
                 return name.apply(pack);
             });
         });
+    }
+
+    private static CompletableFuture<PackBuilder.Built> build(
+            List<PackBuilder.Source> sources, BlockCodec codec, WorkerPool pool, Executor slices) {
+        DecodingMemory.Lease memory = pool.packingMemory().lease();
+        return memory.take(PackBuilder.decodingBytes(sources, codec), () -> PackBuilder.build(sources, codec), slices)
+                .whenComplete((_, _) -> memory.giveBack());
     }
 }

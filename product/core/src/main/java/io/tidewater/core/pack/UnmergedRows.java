@@ -4,6 +4,7 @@ import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
@@ -32,6 +33,11 @@ public final class UnmergedRows {
     /** A null is one bit in the log, and up to seventeen bytes in memory. */
     private static final int MOST_GROWTH = 17 * Byte.SIZE;
 
+    /** Rows that grow at most so many times, or to at most the allowance, are counted by their stored size alone. */
+    private static final int ORDINARY_GROWTH = 4;
+
+    private static final long GROWTH_ALLOWANCE_BYTES = 1 << 20;
+
     /** Slices of a generation's rows. */
     public interface Batches extends Iterator<RowBatch> {
         /** Frees the decoded rows that slices are cut from. They are decoded again if more are taken. */
@@ -42,6 +48,43 @@ public final class UnmergedRows {
     }
 
     private UnmergedRows() {}
+
+    /**
+     * The {@link DecodingMemory} that it takes to make pages of these blocks a run at a time, while up to {@code keptBytes}
+     * of earlier runs stay decoded. It is zero unless they are mostly nulls.
+     */
+    public static long decodingBytes(TableDefinition table, List<Block> blocks, BlockCodec codec, long keptBytes) {
+        long all = 0;
+        long largest = 0;
+        for (List<Block> run : Block.runs(blocks)) {
+            if (run.getFirst().form() != Block.Form.COLUMNS) {
+                long weight = weighIfReadable(table, run, codec);
+                if (weight
+                        > ORDINARY_GROWTH
+                                * run.stream().mapToLong(Block::sizeBytes).sum()) {
+                    all += weight;
+                    largest = Math.max(largest, weight);
+                }
+            }
+        }
+        return all > GROWTH_ALLOWANCE_BYTES ? Math.min(all, keptBytes + largest) : 0;
+    }
+
+    /** Damage is left for the decoder to report. */
+    private static long weighIfReadable(TableDefinition table, List<Block> run, BlockCodec codec) {
+        try {
+            List<Field> fields = table.schemas().get(run.getFirst().schemaId()).fields();
+            if (run.getFirst().form() != Block.Form.BATCH || hasLists(fields)) {
+                return weigh(table, run, codec);
+            }
+            long rows = run.stream()
+                    .mapToLong(block -> Varint.read(block.bytes().duplicate()))
+                    .sum();
+            return rows * Projections.rowBytes(fields);
+        } catch (RuntimeException _) {
+            return 0;
+        }
+    }
 
     /** What a run's slots weigh in the table's current schema. */
     private static long weigh(TableDefinition table, List<Block> run, BlockCodec codec) {

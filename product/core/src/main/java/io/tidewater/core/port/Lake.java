@@ -15,6 +15,9 @@ import java.util.concurrent.CompletableFuture;
  * commits them. Thread-safe; futures complete on any thread, and no method but {@link #join} works on the caller's.
  */
 public interface Lake {
+    /** Decoded rows that {@link #join} holds while it sorts them into many partitions. Past this, each gets another file. */
+    long SORTING_BYTES = 64 << 20;
+
     BlockCodec blocks();
 
     /**

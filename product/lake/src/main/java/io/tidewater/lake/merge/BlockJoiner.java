@@ -7,6 +7,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.Iterators;
 import io.tidewater.core.Projections;
 import io.tidewater.core.port.Block;
+import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.iceberg.FileDetails;
@@ -33,9 +34,6 @@ import java.util.function.Supplier;
 public final class BlockJoiner implements Iterator<Encoded> {
     private static final long STEP_BYTES = 8 << 20;
     private static final int STEP_FILES = 64;
-
-    /** Decoded rows held while they are sorted into many partitions. Past this, each partition gets another file. */
-    private static final long SORTING_BYTES = 64 << 20;
 
     /** Rows of more partitions than this wait as they are, since their blocks could be many times larger. */
     private static final int MOST_ENCODED_AT_ONCE = 8;
@@ -115,7 +113,7 @@ public final class BlockJoiner implements Iterator<Encoded> {
     }
 
     private void sort() {
-        for (long held = 0; held < SORTING_BYTES && (decoding.hasNext() || runs.hasNext()); ) {
+        for (long held = 0; held < Lake.SORTING_BYTES && (decoding.hasNext() || runs.hasNext()); ) {
             if (decoding.hasNext()) {
                 held += sortRows(decodingSchemaId, decoding.next());
                 continue;
