@@ -82,7 +82,8 @@ def test_a_burst_of_checkpoints_of_sparse_rows_in_many_partitions(url, in_lists)
     """Each table's rows are under 1 MB in the log, and about 50 MB once they are decoded."""
     fields = [f"c{i} long" for i in range(200)]
     columns = f"k long, v list<struct<{', '.join(fields)}>>" if in_lists else ", ".join(["k long", *fields])
-    count, rest = (100, {"v": [{}] * 300}) if in_lists else (30_000, {})
+    count = 100 if in_lists else 30_000
+    rest: dict[str, object] = {"v": [{}] * 300} if in_lists else {}
     rows = "".join(json.dumps({"k": row % 70, **rest}) + "\n" for row in range(count)).encode()
     names = [f"ml.sparse{number}" for number in range(28)]
     for name in names:
