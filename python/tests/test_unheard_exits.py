@@ -227,6 +227,58 @@ def test_what_an_exit_handler_raises_tells_nobody(table: str, tmp_path: Path, ha
     assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
 
 
+FINALIZERS = """
+import contextlib, weakref
+client = tidewater.connect()
+stream = client.stream(TABLE, "job")
+client.stream(TABLE, "job")
+acknowledged = stream.append([dict(id=9)])
+class Sink:
+    def __init__(self, close): self.close = close
+    def __del__(self): self.close()
+def generator():
+    with stream: yield
+def flush_and_close():
+    with stream: stream.flush()
+def close_and_handle():
+    with contextlib.suppress(tidewater.TidewaterError): stream.close()
+"""
+
+
+@pytest.mark.parametrize(
+    ("end", "status"),
+    [
+        ("Sink(client.close)", 1),
+        ("Sink(acknowledged.result)", 1),
+        ("Sink(flush_and_close)", 1),
+        ("weakref.finalize(Sink(int), stream.close)", 1),
+        ("next(generator())", 1),
+        ("Sink(close_and_handle)", 0),
+        ("Sink(stream.close); stream.abandon()", 0),
+        ("acknowledged.exception(); Sink(acknowledged.result)", 0),
+        ("try: stream.flush()\nexcept tidewater.TidewaterError: Sink(stream.close)", 0),
+    ],
+)
+def test_nor_does_what_a_finalizer_raises(table: str, tmp_path: Path, end: str, status: int) -> None:
+    done = run(FINALIZERS + end, tmp_path, table)
+
+    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
+
+
+def test_an_exit_handlers_close_does_not_wait_for_a_failed_stream(table: str, tmp_path: Path) -> None:
+    script = """
+        client = tidewater.connect(connect_timeout=3600)
+        stream = client.stream(TABLE, "job")
+        client.stream(TABLE, "job")
+        client._session().post(lambda: stream.append([dict(id=9)]))
+        atexit.register(client.close)
+        """
+
+    done = run(script, tmp_path, table)
+
+    assert done.returncode == 1 and "opened by another writer" in done.stderr, done.stderr
+
+
 def test_the_wrapped_exec_functions_pass_for_the_originals() -> None:
     assert pickle.loads(pickle.dumps(os.execv)) is os.execv
     assert (os.execve in os.supports_fd) == any(each.__name__ == "execve" for each in os.supports_fd)

@@ -73,6 +73,22 @@ def _once_stored(execute: Callable[..., NoReturn]) -> Callable[..., NoReturn]:
     return flush_and_execute
 
 
+def _watch_finalizers() -> None:
+    """What escapes from `__del__`, a `weakref.finalize` or a dropped generator goes only to this hook."""
+    usual = sys.unraisablehook
+
+    def note(unraisable: "sys.UnraisableHookArgs") -> None:
+        error = unraisable.exc_value
+        # The finalizer may have run inside one of the job's own `except` clauses.
+        while error is not None and error is not sys.exception():
+            if isinstance(error, TidewaterError):
+                Outbox.only_logged(error)
+            error = error.__context__
+        usual(unraisable)
+
+    sys.unraisablehook = note
+
+
 def _store_or_fail() -> None:
     global _ending, _flushing
     _flushing = _ending = True
@@ -161,6 +177,7 @@ def _import_thread_pools() -> None:
 _import_thread_pools()
 _wrap_exit()
 _wrap_exec()
+_watch_finalizers()
 atexit.register(_ExitHandler())
 
 if hasattr(os, "register_at_fork"):

@@ -11,6 +11,7 @@ from functools import partial
 from queue import Empty, SimpleQueue
 from threading import get_ident, main_thread
 from typing import Any, ClassVar, Protocol
+from weakref import WeakKeyDictionary, ref
 
 from ._errors import ErrorCode, TidewaterError
 from ._pipeline import Pipeline
@@ -59,6 +60,7 @@ class Outbox:
 
     # A place is here until its batch's callbacks have run, and an outbox until the job has heard of its failure.
     _owed: ClassVar[dict[object, "Outbox"]] = {}
+    _told_by: ClassVar[WeakKeyDictionary[TidewaterError, ref["Outbox"]]] = WeakKeyDictionary()
 
     def __init__(self, pipeline: Pipeline, loop: Loop, buffer_bytes: int) -> None:
         self.loop = loop
@@ -188,10 +190,21 @@ class Outbox:
         self._told = True
         Outbox._owed.pop(self, None)
 
-    def shown(self) -> None:
-        """The failure is about to be raised. If that is in an exit handler, Python may only log it."""
-        if get_ident() != main_thread().ident or main_thread().is_alive():
+    def shown(self, error: TidewaterError) -> TidewaterError:
+        """The failure is about to be raised as `error`. If that is in an exit handler, Python may only log it."""
+        if self._told:
+            Outbox._told_by.pop(error, None)
+        elif get_ident() != main_thread().ident or main_thread().is_alive():
             self.told()
+            Outbox._told_by[error] = ref(self)
+        return error
+
+    @classmethod
+    def only_logged(cls, error: TidewaterError) -> None:
+        """If the job was told of a failure by this error, it has not heard after all."""
+        if (told := cls._told_by.pop(error, None)) is not None and (outbox := told()) is not None:
+            outbox._told = False
+            outbox.fail(error)
 
     def copied_to(self, copy: asyncio.Future[Any]) -> None:
         """The failure has been passed to a future of asyncio's, at which the job may never look."""
@@ -229,9 +242,10 @@ class Outbox:
 
     def _raise_failure(self) -> None:
         if self._failure is not None:
-            if not self.loop.in_callback():
-                self.shown()
-            raise TidewaterError(self._failure.code, self._failure.message)
+            code, message = self._failure.code, self._failure.message
+            if self.loop.in_callback():
+                raise TidewaterError(code, message)
+            raise self.shown(TidewaterError(code, message))
 
 
 class _Acknowledgement(Future[int]):
@@ -257,8 +271,8 @@ class _Acknowledgement(Future[int]):
         if not self.done() and timeout is None:
             self._outbox.loop.check_may_wait()
         failure = super().exception(timeout)
-        if failure is None:
-            return None
+        if not isinstance(failure, TidewaterError):
+            return failure
         # `asyncio.wrap_future` looks as soon as there is an outcome, and only its frame says on whose behalf.
         caller = sys._getframe(1)
         if caller.f_globals is vars(asyncio.futures) and isinstance(
@@ -266,7 +280,7 @@ class _Acknowledgement(Future[int]):
         ):
             self._outbox.copied_to(copy)
         elif get_ident() not in self._threads_in_callbacks:
-            self._outbox.shown()
+            self._outbox.shown(failure)
         return failure
 
     def result(self, timeout: float | None = None) -> int:

@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Container, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
 from random import Random
@@ -38,9 +38,8 @@ def _closed() -> TidewaterError:
 
 
 def _cut_off(outbox: Outbox) -> TidewaterError:
-    outbox.shown()
     why = f"rows of {outbox.name} may not be stored: a callback went on appending while the client closed"
-    return TidewaterError(ErrorCode.UNAVAILABLE, f"{why}; {outbox.progress}")
+    return outbox.shown(TidewaterError(ErrorCode.UNAVAILABLE, f"{why}; {outbox.progress}"))
 
 
 class _Loop(asyncio.SelectorEventLoop):
@@ -183,7 +182,7 @@ class Session:
         if self.process != os.getpid() or sys.is_finalizing():
             return
         elsewhere = not self.in_callback()
-        failures = []
+        failures: dict[Outbox, TidewaterError] = {}
         try:
             if not flush:
                 for outbox in self._unsettled():
@@ -191,8 +190,8 @@ class Session:
             elif elsewhere:
                 failures = self._flush(self._unsettled())
                 began = time.monotonic()
-                while (later := self._fed_by_callbacks()) and time.monotonic() - began < self.patience:
-                    failures += self._flush(later)
+                while (later := self._fed_by_callbacks(failures)) and time.monotonic() - began < self.patience:
+                    failures |= self._flush(later)
         finally:
             with self._lock:
                 if not self._closed:
@@ -201,23 +200,23 @@ class Session:
         if elsewhere:
             self._thread.join()
             if flush:
-                failures += map(_cut_off, self._fed_by_callbacks())
+                failures |= {outbox: _cut_off(outbox) for outbox in self._fed_by_callbacks(failures)}
         if failures:
-            raise failures[0]
+            raise next(iter(failures.values()))
 
     def _unsettled(self) -> list[Outbox]:
         return [outbox for outbox in Outbox.unsettled() if outbox.loop is self]
 
-    def _fed_by_callbacks(self) -> list[Outbox]:
+    def _fed_by_callbacks(self, failed: Container[Outbox]) -> list[Outbox]:
         """A callback cannot wait for what it appends, as another thread can."""
-        return [outbox for outbox in self._unsettled() if outbox.fed_by_callbacks]
+        return [outbox for outbox in self._unsettled() if outbox.fed_by_callbacks and outbox not in failed]
 
-    def _flush(self, outboxes: list[Outbox]) -> list[TidewaterError]:
-        failures = []
+    def _flush(self, outboxes: list[Outbox]) -> dict[Outbox, TidewaterError]:
+        failures = {}
         for outbox in outboxes:
             try:
                 outbox.flush(self.patience)
             except TidewaterError as failure:
-                failures.append(failure)
+                failures[outbox] = failure
         self.await_callbacks(self.patience)
         return failures

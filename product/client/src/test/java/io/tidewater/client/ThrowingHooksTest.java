@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class ThrowingHooksTest {
     @ParameterizedTest
-    @ValueSource(strings = {"client", "writer", "future"})
+    @ValueSource(strings = {"client", "writer", "future", "another thread"})
     void aFailureThatEndsAHookFailsTheJvm(String waitedFor) throws Exception {
         assertThat(run(Job.class, waitedFor))
                 .contains("Exception in thread", "tidewater: rows of")
@@ -45,6 +45,9 @@ class ThrowingHooksTest {
             Runnable hook = switch (arguments[0]) {
                 case "client" -> client::close;
                 case "future" -> stored::join;
+                case "another thread" ->
+                    () -> CompletableFuture.runAsync(writer::close, task -> new Thread(task).start())
+                            .join();
                 default -> writer::close;
             };
             Runtime.getRuntime().addShutdownHook(new Thread(hook));

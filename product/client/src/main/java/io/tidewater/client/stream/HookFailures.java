@@ -13,13 +13,28 @@ final class HookFailures {
 
     private HookFailures() {}
 
-    /** While the JVM is ending, runs the action on this thread if a failure of Tidewater's goes uncaught there. */
-    static void ifOneEndsThisThread(Runnable action) {
+    /**
+     * While the JVM is ending, runs the action on any thread where a failure of Tidewater's goes uncaught, perhaps twice.
+     * This thread may be a hook, or work for one that throws the failure again.
+     */
+    static synchronized void ifOneEndsAThread(Runnable action) {
         if (!isEnding()) {
             return;
         }
-        Thread.UncaughtExceptionHandler usual = Thread.currentThread().getUncaughtExceptionHandler();
-        Thread.currentThread().setUncaughtExceptionHandler((thread, thrown) -> {
+        Thread current = Thread.currentThread();
+        current.setUncaughtExceptionHandler(followedBy(current.getUncaughtExceptionHandler(), action));
+        Thread.setDefaultUncaughtExceptionHandler(followedBy(
+                Objects.requireNonNullElse(Thread.getDefaultUncaughtExceptionHandler(), HookFailures::print), action));
+    }
+
+    /** As the JVM does when there is no handler. */
+    private static void print(Thread thread, Throwable thrown) {
+        System.err.print("Exception in thread \"" + thread.getName() + "\" ");
+        thrown.printStackTrace(System.err);
+    }
+
+    private static Thread.UncaughtExceptionHandler followedBy(Thread.UncaughtExceptionHandler usual, Runnable action) {
+        return (thread, thrown) -> {
             try {
                 usual.uncaughtException(thread, thrown);
             } finally {
@@ -29,7 +44,7 @@ final class HookFailures {
                     action.run();
                 }
             }
-        });
+        };
     }
 
     /** Hooks start in any order, so the client's own may not have run yet. */

@@ -224,7 +224,7 @@ public final class StreamWriter {
 
     private synchronized void noteFailureSeen() {
         if (writers != null && failure != null && !failureSeen && !superseded) {
-            HookFailures.ifOneEndsThisThread(this::noteFailureUnheard);
+            HookFailures.ifOneEndsAThread(this::noteFailureUnheard);
         }
         failureSeen = failure != null;
         givenUpOn = bufferedBytes > 0;
