@@ -25,3 +25,7 @@ The tests are `test_so_are_those_of_tidewaters_own_tables` and `test_output_of_d
 
 **Cost and limits.** To load one such file on purpose, it has to be copied out. An Iceberg table whose data lies apart
 from its metadata cannot be recognised.
+
+**The refusal went too far.** A second model-run test had `sales-20260901.parquet` refused beside `sales-20260901.metadata.json`: a date is
+eight hex digits too. The metadata's name must now have the `v` or `v-2` that every release puts before the checksum.
+`test_a_date_in_a_name_is_no_checksum` failed before.

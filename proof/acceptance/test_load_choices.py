@@ -172,6 +172,13 @@ def test_so_are_those_of_tidewaters_own_tables(cluster: Cluster) -> None:
     assert load(cluster, "alone") == [(1, None)]
 
 
+def test_a_date_in_a_name_is_no_checksum(cluster: Cluster) -> None:
+    save("sales-20260901.parquet", 1)
+    place("sales-20260901.metadata.json").write_text("{}")
+
+    assert load(cluster, "sales-20260901.parquet") == [(1, None)]
+
+
 def test_output_of_databricks_loads_only_as_far_as_it_is_committed(cluster: Cluster) -> None:
     def write(job: int, removed: list[str] | None) -> None:
         save(f"out/tid-{job}.csv", job)

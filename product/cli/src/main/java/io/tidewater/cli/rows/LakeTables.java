@@ -23,7 +23,7 @@ final class LakeTables {
     /** Tidewater's own tables have data and metadata in one folder, under names that end in a checksum. */
     private static final Pattern OWN_DATA = Pattern.compile(".+-\\p{XDigit}{8}\\.parquet");
 
-    private static final Pattern OWN_METADATA = Pattern.compile(".+-\\p{XDigit}{8}\\.metadata\\.json");
+    private static final Pattern OWN_METADATA = Pattern.compile(".+-v(-2)?-\\p{XDigit}{8}\\.metadata\\.json");
 
     /** The metadata may all lie in the table's folder in another bucket. */
     private static final Pattern OWN_FOLDER = Pattern.compile("\\p{XDigit}{16}-\\d+");
