@@ -9,7 +9,7 @@ from pathlib import Path
 
 import pytest
 
-from frail import FrailCluster, behave
+from frail import FrailCluster, StoreRequest, behave
 from harness import PATIENCE_S, wait_until
 from repairs import (
     NO_PACKS,
@@ -326,6 +326,30 @@ def test_a_snapshot_from_before_a_restore_hides_nothing_however_far_its_log_had_
     assert notes(frail) == ["kept", "new"]
 
 
+def pause(cluster: FrailCluster) -> None:
+    cluster.proxy.mischief = lambda _: 503  # For what the nodes had sent by then.
+    signal_nodes(cluster, signal.SIGSTOP)
+
+
+def restore_under_paused_nodes(cluster: FrailCluster, backup: dict[str, bytes]) -> None:
+    while copy(cluster) != backup:
+        put_back(cluster, backup)
+    cluster.run("accept-loss", "--restored", "--yes", "--endpoint", f"http://127.0.0.1:{cluster.proxy.store_port}")
+
+
+def wake_and_expect_the_backup(cluster: FrailCluster) -> None:
+    cluster.proxy.mischief = behave
+    signal_nodes(cluster, signal.SIGCONT)
+
+    wait_until(lambda: "handle" in post(cluster, f"{TABLE}/streams/job/open"), "the shard to be served")
+    Writer(cluster).append("new")
+    assert notes(cluster) == ["kept", "new"]
+    stop_nodes(cluster)
+    assert cluster.json("accept-loss", "--dry-run") == {"accepted": []}
+    cluster.start_nodes()
+    assert notes(cluster) == ["kept", "new"]
+
+
 @pytest.mark.parametrize("snapshots_land", [False, True])
 def test_woken_nodes_forget_a_split_that_a_restore_undid(frail: FrailCluster, snapshots_land: bool) -> None:
     backup = back_up_one_row(frail)
@@ -333,21 +357,36 @@ def test_woken_nodes_forget_a_split_that_a_restore_undid(frail: FrailCluster, sn
     (parent,) = shards_of(frail)
     frail.run("shard", "split", parent, "--yes")
     Writer(frail).append("undone")
-    frail.proxy.mischief = lambda _: 503  # For what they had sent when they were paused.
-    signal_nodes(frail, signal.SIGSTOP)
+    pause(frail)
     late = copy(frail, f"^shards/{parent}[ab]/snapshots/") if snapshots_land else {}
-    while copy(frail) != backup:
-        put_back(frail, backup)
-    frail.run("accept-loss", "--restored", "--yes", "--endpoint", f"http://127.0.0.1:{frail.proxy.store_port}")
+    restore_under_paused_nodes(frail, backup)
     for key, content in late.items():
         frail.on_object("PUT", key, content)
 
-    frail.proxy.mischief = behave
-    signal_nodes(frail, signal.SIGCONT)
+    wake_and_expect_the_backup(frail)
 
-    wait_until(lambda: "handle" in post(frail, f"{TABLE}/streams/job/open"), "the shard to be served")
-    Writer(frail).append("new")
-    stop_nodes(frail)
-    assert frail.json("accept-loss", "--dry-run") == {"accepted": []}
-    frail.start_nodes()
-    assert notes(frail) == ["kept", "new"]
+
+@pytest.mark.parametrize("folder", ["snapshots", "log"])
+def test_a_node_that_was_paused_while_taking_a_child_does_not_serve_it_after_a_restore(
+    frail: FrailCluster, folder: str
+) -> None:
+    """It is paused at the child's first snapshot or at its claim, and so after it has replayed and checked it."""
+    backup = back_up_one_row(frail)
+    frail.start_nodes(*NO_PACKS)
+    (parent,) = shards_of(frail)
+    Writer(frail).append("undone")
+    refused: set[str] = set()
+
+    def refuse_the_children(request: StoreRequest) -> int | None:
+        if request.method == "PUT" and (child := re.search(f"/shards/({parent}[ab])/{folder}/", request.path)):
+            refused.add(child[1])
+            return 503
+        return None
+
+    frail.proxy.mischief = refuse_the_children
+    frail.run("shard", "split", parent, "--yes")
+    wait_until(lambda: len(refused) == 2, "both children to be written to")
+    pause(frail)
+    restore_under_paused_nodes(frail, backup)
+
+    wake_and_expect_the_backup(frail)

@@ -204,10 +204,7 @@ public final class Takeover {
             return unlessOvertaken(replayed, () -> refuse(manifest));
         }
         if (mine.equals(last) && manifest.epoch() > servedEpoch) {
-            return unlessOvertaken(replayed, () -> {
-                witness.vouchFor(shard, manifest.position());
-                return Futures.completed(new Won(manifest, replayed.snapshotPosition()));
-            });
+            return confirm(replayed);
         }
         if (manifest.epoch() != judgedEpoch) {
             judgedEpoch = manifest.epoch();
@@ -221,6 +218,30 @@ public final class Takeover {
             case DISPLACE ->
                 manifest.endsWithFence() ? unlessOvertaken(replayed, () -> claim(replayed)) : claim(replayed);
         };
+    }
+
+    /**
+     * A claim also lands in the empty folder of a child whose split a restore has undone, where no snapshot overtakes it.
+     * So a child's descent is judged again, by marks that are read after the claim.
+     */
+    private CompletableFuture<Outcome> confirm(Replay.Result claimed) {
+        CompletableFuture<Void> marks = replay.ancestorsOf(shard).isEmpty() ? Futures.done() : witness.readMarks(shard);
+        return unlessOvertaken(
+                claimed,
+                () -> env.loop()
+                        .resume(marks.thenCompose(_ -> unlessOutlived(Futures.completed(claimed))))
+                        .handle((checked, failure) -> {
+                            if (failure != null) {
+                                return unlessSplit(failure);
+                            }
+                            return checked.equals(claimed) ? win(claimed) : goOnFrom(checked);
+                        })
+                        .thenCompose(outcome -> outcome));
+    }
+
+    private CompletableFuture<Outcome> win(Replay.Result claimed) {
+        witness.vouchFor(shard, claimed.manifest().position());
+        return Futures.completed(new Won(claimed.manifest(), claimed.snapshotPosition()));
     }
 
     /** Serving it would pass the loss off as a shorter history, and overwrite the heartbeats that show otherwise. */
