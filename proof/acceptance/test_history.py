@@ -23,6 +23,7 @@ from pyspark.sql.streaming.query import StreamingQuery
 
 from conftest import running
 from harness import CLEAN_ENV, PATIENCE_S, ROOT, SPARK_ENV, Cluster, DevCluster, iceberg_jars, wait_until
+from known import known, the_fault
 
 HISTORY_S = 1
 
@@ -161,7 +162,7 @@ def test_the_spark_recipe_outlives_the_snapshot_that_its_stream_began_at(
     assert copied(spark, tmp_path) == [*range(rows)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N53: availableNow looks up the query's first snapshot")
+@known("N53: availableNow looks up the query's first snapshot")
 def test_available_now_outlives_the_snapshot_that_it_began_at(
     forgetful: Cluster, spark: SparkSession, tmp_path: Path
 ) -> None:
@@ -170,21 +171,14 @@ def test_available_now_outlives_the_snapshot_that_it_began_at(
         try:
             sink.start(format="noop", checkpointLocation=str(tmp_path)).awaitTermination()
         except StreamingQueryException as failure:
-            assert "expired" not in str(failure)
+            with the_fault():
+                assert "expired" not in str(failure)
             raise
 
     outlive(forgetful, "history.now", 0, run)
 
 
-@pytest.mark.parametrize(
-    "restarted",
-    [
-        True,
-        pytest.param(
-            False, marks=pytest.mark.xfail(strict=True, raises=AssertionError, reason="Spark nulls what overflows")
-        ),
-    ],
-)
+@pytest.mark.parametrize("restarted", [True, pytest.param(False, marks=known("Spark nulls what overflows"))])
 def test_a_stream_gives_the_new_digits_of_a_widened_decimal(
     usual: Cluster, spark: SparkSession, tmp_path: Path, restarted: bool
 ) -> None:
@@ -216,7 +210,10 @@ def test_a_stream_gives_the_new_digits_of_a_widened_decimal(
         finally:
             query.stop()
 
-    assert {row.price for row in rows.json(str(tmp_path / "rows")).collect()} == set(prices)
+    found = {row.price for row in rows.json(str(tmp_path / "rows")).collect()}
+    with the_fault():
+        assert None not in found
+    assert found == set(prices)
 
 
 def replace(cluster: Cluster, table: str, rows: int) -> None:
@@ -279,9 +276,13 @@ def test_changes_gives_the_newest_commits_without_a_gap(spark: SparkSession, cha
     assert found and found == [*range(found[0], changed)]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no manifest lists rows as added by the first overwrite")
+@known("no manifest lists rows as added by the first overwrite")
 def test_changes_gives_the_rows_that_the_first_overwrite_stands_for(spark: SparkSession, changed: int) -> None:
-    assert changes(spark) == [*range(changed)]
+    found = changes(spark)
+
+    with the_fault():
+        assert 0 in found
+    assert found == [*range(changed)]
 
 
 def test_a_position_is_never_written_in_place(usual: Cluster, tmp_path: Path) -> None:

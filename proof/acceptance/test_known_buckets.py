@@ -2,11 +2,11 @@
 
 from itertools import count
 
-import pytest
 from pyiceberg.catalog.rest import RestCatalog
 
 from frail import FrailCluster
 from harness import wait_until
+from known import known, the_fault
 from test_buckets import TABLES, TWO, fill, listing, write_and_checkpoint
 
 
@@ -21,9 +21,11 @@ def move_some_to_an_added_bucket(frail: FrailCluster, tables: list[str] = TABLES
 
     rows = count(2)
     wait_until(has_moved, "a table to move")
+    # The nodes may have learnt of the bucket only as the last few tables were written.
+    has_moved()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K29: a table that moves leaves its older files behind")
+@known("K29: a table that moves leaves its older files behind")
 def test_a_tables_files_stay_under_its_location_after_a_bucket_is_added(frail: FrailCluster):
     """ClickHouse, and a policy that names the table's bucket, reach no file elsewhere."""
     fill(frail)
@@ -32,10 +34,11 @@ def test_a_tables_files_stay_under_its_location_after_a_bucket_is_added(frail: F
     catalog = RestCatalog("tidewater", uri=f"{frail._node()}/iceberg", **frail._store())
     for table in map(catalog.load_table, TABLES):
         files = [task.file.file_path for task in table.scan().plan_files()]
-        assert [file for file in files if not file.startswith(table.location())] == []
+        with the_fault():
+            assert [file for file in files if not file.startswith(table.location())] == []
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K29: a reader takes one endpoint for a table")
+@known("K29: a reader takes one endpoint for a table")
 def test_a_table_that_moves_to_an_added_bucket_stays_at_one_endpoint(frail: FrailCluster):
     """An added bucket is at the first endpoint, so a table that comes from the second has files at both."""
     frail.env["TIDEWATER_ENDPOINT"] = f"{frail.env['AWS_ENDPOINT_URL']},http://127.0.0.1:{frail.proxy.store_port}"
@@ -45,4 +48,7 @@ def test_a_table_that_moves_to_an_added_bucket_stays_at_one_endpoint(frail: Frai
 
     catalog = RestCatalog("tidewater", uri=f"{frail._node()}/iceberg", **frail._store())
     for table in map(catalog.load_table, tables):
-        assert len({"/second/" in task.file.file_path for task in table.scan().plan_files()}) == 1
+        endpoints = {"/second/" in task.file.file_path for task in table.scan().plan_files()}
+        assert endpoints
+        with the_fault():
+            assert len(endpoints) == 1

@@ -8,6 +8,7 @@ import pytest
 import tidewater
 
 from frail import FrailCluster
+from known import known, the_fault
 from repairs import TABLE, create, notes, stop_nodes
 from test_buckets import TWO, assert_refused, copy, fill
 
@@ -24,7 +25,7 @@ def elsewhere(tmp_path: Path) -> Iterator[FrailCluster]:
         other.stop()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N2: to a client, the copy is the cluster restarted")
+@known("N2: to a client, the copy is the cluster restarted")
 def test_a_client_sends_no_rows_to_a_copy_at_the_originals_addresses(frail: FrailCluster, elsewhere: FrailCluster):
     frail.start_nodes()
     create(frail)
@@ -42,14 +43,23 @@ def test_a_client_sends_no_rows_to_a_copy_at_the_originals_addresses(frail: Frai
 
     frail.start_nodes()
 
-    assert notes(frail) == acknowledged
+    found = notes(frail)
+    assert "before" in found
+    with the_fault():
+        assert found == acknowledged
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N2: only a running node's heartbeats show a copy")
+@known("N2: only a running node's heartbeats show a copy")
 def test_a_stopped_cluster_does_not_start_on_one_original_and_one_copy(frail: FrailCluster, elsewhere: FrailCluster):
     fill(frail, TWO)
     stop_nodes(frail)
     copy(frail, "second/", "second/", elsewhere)
     frail.env["TIDEWATER_ENDPOINT"] = ",".join(each.env["AWS_ENDPOINT_URL"] for each in (frail, elsewhere))
 
-    assert_refused(frail, TWO, "is a copy")
+    started = frail.log().count("Listening at")
+
+    try:
+        assert_refused(frail, TWO, "is a copy")
+    finally:
+        with the_fault():
+            assert frail.log().count("Listening at") == started

@@ -2,28 +2,31 @@
 
 import subprocess
 
-import pytest
-
 from frail import FrailCluster
 from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, DevCluster
+from known import known, the_fault
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N43: native libraries are unpacked at every start")
+@known("N43: native libraries are unpacked at every start")
 def test_a_node_starts_though_its_temporary_folder_takes_no_writes(frail: FrailCluster):
     (frail.directory / "full").touch()
     options = {"TIDEWATER_JAVA_OPTS": f"-Xmx256m -Djava.io.tmpdir={frail.directory / 'full'}"}
     flags = ["--listen", frail.urls[0].removeprefix("http://"), "--dir", str(frail.directory / "0")]
 
-    node = subprocess.Popen(
-        [LAUNCHER, "node", *flags], env={**CLEAN_ENV, **frail.env, **options}, stdout=subprocess.PIPE
-    )
+    with (frail.directory / "node.log").open("wb") as log:
+        node = subprocess.Popen(
+            [LAUNCHER, "node", *flags], env={**CLEAN_ENV, **frail.env, **options}, stdout=subprocess.PIPE, stderr=log
+        )
     frail.nodes.append(node)
 
     assert node.stdout is not None
-    assert node.stdout.readline().startswith(b"ready")
+    is_ready = node.stdout.readline().startswith(b"ready")
+    with the_fault():
+        assert is_ready or "Cannot unpack" not in frail.log()
+    assert is_ready
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a pipe ends in the same way whether or not it was cut")
+@known("a pipe ends in the same way whether or not it was cut")
 def test_half_a_line_from_a_producer_that_died_is_not_stored(dev: DevCluster):
     dev.run("table", "create", "shop.sales", "--columns", "amount long")
     dies = "printf 'amount\\n1000\\n20'; kill -KILL $$"
@@ -31,4 +34,6 @@ def test_half_a_line_from_a_producer_that_died_is_not_stored(dev: DevCluster):
     with subprocess.Popen(["sh", "-c", dies], stdout=subprocess.PIPE) as producer:
         dev.spawn("append", "shop.sales", "-", "--format", "csv", stdin=producer.stdout).wait(PATIENCE_S)
 
-    assert 20 not in dev.scan("shop.sales")["amount"].to_pylist()
+    amounts = dev.scan("shop.sales")["amount"].to_pylist()
+    with the_fault():
+        assert 20 not in amounts

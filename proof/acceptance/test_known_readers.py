@@ -20,10 +20,7 @@ from tidewater import Client, Receipt
 
 from conftest import running
 from harness import Cluster, DevCluster
-
-
-def known(reason: str) -> pytest.MarkDecorator:
-    return pytest.mark.xfail(strict=True, raises=AssertionError, reason=reason)
+from known import known, the_fault
 
 
 @pytest.fixture(scope="module")
@@ -79,8 +76,10 @@ def test_pyiceberg_leaves_rows_older_than_a_field_of_a_struct_out_of_not_equal(t
     store(tw, "known.added", [{"s": {"a": 1}}], {"s": pa.struct({"a": pa.int64()})})
     outgrow(tw, "known.added")
     tw.add_column("known.added", "s.status", "string")
+    receipt = store(tw, "known.added", [{"s": {"status": "bad"}}])
 
-    assert in_pyiceberg(store(tw, "known.added", [{"s": {"status": "bad"}}]), "s.status != 'ok'") == 1
+    with the_fault():
+        assert in_pyiceberg(receipt, "s.status != 'ok'") == 1
 
 
 @known("N65: Polars panics on the statistics of a date in a struct")
@@ -89,7 +88,8 @@ def test_polars_filters_on_a_date_in_a_struct(tw: Client) -> None:
     receipt = store(tw, "known.dated", [{"s": {"day": day}}], {"s": pa.struct({"day": pa.date32()})})
     test = pl.col("s").struct.field("day") == day
 
-    assert unless_it_raises(pl.exceptions.PanicException, lambda: in_polars(receipt, test)) == 1
+    with the_fault():
+        assert unless_it_raises(pl.exceptions.PanicException, lambda: in_polars(receipt, test)) == 1
 
 
 @known("N65: Polars looks for a struct's new field in older files")
@@ -100,42 +100,48 @@ def test_polars_filters_on_a_field_added_to_a_struct(tw: Client) -> None:
     receipt = store(tw, "known.grown", [{"s": {"a": 2, "b": 3}}])
     test = pl.col("s").struct.field("b") == 3
 
-    assert unless_it_raises(pl.exceptions.StructFieldNotFoundError, lambda: in_polars(receipt, test)) == 1
+    with the_fault():
+        assert unless_it_raises(pl.exceptions.StructFieldNotFoundError, lambda: in_polars(receipt, test)) == 1
 
 
 @known("K10: Polars misreads a negative bound, and reads an absent one as 0")
 def test_polars_finds_a_negative_decimal_by_a_typed_literal(tw: Client) -> None:
     receipt = store(tw, "known.typed", [{"d": Decimal("-1.50")}], {"d": pa.decimal128(9, 2)})
 
-    assert in_polars(receipt, pl.col("d") < pl.lit(Decimal("-1.00"), dtype=pl.Decimal(9, 2))) == 1
+    with the_fault():
+        assert in_polars(receipt, pl.col("d") < pl.lit(Decimal("-1.00"), dtype=pl.Decimal(9, 2))) == 1
 
 
 @known("K10: PyIceberg takes infinity to be above every float")
 def test_pyiceberg_finds_an_infinite_float(tw: Client) -> None:
     receipt = store(tw, "known.infinite", [{"x": math.inf}], {"x": pa.float32()})
 
-    assert in_pyiceberg(receipt, EqualTo("x", math.inf)) == 1  # type: ignore
+    with the_fault():
+        assert in_pyiceberg(receipt, EqualTo("x", math.inf)) == 1  # type: ignore
 
 
 @known("K10: pyarrow tells -0.0 from 0.0 in a set, though not in a comparison")
 def test_pyiceberg_finds_either_zero_in_a_set(tw: Client) -> None:
     receipt = store(tw, "known.zeros", [{"x": -2.25}, {"x": 0.0}, {"x": -0.0}], {"x": pa.float64()})
 
-    assert in_pyiceberg(receipt, In("x", [-2.25, -0.0])) == 3  # type: ignore
+    with the_fault():
+        assert in_pyiceberg(receipt, In("x", [-2.25, -0.0])) == 3  # type: ignore
 
 
 @known("K10: PyIceberg drops the nulls of a list of structs")
 def test_pyiceberg_reads_a_null_list_of_structs(tw: Client) -> None:
     receipt = store(tw, "known.listed", [{"l": None}], {"l": pa.list_(pa.struct({"a": pa.int64()}))})
 
-    assert read_with_pyiceberg.pinned(receipt).scan().to_arrow().to_pylist() == [{"l": None}]
+    with the_fault():
+        assert read_with_pyiceberg.pinned(receipt).scan().to_arrow().to_pylist() == [{"l": None}]
 
 
 @known("K10: PyIceberg takes a null to be outside every list of values")
 def test_pyiceberg_leaves_nulls_out_of_not_in(tw: Client) -> None:
     receipt = store(tw, "known.outside", [{"k": 2}, {"k": None}], {"k": pa.int32()})
 
-    assert in_pyiceberg(receipt, "k not in (1, 5)") == 1
+    with the_fault():
+        assert in_pyiceberg(receipt, "k not in (1, 5)") == 1
 
 
 @known("K10: PyIceberg cuts the prefix of not like to the partition's width")
@@ -143,7 +149,8 @@ def test_pyiceberg_finds_other_text_in_a_truncated_partition(tw: Client) -> None
     tw.create_table("known.cut", {"code": "string"}, partition_by=["truncate(1, code)"])
     receipt = store(tw, "known.cut", [{"code": "test-1"}, {"code": "tokyo"}])
 
-    assert in_pyiceberg(receipt, "code not like 'test%'") == 1
+    with the_fault():
+        assert in_pyiceberg(receipt, "code not like 'test%'") == 1
 
 
 @known("K10: PyIceberg cannot make nulls of a struct with a required field, inside a list")
@@ -152,7 +159,8 @@ def test_pyiceberg_reads_rows_older_than_a_struct_inside_a_list(tw: Client) -> N
     tw.add_column("known.inner", "l.s", pa.struct([pa.field("r", pa.int64(), nullable=False)]))
     table = read_with_pyiceberg.pinned(tw.checkpoint("known.inner"))
 
-    assert unless_it_raises(pa.ArrowInvalid, lambda: table.scan().to_arrow().num_rows) == 1
+    with the_fault():
+        assert unless_it_raises(pa.ArrowInvalid, lambda: table.scan().to_arrow().num_rows) == 1
 
 
 @known("K10: PyIceberg decodes an older snapshot's bounds as the column's present type")
@@ -161,7 +169,8 @@ def test_pyiceberg_filters_a_snapshot_from_before_a_column_was_widened(tw: Clien
     tw.widen_column("known.widened", "n", "long")
     scan = read_with_pyiceberg.pinned(tw.checkpoint("known.widened")).scan("n = 5", snapshot_id=before.snapshot_id)
 
-    assert unless_it_raises(struct.error, lambda: scan.to_arrow().num_rows) == 1
+    with the_fault():
+        assert unless_it_raises(struct.error, lambda: scan.to_arrow().num_rows) == 1
 
 
 @known("N65: Polars refuses a partition column whose decimal type has changed")
@@ -170,4 +179,5 @@ def test_polars_filters_on_a_widened_decimal_partition(tw: Client) -> None:
     tw.widen_column("known.parted", "d", "decimal(9,2)")
     receipt = store(tw, "known.parted", [{"d": Decimal("1.50")}])
 
-    assert unless_it_raises(pl.exceptions.ComputeError, lambda: in_polars(receipt, pl.col("d").is_not_null())) == 1
+    with the_fault():
+        assert unless_it_raises(pl.exceptions.ComputeError, lambda: in_polars(receipt, pl.col("d").is_not_null())) == 1

@@ -4,15 +4,14 @@ import json
 import signal
 import threading
 
-import pytest
-
 from frail import FrailCluster, StoreRequest
 from harness import PATIENCE_S, wait_until
+from known import known, the_fault
 from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, post, put_back, signal_nodes, stop_nodes
 from test_restore import back_up_one_row
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K2: nothing shows a loss since the last heartbeat")
+@known("K2: nothing shows a loss since the last heartbeat")
 def test_a_log_that_loses_its_end_as_every_node_dies_is_not_served_short(frail: FrailCluster) -> None:
     frail.start_nodes(*NO_PACKS)
     log = f"^shards/{create(frail)[0]}/log/"
@@ -26,10 +25,12 @@ def test_a_log_that_loses_its_end_as_every_node_dies_is_not_served_short(frail: 
     for key, heartbeat in heartbeats.items():
         frail.on_object("PUT", key, heartbeat)
 
-    assert frail.json("accept-loss", "--dry-run").get("tables") == [TABLE]
+    plan = frail.json("accept-loss", "--dry-run")
+    with the_fault():
+        assert plan.get("tables") == [TABLE]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N6: without its origin a ticket is only numbers")
+@known("N6: without its origin a ticket is only numbers")
 def test_an_old_clients_ticket_from_after_the_backup_is_refused_with_no_step(frail: FrailCluster) -> None:
     backup = back_up_one_row(frail)
     frail.start_nodes()
@@ -42,10 +43,14 @@ def test_an_old_clients_ticket_from_after_the_backup_is_refused_with_no_step(fra
     Writer(frail).append("new")
     post(frail, f"{TABLE}/checkpoint")
 
-    assert post(frail, f"{TABLE}/checkpoint", json.dumps(ticket).encode()).get("code") == "bad_ticket"
+    reply = post(frail, f"{TABLE}/checkpoint", json.dumps(ticket).encode())
+
+    with the_fault():
+        assert "metadata_location" not in reply
+    assert reply["code"] == "bad_ticket"
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a store cannot call a deletion back")
+@known("a store cannot call a deletion back")
 def test_a_deletion_that_a_paused_node_had_issued_spares_the_restored_files(frail: FrailCluster) -> None:
     settings = ("--retention", "5s", "--sweep-interval", "200ms")
     frail.start_nodes(*settings)
@@ -71,8 +76,11 @@ def test_a_deletion_that_a_paused_node_had_issued_spares_the_restored_files(frai
     wait_until(lambda: issued, "the deletion")
     signal_nodes(frail, signal.SIGSTOP)
     put_back(frail, backup)
+    assert metadata in backup
 
     frail.proxy.ask_store(issued[0])
 
     ended.set()
-    assert metadata in frail.keys("^objects/")
+    left = frail.keys("^objects/")
+    with the_fault():
+        assert metadata in left

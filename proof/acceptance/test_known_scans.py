@@ -2,9 +2,8 @@
 
 from http.client import HTTPResponse, IncompleteRead
 
-import pytest
-
 from frail import FrailCluster
+from known import known, the_fault
 from test_crowded_scans import begin_scan, fill
 
 
@@ -16,7 +15,7 @@ def count_rows(response: HTTPResponse) -> int | None:
             return None
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K24: paused readers that fill the memory are cut off")
+@known("K24: paused readers that fill the memory are cut off")
 def test_plain_readers_that_pause_get_every_row(frail: FrailCluster) -> None:
     frail.heap_mib = 768
     frail.start_nodes()
@@ -26,4 +25,7 @@ def test_plain_readers_that_pause_get_every_row(frail: FrailCluster) -> None:
     # Each keeps most of a value, and together they may keep 144 MiB. The later ones begin only once there is room.
     paused = [begin_scan(frail, "big.values") for _ in range(24)]
 
-    assert [count_rows(response) for response in paused] == [3] * len(paused)
+    counts = [count_rows(response) for response in paused]
+    with the_fault():
+        assert None not in counts
+    assert counts == [3] * len(paused)

@@ -9,6 +9,7 @@ import pytest
 
 from frail import FrailCluster
 from harness import CLEAN_ENV, LAUNCHER, ROOT, wait_until
+from known import known, the_fault
 from repairs import TABLE, Writer, create, post, stop_nodes
 from test_buckets import TWO, assert_nodes_start_without, fill
 
@@ -31,17 +32,21 @@ def test_the_history_check_holds_through_a_rolling_upgrade(last_release: Path) -
     subprocess.run([sys.executable, ROOT / "proof/history/check-local", *options], env=CLEAN_ENV, check=True)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="N46: the last release leaves no copy of `cluster`")
+@known("N46: the last release leaves no copy of `cluster`")
 def test_the_first_new_nodes_start_while_the_first_bucket_is_down(frail: FrailCluster, last_release: Path) -> None:
     frail.launcher = str(last_release / "tidewater")
     fill(frail, TWO)
     stop_nodes(frail)
 
     frail.launcher = LAUNCHER
-    assert_nodes_start_without(frail, "first")
+    try:
+        assert_nodes_start_without(frail, "first")
+    finally:
+        with the_fault():
+            assert frail.nodes_are_alive() or "cannot use the store s3://lake/frail/" not in frail.log()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the last release refuses a field that it does not know")
+@known("the last release refuses a field that it does not know")
 def test_a_new_ticket_is_taken_after_going_back(frail: FrailCluster, last_release: Path) -> None:
     frail.start_nodes()
     create(frail)
@@ -53,4 +58,8 @@ def test_a_new_ticket_is_taken_after_going_back(frail: FrailCluster, last_releas
     frail.launcher = str(last_release / "tidewater")
     frail.start_nodes()
 
-    assert "metadata_location" in post(frail, f"{TABLE}/checkpoint", json.dumps(ticket).encode())
+    reply = post(frail, f"{TABLE}/checkpoint", json.dumps(ticket).encode())
+
+    with the_fault():
+        assert '"origin" is not one of the fields' not in reply.get("message", "")
+    assert "metadata_location" in reply
