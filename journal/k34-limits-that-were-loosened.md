@@ -95,9 +95,30 @@ One more model read the changes that had had no second reader.
 | `ReplyMemoryTest` | An expected failure passes | Stricter: a third reply must not fit |
 | `KnownHandicapsTest` | A case left | Stricter: it is in `HandicapTest` with the same 60 s, and checks that the trial is deleted |
 | `ShutdownHooksTest`, `test_arrow_layouts.py` | Parameters, new cases, shared helpers | Stricter: each old case is one of the parameters |
-| `test_rolling_upgrade.py` | A fixture builds the last release | As strict: the history check has the same options. Its two expected failures would also be met by an assertion that fails in their set-up |
+| `test_rolling_upgrade.py` | A fixture builds the last release | As strict: the history check has the same options. Its two expected failures would also have been met by an assertion that failed in their set-up: see below |
 | `FrozenOwnerTest` | It decodes no write to position 0 | As strict: the pattern matches only a key of zeros, the trial is still held, and no assertion changed |
 | `LevelsTest` | See above | **Narrower.** It missed a run that is spelt out to be written, and any cost for each row and leaf elsewhere in packing. A case there and one in `WideListsTest` now bound the memory that those allocate. A loop that allocates nothing still goes unseen, since only a clock shows it |
+
+A last model read the changes that came with the fixes for slow buckets, restores and exit handlers, and every test that was new with them.
+
+| test | change | verdict |
+| --- | --- | --- |
+| history check's `relay.py` | It refuses while its target does | Stricter: nodes meet refusals again, and freezing a relay still cuts its link. Its target's file is replaced in one step, so the new polling cannot read half of it |
+| `routing-lost-request` | An unanswered seal, within 11 s | Stricter. The case of 30 s is `routing-call-given-up`, with the same limits and one more expected call |
+| `StallTest`, two nodes on one address | One of them must stop | **Weaker in part.** Nothing checked any longer that the status shows them, and the survivor had 150 s to look sound, not 90. Both are back |
+| `StallTest`, a long sweep | Shared helpers | As strict |
+| `KnownHookLocksTest` | It expects the stall only of a virtual hook | Stricter: both old cases must pass in `HookLocksTest`, with the same job. The shared lock has 60 s there instead of 3, and a stall still ends with status 1 |
+| `JvmEndTest` | Its JVM lacks the management module | As strict for the checks that it steps through, which are now the fallback. `HookLocksTest` covers the usual path, and a failure after the file |
+| `LevelsTest`, `WideListsTest` | Bounds on allocation | Stricter. They count one thread's bytes, which load cannot raise, and the work runs on that thread |
+| simulator's `StoreAuditor`, `verify` | Position 0 must hold a trial | Stricter |
+| simulator's `Machine`, `Network` | An ousted node is killed, and a dead process closes only its own listener | Sound: twins share a name. A random run would take a wrong ousting for a crash, so only `StallTest` judges who stops |
+| `R08-commit-before-upload.patch`, `SalvageTest`, `MissingRowsTest`, `SpareHeartbeatTest`, `ReinstallerTest`, `DiagnosisTest`, `ClusterBucketsTest`, `ThreadSchedulerTest`, `test_buckets.py` | New arguments, names and cases | As strict: no assertion changed. The salvage tests give base tables no files, which `test_restore.py` covers |
+| `scripts/test` | The longest suites start first | As strict: the same suites |
+| `test_known_buckets.py`, two endpoints | New | **It could pass by chance,** which fails a strict mark. Nodes look for an added bucket every 3 s, and could learn of it with few tables left to write. All are now written once more |
+| `test_load_ends.py`, a last line without its end | New | It cannot fail by chance, since its 2 s are a lower bound. On a loaded machine it could pass without its fix |
+
+**Expected failures that expected too much.** The acceptance tests' harness fails by `assert`, so a node that never started passed for the known fault. Those tests now expect only `KnownFault`, which one marked
+assertion raises (`known.py`). Where a node or a reply gives the cause, that assertion looks for its words. The two in the Python client's tests, the one in `test_stock_readers.py` and the Java ones still take any failed assertion.
 
 **Chance failures that were closed.** The first three were found by reading. A killed node's last write could still be in the tests' proxy, and land after a test had listed or damaged the bucket, so stopping nodes now waits for it.
 `test_lost_log.py` slept 4 s for a heartbeat. `test_restore.py` took any new trash list for one of the lost part. Two strict expected failures in `test_known_readers.py` passed when a pause before their receipt let maintenance join the files, so they read the append's own snapshot.

@@ -54,15 +54,8 @@ class FullBacklogTest {
     @Test
     void rowsThatWaitForALostBucketLeaveMemoryForTheOthers() {
         try (var story = new Story(Story.hasty().shards(2).memoryBytes(2_000), 1)) {
-            story.cluster.machines().stream().skip(1).forEach(machine -> story.await(machine.stop()));
+            Client.Writer bystander = bystanderOnOneNode(story);
             int lost = bucketOf(story, Story.ORDERS);
-            TableName spared = IntStream.range(0, 100)
-                    .mapToObj(i -> new TableName("shop", "t" + i))
-                    .filter(table -> bucketOf(story, table) != lost)
-                    .findFirst()
-                    .orElseThrow();
-            story.await(story.client.createTable(spared, 1));
-            Client.Writer bystander = story.await(story.newClient().open(spared, "job"));
             List<Client.Writer> stuck =
                     IntStream.range(0, 10).mapToObj(i -> story.open("job-" + i)).toList();
 
@@ -77,15 +70,8 @@ class FullBacklogTest {
     @Test
     void soDoRowsThatWaitForABucketThatStillAnswers() {
         try (var story = new Story(Story.hasty().shards(2).memoryBytes(500), 1)) {
-            story.cluster.machines().stream().skip(1).forEach(machine -> story.await(machine.stop()));
+            Client.Writer bystander = bystanderOnOneNode(story);
             int slow = bucketOf(story, Story.ORDERS);
-            TableName spared = IntStream.range(0, 100)
-                    .mapToObj(i -> new TableName("shop", "t" + i))
-                    .filter(table -> bucketOf(story, table) != slow)
-                    .findFirst()
-                    .orElseThrow();
-            story.await(story.client.createTable(spared, 1));
-            Client.Writer bystander = story.await(story.newClient().open(spared, "job"));
             List<Client.Writer> stuck =
                     IntStream.range(0, 10).mapToObj(i -> story.open("job-" + i)).toList();
 
@@ -97,6 +83,18 @@ class FullBacklogTest {
             assertThat(story.manifest().holdings().loggedBytes()).isGreaterThan(500);
             assertKeepsWriting(story, bystander);
         }
+    }
+
+    /** Stops all nodes but one, and opens a table whose log is not in the same bucket as that of the orders. */
+    private static Client.Writer bystanderOnOneNode(Story story) {
+        story.cluster.machines().stream().skip(1).forEach(machine -> story.await(machine.stop()));
+        TableName spared = IntStream.range(0, 100)
+                .mapToObj(i -> new TableName("shop", "t" + i))
+                .filter(table -> bucketOf(story, table) != bucketOf(story, Story.ORDERS))
+                .findFirst()
+                .orElseThrow();
+        story.await(story.client.createTable(spared, 1));
+        return story.await(story.newClient().open(spared, "job"));
     }
 
     private static void assertKeepsWriting(Story story, Client.Writer writer) {

@@ -12,8 +12,11 @@ import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.SimulatedStore.Cut;
+import io.tidewater.simulator.world.StoreRequest;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -54,6 +57,16 @@ class RescueTest {
 
     @Test
     void aClaimThatTheStoreRefusesHoldsUpNoOtherNodesShards() {
+        assertSecondNodeIsRescued(inFirstLogs -> story.when(inFirstLogs.and(StoreRequest::puts), Fate.FAILS));
+    }
+
+    @Test
+    void norDoesALogWhoseReadsHang() {
+        assertSecondNodeIsRescued(inFirstLogs -> story.hold(inFirstLogs.and(request -> !request.puts())));
+    }
+
+    /** Two nodes lose the store in turn, and the logs of the first are spoilt for everyone. */
+    private void assertSecondNodeIsRescued(Consumer<Predicate<StoreRequest>> spoil) {
         story.pass(30);
         List<Machine> byShards = story.cluster.machines().stream()
                 .sorted(Comparator.comparingInt(machine -> servedIn(0, machine).size()))
@@ -63,37 +76,13 @@ class RescueTest {
         Machine second = byShards.get(1);
         Machine first = byShards.get(2);
         List<String> sound = servedIn(0, second);
-        List<String> refusedLogs = servedIn(0, first).stream()
+        List<String> logs = servedIn(0, first).stream()
                 .map(shard -> Keys.logOf(ShardId.parse(shard, SHARDS)))
                 .toList();
         assertThat(sound).isNotEmpty();
-        assertThat(refusedLogs).hasSizeGreaterThan(1);
+        assertThat(logs).hasSizeGreaterThan(1);
 
-        story.when(request -> request.puts() && refusedLogs.stream().anyMatch(request.key()::startsWith), Fate.FAILS);
-        story.cluster.store().cutOff(first.address());
-        story.pass(10);
-        story.cluster.store().cutOff(second.address());
-        story.pass(10);
-
-        assertThat(servedIn(0, rescuer)).containsAll(sound);
-    }
-
-    @Test
-    void norDoesALogWhoseReadsHang() {
-        story.pass(30);
-        List<Machine> byShards = story.cluster.machines().stream()
-                .sorted(Comparator.comparingInt(machine -> servedIn(0, machine).size()))
-                .toList();
-        Machine rescuer = byShards.get(0);
-        Machine second = byShards.get(1);
-        Machine first = byShards.get(2);
-        List<String> sound = servedIn(0, second);
-        List<String> hungLogs = servedIn(0, first).stream()
-                .map(shard -> Keys.logOf(ShardId.parse(shard, SHARDS)))
-                .toList();
-        assertThat(sound).isNotEmpty();
-
-        story.hold(request -> !request.puts() && hungLogs.stream().anyMatch(request.key()::startsWith));
+        spoil.accept(request -> logs.stream().anyMatch(request.key()::startsWith));
         story.cluster.store().cutOff(first.address());
         story.pass(10);
         story.cluster.store().cutOff(second.address());

@@ -165,7 +165,13 @@ class StallTest {
             Machine first = story.owner();
             Machine twin = story.cluster.addTwinOf(first);
 
-            story.pass(150);
+            boolean shown = false;
+            for (int second = 0; second < 90; second++) {
+                story.pass(1);
+                shown |= stalls(story).stream().anyMatch(stall -> stall.cause().contains("another process"));
+            }
+            assertThat(shown).as("shown in the status").isTrue();
+            story.pass(60);
 
             assertThat(List.of(first, twin))
                     .filteredOn(machine -> machine.host().dead())
@@ -173,7 +179,9 @@ class StallTest {
             first.kill();
             twin.kill();
             twin.start();
-            story.pass(150);
+            story.pass(90);
+            assertThat(stalls(story)).isEmpty();
+            story.pass(60);
             assertThat(twin.host().dead()).isFalse();
             assertThat(stalls(story)).isEmpty();
             story.cluster.forget(first);
