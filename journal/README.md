@@ -346,6 +346,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A deposed owner could store its snapshot over a restored log](new-snapshot-over-anothers-log.md) |
 | | [A running Spark stream gives null for the new digits of a widened decimal](new-spark-stream-nulls-widened-decimals.md) |
 | | [A PySpark job that left its stream open succeeded without its rows](new-spark-task-drops-its-rows.md) |
+| | [A burst of checkpoints of sparse, partitioned tables ran a node out of memory](new-sparse-passes-fill-the-heap.md) |
 | | [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](new-split-in-a-heartbeat.md) |
 | | [A split moved sound tables into a bucket that was down](new-split-into-a-lost-bucket.md) |
 | | [`status TABLE` said `healthy` while that table's merge had stalled](new-stalled-table-is-healthy.md) |
@@ -363,6 +364,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A change of owner made an unread table miss its version](new-unread-version-skipped-by-restart.md) |
 | | [`verify` found faults that were none](new-verify-finds-false-faults.md) |
 | | [`verify` read none of a table's data while a history segment was missing](new-verify-stops-at-a-history-segment.md) |
+| | [A node that was paused while taking a child served it after a restore had undone the split](new-woken-node-claims-an-undone-child.md) |
 | | [A paused node that woke after a restore or `accept-loss` had live files deleted](new-woken-node-files-trash.md) |
 | | [A woken node stopped a shard whose split a restore had undone](new-woken-node-knows-an-undone-split.md) |
 | | [An owner that woke late said that the store had lost an object](new-woken-owner-blames-the-store.md) |
