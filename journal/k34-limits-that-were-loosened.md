@@ -118,7 +118,7 @@ A last model read the changes that came with the fixes for slow buckets, restore
 | `test_load_ends.py`, a last line without its end | New | It cannot fail by chance, since its 2 s are a lower bound. On a loaded machine it could pass without its fix |
 
 **Expected failures that expected too much.** The acceptance tests' harness fails by `assert`, so a node that never started passed for the known fault. Those tests now expect only `KnownFault`, which one marked
-assertion raises (`known.py`). Where a node or a reply gives the cause, that assertion looks for its words. The two in the Python client's tests, the one in `test_stock_readers.py` and the Java ones still take any failed assertion.
+assertion raises (`known.py`). Where a node or a reply gives the cause, that assertion looks for its words. The two in the Python client's tests, those in `test_stock_readers.py` and `test_known_bodies.py`, and the Java ones still take any failed assertion.
 
 **Chance failures that were closed.** The first three were found by reading. A killed node's last write could still be in the tests' proxy, and land after a test had listed or damaged the bucket, so stopping nodes now waits for it.
 `test_lost_log.py` slept 4 s for a heartbeat. `test_restore.py` took any new trash list for one of the lost part. Two strict expected failures in `test_known_readers.py` passed when a pause before their receipt let maintenance join the files, so they read the append's own snapshot.
