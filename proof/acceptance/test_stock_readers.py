@@ -27,6 +27,7 @@ import filter_model as model
 from conftest import running
 from edge_rows import NESTED, PRIMITIVES, Row, comparable, rows_of, schema_of
 from harness import SPARK_ENV, Cluster, DevCluster, MinioCluster, iceberg_jars, wait_until
+from known import known, the_fault
 
 Reader = Callable[[Receipt], pa.Table]
 
@@ -479,8 +480,14 @@ def test_two_partition_columns_of_one_decimal_type(tw: Client, read: Reader) -> 
     assert comparable(read(store(tw, table, rows))) == rows
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K10: Iceberg's truncate wraps the filter's own literal")
+@known("K10: Iceberg's truncate wraps the filter's own literal")
 def test_spark_finds_rows_above_nearly_the_lowest_integer(tw: Client, spark: SparkSession) -> None:
     receipt = store_a_file_each(tw, pa.schema({"n": "int32"}), [[5]], partition_by=["truncate(10, n)"])
+    table = read_with_spark.pinned(spark, receipt)
+    assert len(table.where("n > 0").collect()) == 1
 
-    assert len(read_with_spark.pinned(spark, receipt).where(f"n > {-(2**31) + 1}").collect()) == 1
+    found = table.where(f"n > {-(2**31) + 1}").collect()
+
+    with the_fault():
+        assert found
+    assert len(found) == 1

@@ -13,6 +13,11 @@ import tidewater
 LAUNCHER = Path(__file__).parents[2] / "tidewater"
 
 
+def known(reason: str) -> pytest.MarkDecorator:
+    """Marks the test of a fault that is still open. It calls `pytest.fail` for that fault, and no `assert` may fail."""
+    return pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason=reason)
+
+
 @dataclass
 class Cluster:
     directory: Path

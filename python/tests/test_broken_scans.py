@@ -8,6 +8,7 @@ import duckdb
 import polars
 import pyarrow as pa
 import pytest
+from conftest import known
 
 from tidewater import Client, ErrorCode, TidewaterError, _scan
 
@@ -148,14 +149,19 @@ def test_duckdb_is_not_given_rows_of_other_types_than_it_planned_for(tw: Client,
             db.execute("execute total").fetchall()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="DuckDB hands its filters to pyarrow, which drops NaN")
+@known("DuckDB hands its filters to pyarrow, which drops NaN")
 def test_duckdb_with_its_default_settings_finds_nan(tw: Client) -> None:
     table = tw.create_table("broken.nan", {"d": "float64"}).name
     with tw.stream(table, "job") as stream:
         stream.append([{"d": float("nan")}])
 
     with duckdb.connect() as db:
-        assert len(db.from_arrow(tw.checkpoint(table)).filter("d > 1").fetchall()) == 1
+        assert len(db.from_arrow(tw.checkpoint(table)).fetchall()) == 1
+        found = db.from_arrow(tw.checkpoint(table)).filter("d > 1").fetchall()
+
+    if not found:
+        pytest.fail("the filter dropped NaN")
+    assert len(found) == 1
 
 
 @pytest.mark.parametrize("breaks", [6, 7])

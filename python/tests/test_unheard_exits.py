@@ -7,7 +7,7 @@ from pathlib import Path
 from uuid import uuid4
 
 import pytest
-from conftest import Cluster
+from conftest import Cluster, known
 from test_exits import FREEZE, PRELUDE, run
 
 from tidewater import Client
@@ -284,8 +284,10 @@ def test_the_wrapped_exec_functions_pass_for_the_originals() -> None:
     assert (os.execve in os.supports_fd) == any(each.__name__ == "execve" for each in os.supports_fd)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="K6: nothing runs in an _exit bound before the import")
+@known("K6: nothing runs in an _exit bound before the import")
 def test_an_exit_that_was_bound_before_the_import(cluster: Cluster, table: str, tmp_path: Path) -> None:
     said = run_on_frozen_nodes(cluster, FREEZE + "_exit(0)", tmp_path, table, "from os import _exit\n" + PRELUDE)
 
+    if said.endswith("exit 0"):
+        pytest.fail("the job ended well without its rows")
     assert said.endswith("exit 1"), said

@@ -1,6 +1,7 @@
 package io.tidewater.lake;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Metadata;
@@ -17,6 +18,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a consumer finds through the catalog, as Iceberg's own library reads it. */
 class HistoryTest {
@@ -170,17 +172,19 @@ class HistoryTest {
     @Test
     @ExpectedToFail(
             value = "K30: a new stream cannot start once history has expired",
-            withExceptions = AssertionError.class)
+            withExceptions = MultipleFailuresError.class)
     void theAppendsThatAreServedAddEveryRow() {
         commitFor(Duration.ofDays(8), Duration.ofDays(1));
 
-        assertThat(snapshots())
+        assertSoftly(fault -> fault.assertThat(snapshots())
                 .filteredOn(each -> each.operation().equals("append"))
-                .hasSize(commits);
+                .hasSize(commits));
     }
 
     @Test
-    @ExpectedToFail(value = "K30: the cap on snapshots cuts the history short", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "K30: the cap on snapshots cuts the history short",
+            withExceptions = MultipleFailuresError.class)
     void noSegmentExpiresBeforeItsTimeHoweverManySnapshotsFollow() {
         commitFor(Duration.ofMinutes(1), Duration.ofSeconds(1));
         var stored = Metadata.parse(table.base.metadataKey(), table.store.objects.get(table.base.metadataKey()));
@@ -190,7 +194,8 @@ class HistoryTest {
 
         var change = history.tidy(stored.with("", Map.of("tidewater.history", listed)), table.nextPrefix());
 
-        assertThat(change.join().properties().get("tidewater.history")).startsWith(oldest);
+        assertSoftly(fault -> fault.assertThat(change.join().properties().get("tidewater.history"))
+                .startsWith(oldest));
     }
 
     private void commitOne() {

@@ -2,6 +2,7 @@ package io.tidewater.lake;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.RowBatch;
@@ -28,6 +29,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Stock readers misread files that lack a column, and some that earlier releases wrote. */
 class OutdatedFilesTest {
@@ -60,28 +62,29 @@ class OutdatedFilesTest {
     @Test
     @ExpectedToFail(
             value = "N32: older files lack a column until maintenance reaches them",
-            withExceptions = AssertionError.class)
+            withExceptions = MultipleFailuresError.class)
     void theVersionThatAddsAColumnHasItInEveryFile() {
         var table = new TestTable("id long, part int");
         table.append(rows(table, 1));
 
         table.alter(table.schema().addColumn("status", Type.STRING));
 
-        assertThat(highestIds(table)).containsOnly(3);
+        assertSoftly(fault -> fault.assertThat(highestIds(table)).containsOnly(3));
     }
 
     @Test
     @ExpectedToFail(
             value = "N65: older files keep a decimal's narrow type until maintenance reaches them",
-            withExceptions = AssertionError.class)
+            withExceptions = MultipleFailuresError.class)
     void theVersionThatWidensADecimalHasItsNewTypeInEveryFile() {
         var table = new TestTable("d decimal(12,2)");
         table.append(Rows.of(table.schema(), 1, _ -> List.of("-5.00")));
 
         table.alter(table.schema().widen("d", Type.parse("decimal(38,2)")));
 
-        assertThat(fieldsIn(table).map(fields -> fields.getLast().getPrecision()))
-                .containsOnly(38);
+        assertSoftly(fault -> fault.assertThat(
+                        fieldsIn(table).map(fields -> fields.getLast().getPrecision()))
+                .containsOnly(38));
     }
 
     @Test
@@ -194,7 +197,7 @@ class OutdatedFilesTest {
     @Test
     @ExpectedToFail(
             value = "N29: an earlier release's files are served until maintenance reaches them",
-            withExceptions = AssertionError.class)
+            withExceptions = MultipleFailuresError.class)
     void andNoVersionIsServedWithThem() {
         var table = new TestTable("x double");
 
@@ -202,7 +205,7 @@ class OutdatedFilesTest {
                 table,
                 table.encode(Rows.of(table.schema(), 10, _ -> List.of(-0.0))).getFirst());
 
-        assertThat(keysOf(table)).allMatch(key -> key.contains("-s0-"));
+        assertSoftly(fault -> fault.assertThat(keysOf(table)).allMatch(key -> key.contains("-s0-")));
     }
 
     @Test

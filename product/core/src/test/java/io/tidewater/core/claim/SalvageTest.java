@@ -11,7 +11,9 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.ThreadScheduler;
@@ -226,6 +228,24 @@ class SalvageTest {
         log(home, new LogRecord.Published(HOME, "metadata", base, List.of(), null, List.of(), List.of()));
 
         assertThat(salvage(store, true, NOW).plan().unreadable()).containsEntry(NAME, "buckets/1");
+    }
+
+    @Test
+    void aMergeAwayFromItsHomeNeedsItsFilesUntilItIsPublished() {
+        var merge = new Merge(1, 1, 1, List.of(new DataFile("file", 1, 1, new byte[0])));
+        log(away, new LogRecord.Seal(AWAY));
+        log(away, new LogRecord.Merged(AWAY, merge, 0));
+        assertThat(salvage(store, true, NOW).plan().unreadable()).containsEntry(NAME, "file");
+
+        bucket.put("file", new byte[1]);
+        assertThat(salvage(store, true, NOW).plan().unreadable()).isEmpty();
+
+        // Maintenance may now replace the file before the tablet has retired its merge.
+        var base = new BaseTable("metadata", null, null, false);
+        var spans = List.of(LogRecord.Span.of(merge));
+        log(home, new LogRecord.Published(HOME, "metadata", base, spans, null, List.of(), List.of()));
+        bucket.delete(List.of("file"));
+        assertThat(salvage(store, true, NOW).plan().unreadable()).isEmpty();
     }
 
     private void restore(long atMillis) {

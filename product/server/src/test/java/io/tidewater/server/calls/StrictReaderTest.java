@@ -1,5 +1,6 @@
 package io.tidewater.server.calls;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -11,6 +12,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Wire;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -31,6 +33,18 @@ class StrictReaderTest {
                 .hasSize(2)
                 .hasOnlyElementsOfType(StrictReader.Parsed.Valid.class);
         assertThatThrownBy(() -> reader.readCall(wire.writeValueAsBytes(text)))
+                .hasMessageContaining("besides its rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"columns", "rows"})
+    void aRouteThatTakesNoRowsLimitsItsWholeBody(String field) {
+        String start = "{\"" + field + "\": \"";
+        String largest = start + "x".repeat(Limits.MAX_BYTES_BESIDE_ROWS - start.length() - 2) + "\"}";
+
+        assertThat(StrictReader.JSON.read(largest.getBytes(UTF_8), Object.class))
+                .isInstanceOf(Map.class);
+        assertThatThrownBy(() -> StrictReader.JSON.read((largest + " ").getBytes(UTF_8), Object.class))
                 .hasMessageContaining("besides its rows");
     }
 }

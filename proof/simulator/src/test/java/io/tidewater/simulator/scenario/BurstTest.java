@@ -28,22 +28,24 @@ class BurstTest {
 
     @Test
     void aNewOwnerAsksForTheRangesThatItLacksWhileTheirPassesAreQueued() {
-        var story = new Story(Story.hasty().standby(false).workers(3).mergeAge(Duration.ofDays(365)), 1);
-        List<TableName> tables = createWithRows(story, 60);
-        story.pass(15);
-        var reads = story.hold(request ->
-                request.verb() == StoreRequest.Verb.GET && request.key().endsWith(".pack"));
-        Machine old = story.owner();
-        old.kill();
-        story.awaitOwnerOtherThan(old);
+        try (var story = new Story(Story.hasty().standby(false).workers(3).mergeAge(Duration.ofDays(365)), 1)) {
+            List<TableName> tables = createWithRows(story, 60);
+            story.pass(15);
+            var reads = story.hold(request ->
+                    request.verb() == StoreRequest.Verb.GET && request.key().endsWith(".pack"));
+            Machine old = story.owner();
+            old.kill();
+            story.awaitOwnerOtherThan(old);
 
-        var burst = Futures.all(tables.stream().map(story.client::checkpoint).toList());
-        story.pass(1);
-        assertThat(reads.hits()).as("reads under way, with three workers").isGreaterThanOrEqualTo(60);
-        assertThat(story.owner().disk().misses()).isGreaterThanOrEqualTo(60);
-        reads.lift();
-        assertThat(story.await(burst)).hasSize(60);
-        assertThat(story.count(Count.PASSES_FAILED)).isZero();
+            var burst =
+                    Futures.all(tables.stream().map(story.client::checkpoint).toList());
+            story.pass(1);
+            assertThat(reads.hits()).as("reads under way, with three workers").isGreaterThanOrEqualTo(60);
+            assertThat(story.owner().disk().misses()).isGreaterThanOrEqualTo(60);
+            reads.lift();
+            assertThat(story.await(burst)).hasSize(60);
+            assertThat(story.count(Count.PASSES_FAILED)).isZero();
+        }
     }
 
     @Test

@@ -2,6 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -10,6 +11,7 @@ import io.tidewater.core.manifest.Tokens;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** The last release's nodes take only bare counters for tokens. */
 class GoingBackTest {
@@ -36,12 +38,12 @@ class GoingBackTest {
     @Test
     @ExpectedToFail(
             value = "going back after a finished roll fences the writers that have opened since",
-            withExceptions = AssertionError.class)
+            withExceptions = MultipleFailuresError.class)
     void aWriterThatOpensAmongNewNodesGetsATokenThatOldOnesTake() {
         story.write(5);
         story.pass(5);
 
-        assertThat(getsABareToken("job")).isTrue();
+        assertSoftly(fault -> fault.assertThat(getsABareToken("job")).isTrue());
     }
 
     private boolean getsABareToken(String stream) {

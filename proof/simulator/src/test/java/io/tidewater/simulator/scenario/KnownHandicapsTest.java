@@ -1,7 +1,7 @@
 package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.sentBy;
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
@@ -13,11 +13,12 @@ import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Open bugs in which one node's trouble is of a kind that it cannot prove to be its own. */
 class KnownHandicapsTest {
     @Test
-    @ExpectedToFail(value = "K19: most nodes' lag excuses any silence", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "K19: most nodes' lag excuses any silence", withExceptions = MultipleFailuresError.class)
     void aCutInALargerClusterThatLagsIsActedOn() {
         var story = new Story(Settings.builder(), 1);
         Machine cut = story.cluster.addMachine();
@@ -29,11 +30,13 @@ class KnownHandicapsTest {
         }
         story.pass(60);
 
-        assertThat(cut.count(Counters.Count.CLAIMS_LOST)).as("shards given up").isPositive();
+        assertSoftly(fault -> fault.assertThat(cut.count(Counters.Count.CLAIMS_LOST))
+                .as("shards given up")
+                .isPositive());
     }
 
     @Test
-    @ExpectedToFail(value = "K21: only real shards can show it", withExceptions = AssertionError.class)
+    @ExpectedToFail(value = "K21: only real shards can show it", withExceptions = MultipleFailuresError.class)
     void aSlowNodeThatPassesEveryTrialIsNotGivenShardsAgain() {
         var story = new Story(Settings.builder().shards(6).shardsPerNode(0), 32);
         List<Client.Writer> writers =
@@ -45,8 +48,8 @@ class KnownHandicapsTest {
 
         story.pass(40);
 
-        assertThat(story.count(Counters.Count.TAKEOVERS))
+        assertSoftly(fault -> fault.assertThat(story.count(Counters.Count.TAKEOVERS))
                 .as("moves once it is relieved")
-                .isEqualTo(takeovers);
+                .isEqualTo(takeovers));
     }
 }

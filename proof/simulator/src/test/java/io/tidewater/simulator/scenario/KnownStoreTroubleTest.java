@@ -2,17 +2,20 @@ package io.tidewater.simulator.scenario;
 
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.uploading;
-import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.simulator.lake.ToyLake;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** Open bugs in which trouble with a part of the store reaches further, or lasts longer, than it need. */
 class KnownStoreTroubleTest {
     @Test
-    @ExpectedToFail(value = "K31: nothing sweeps again after the last sweep", withExceptions = AssertionError.class)
+    @ExpectedToFail(
+            value = "K31: nothing sweeps again after the last sweep",
+            withExceptions = MultipleFailuresError.class)
     void anUploadThatLandsLongAfterItsNodeDiedIsDeleted() {
         var story = new Story();
         story.write(1);
@@ -28,7 +31,9 @@ class KnownStoreTroubleTest {
         late.lift();
         story.pass(180);
 
-        assertThat(dataFilesIn(story)).as("files after 180 retention periods").isEqualTo(live);
+        assertSoftly(fault -> fault.assertThat(dataFilesIn(story))
+                .as("files after 180 retention periods")
+                .isEqualTo(live));
     }
 
     private static List<String> dataFilesIn(Story story) {

@@ -1,6 +1,7 @@
 package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.simulator.cluster.Machine;
@@ -8,6 +9,7 @@ import java.time.Duration;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A receipt's files last until its time, whichever clock gave it and whichever deletes them. */
 class ReceiptLifeTest {
@@ -101,7 +103,7 @@ class ReceiptLifeTest {
     @Test
     @ExpectedToFail(
             value = "nothing shows which files an earlier owner's receipts reach",
-            withExceptions = AssertionError.class)
+            withExceptions = MultipleFailuresError.class)
     void aLongRetentionThatWasLoweredDoesNotKeepALaterFileThatOutlivesItsOwner() {
         restartWithRetention(Duration.ofMinutes(4));
         checkpoint();
@@ -112,7 +114,8 @@ class ReceiptLifeTest {
 
         story.pass(70);
 
-        assertThat(story.cluster.store().objects().keySet()).doesNotContain(later);
+        assertSoftly(fault ->
+                fault.assertThat(story.cluster.store().objects().keySet()).doesNotContain(later));
     }
 
     private void restartWithRetention(Duration retention) {

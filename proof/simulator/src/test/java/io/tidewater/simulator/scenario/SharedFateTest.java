@@ -184,18 +184,24 @@ class SharedFateTest {
 
     @Test
     void norDoTheyFillAnotherBucketsShareOfMemory() {
-        var story = new Story(cramped().shards(2), 1);
-        Machine only = leaveOneNode(story);
-        List<TableName> unlucky = fill(story, 120, table -> hasLogInSecondBucket(story, table));
-        List<TableName> sound = fill(story, 4, table -> !hasLogInSecondBucket(story, table));
-        story.pass(5);
-        only.disk().wipe();
+        try (var story = new Story(cramped().shards(2), 1)) {
+            Machine only = leaveOneNode(story);
+            List<TableName> unlucky = fill(story, 120, table -> hasLogInSecondBucket(story, table));
+            List<TableName> sound = fill(story, 4, table -> !hasLogInSecondBucket(story, table));
+            story.pass(5);
+            only.disk().wipe();
 
-        story.hold(request -> !request.puts() && request.key().endsWith(".pack") && isInSecondBucket(request.key()));
-        unlucky.forEach(story.client::checkpoint);
-        story.pass(1);
+            var slowness = story.hold(
+                    request -> !request.puts() && request.key().endsWith(".pack") && isInSecondBucket(request.key()));
+            var stuck = unlucky.stream().map(story.client::checkpoint).toList();
+            story.pass(1);
 
-        sound.forEach(table -> assertEndsWithinSeconds(story, story.newClient().checkpoint(table), 5));
+            sound.forEach(
+                    table -> assertEndsWithinSeconds(story, story.newClient().checkpoint(table), 5));
+            assertThat(stuck).noneMatch(CompletableFuture::isDone);
+            slowness.lift();
+            stuck.forEach(story::await);
+        }
     }
 
     @Test
