@@ -99,7 +99,7 @@ One more model read the changes that had had no second reader.
 | `FrozenOwnerTest` | It decodes no write to position 0 | As strict: the pattern matches only a key of zeros, the trial is still held, and no assertion changed |
 | `LevelsTest` | See above | **Narrower.** It missed a run that is spelt out to be written, and any cost for each row and leaf elsewhere in packing. A case there and one in `WideListsTest` now bound the memory that those allocate. A loop that allocates nothing still goes unseen, since only a clock shows it |
 
-A last model read the changes that came with the fixes for slow buckets, restores and exit handlers, and every test that was new with them.
+Another model read the changes that came with the fixes for slow buckets, restores and exit handlers, and every test that was new with them.
 
 | test | change | verdict |
 | --- | --- | --- |
@@ -117,8 +117,26 @@ A last model read the changes that came with the fixes for slow buckets, restore
 | `test_known_buckets.py`, two endpoints | New | **It could pass by chance,** which fails a strict mark. Nodes look for an added bucket every 3 s, and could learn of it with few tables left to write. All are now written once more |
 | `test_load_ends.py`, a last line without its end | New | It cannot fail by chance, since its 2 s are a lower bound. On a loaded machine it could pass without its fix |
 
+A model that wrote none of them read the changes since. None had loosened a test.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `value_cases.py` | A case is for `java` or `not java`, not `clients` or `files` | Stricter: Python's ways in must refuse the value that they could cut short. Every way in still plays one of the two cases |
+| `harness.py`, `test_memory.py` | A cluster takes flags, and a test its number of nodes | As strict: the old tests still get three nodes and the same heap |
+| `test_restore.py` | The undone split shares helpers with a new test | Stricter: the same steps in the same order, and the rows are also read before the restart |
+| `known.py` and its tests | Only a marked assertion is expected to fail | Stricter. Where that assertion is narrower than the old one, the old one follows it |
+| `test_unheard_exits.py`, `test_exits.py` | New cases | Stricter: no line was lost |
+| `FullBacklogTest` | A shared set-up | As strict: the same table is chosen, and no assertion changed |
+| `RescueTest` | Two tests share a body | Stricter: the same faults and times, and the hung reads gain two checks of their set-up |
+| `StallTest` | The twins' status is watched, and the sweeps share helpers | Stricter: the checks at 150 s remain, later only by the time that asking for the status takes |
+
+That reading also found two stories that were never closed, so that their final checks did not run: one in `SharedFateTest`, and the small one in `BurstTest`. Both pass them now.
+The burst of 2,000 checkpoints is still left open. With its final checks it had not ended after several minutes, where it takes 9 s without, and why was not looked into.
+
 **Expected failures that expected too much.** The acceptance tests' harness fails by `assert`, so a node that never started passed for the known fault. Those tests now expect only `KnownFault`, which one marked
-assertion raises (`known.py`). Where a node or a reply gives the cause, that assertion looks for its words. The two in the Python client's tests, those in `test_stock_readers.py` and `test_known_bodies.py`, and the Java ones still take any failed assertion.
+assertion raises (`known.py`). Where a node or a reply gives the cause, that assertion looks for its words.
+The Python client's two expect only `pytest.fail`. The Java ones expect only `MultipleFailuresError`, which their one soft assertion raises, so a promise that the simulator finds broken on the way fails them.
+`KnownHookLocksTest` is skipped if its job's first call outlasts the job's 3 s of patience.
 
 **Chance failures that were closed.** The first three were found by reading. A killed node's last write could still be in the tests' proxy, and land after a test had listed or damaged the bucket, so stopping nodes now waits for it.
 `test_lost_log.py` slept 4 s for a heartbeat. `test_restore.py` took any new trash list for one of the lost part. Two strict expected failures in `test_known_readers.py` passed when a pause before their receipt let maintenance join the files, so they read the append's own snapshot.
@@ -134,3 +152,12 @@ endpoints, widening, restores and a refused node. Five pieces were not missed, a
 
 `FrozenOwnerTest` fails for an owner that ignores a rival's claim because the cluster never settles, before it gets to its checks of the log. `test_filters_on_columns_widened_after_a_merge` races maintenance and could pass by luck,
 so `WidenedBoundsTest` is the evidence for that fix.
+
+Four more fixes were then given tests, and each test failed with its fix undone:
+
+| fix | test | undone by |
+| --- | --- | --- |
+| Packing takes memory for sparse rows | `PackWriterTest` | asking for none; never giving it back |
+| The auditor judges position 0 | `AuditorTest` | leaving the check out |
+| `accept-loss` looks for unpublished merges' files | `SalvageTest` | looking for none; looking for published ones too |
+| A route without rows limits its whole body | `StrictReaderTest` | having no limit; not counting a field named `rows` |

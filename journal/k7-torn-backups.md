@@ -23,7 +23,7 @@ The command now reads every key that each base table reaches, and lists the tabl
 have published. A new owner does the same for the current snapshot of each home. It begins one `sweep-interval` after the takeover and reads one table at a time, ten a second by default.
 Looking at once was rejected, since it would compete with the checkpoints that a takeover has held up.
 
-**Test.** Both cases of `test_a_copy_that_lacks_one_file_of_a_base_table_is_refused_and_is_not_healthy` failed before.
+**Test.** Both cases of `test_a_copy_that_lacks_one_file_of_a_base_table_is_refused_and_is_not_healthy` failed before. `SalvageTest` has the unpublished merge.
 
 **Cost.** For each table with rows, at each change of owner: two reads, one for each manifest, and a listing of its folder. A file of format 1 takes a read of its own.
 Until a node has come to a table, it cannot know, so the procedure's `accept-loss` and `verify` still come first.

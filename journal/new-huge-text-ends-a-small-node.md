@@ -17,7 +17,7 @@ nothing, and refuses it with `limit_exceeded`. Other nodes are exempt, since one
 
 **Tests.** `test_huge_bodies.py`, whose node died before the fix. `StrictReaderTest` holds that rows do not count, in JSON or CBOR.
 
-**What the fix missed.** An independent model-run test named the huge field `rows`, on a route that has none, and the node died as before. Those routes now limit the whole body, and `test_huge_bodies.py` has the case.
+**What the fix missed.** An independent model-run test named the huge field `rows`, on a route that has none, and the node died as before. Those routes now limit the whole body, and `test_huge_bodies.py` and `StrictReaderTest` have the case.
 
 **Still open.** On `/v1/calls`, 63 MiB of Base64 under `rows` ends the same node, since the parser holds it as text first. A batch of 30 MiB is taken. No fix was tried, and `test_known_bodies.py` shows it.
 

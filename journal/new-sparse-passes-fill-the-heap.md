@@ -20,7 +20,8 @@ code: one try to make packing alone end a node showed nothing, since no pack had
 reading, runs two rounds at a time, on batches that are measured in memory, and is unchanged.
 
 **Test.** `test_a_burst_of_checkpoints_of_sparse_rows_in_many_partitions` in `proof/acceptance/test_memory.py`, with columns and with
-lists. Without the fix the node dies in both. On three nodes it survived, so the test runs one. `DecodingMemoryTest` covers the turns.
+lists. Without the fix the node dies in both. On three nodes it survived, so the test runs one. `DecodingMemoryTest` covers the turns,
+and `PackWriterTest` that packing waits for its turn.
 
 **Cost.** Passes of sparse rows run a few at a time, or singly on a small heap, and keep their workers while they wait. They may hold
 a further quarter of `row-memory`, or an eighth for each of several buckets, and packing an eighth. Logged batches of tables with
