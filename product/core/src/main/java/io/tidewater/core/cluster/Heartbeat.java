@@ -15,12 +15,17 @@ import org.jspecify.annotations.Nullable;
  * @param restarts how many times in a row the node has come back soon after its last start
  * @param introduces whether the node takes part in {@link Trust}'s proof, which those of earlier releases do not
  * @param reach absent from those of earlier releases
+ * @param contest present while the node has another process in sight under its address
  */
 public record Heartbeat(
         NodeStatus status,
         int restarts,
         boolean introduces,
-        @Nullable Reach reach) {
+        @Nullable Reach reach,
+        @Nullable Contest contest) {
+    /** What one of two {@link Twins} tells the other: whether peers' pings arrive here. */
+    public record Contest(boolean pinged) {}
+
     byte[] encode() {
         return Envelope.HEARTBEAT.write(this);
     }

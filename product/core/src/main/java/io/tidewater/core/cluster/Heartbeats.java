@@ -55,13 +55,13 @@ final class Heartbeats {
     }
 
     /** Succeeds once a copy that peers read is stored. On the loop. */
-    CompletableFuture<Void> write(NodeStatus status, int restarts) {
+    CompletableFuture<Void> write(NodeStatus status, int restarts, Heartbeat.@Nullable Contest contest) {
         var reach = new Reach(
                 IntStream.range(0, beatsTaken.length())
                         .mapToObj(beatsTaken::get)
                         .toList(),
                 timing.slowHeartbeat().toMillis());
-        byte[] bytes = new Heartbeat(status, restarts, true, reach).encode();
+        byte[] bytes = new Heartbeat(status, restarts, true, reach, contest).encode();
         int buckets = Math.min(READ_COPIES, beatsTaken.length());
         if (loop.nanoTime() - nextFurtherCopiesNanos >= 0) {
             nextFurtherCopiesNanos = loop.nanoTime() + timing.slowHeartbeat().toNanos() / 2;

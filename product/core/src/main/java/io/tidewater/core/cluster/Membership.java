@@ -357,9 +357,9 @@ public final class Membership {
         return twins.stall();
     }
 
-    /** A peer or a client has reached this process at its address. */
-    public void called() {
-        twins.called();
+    /** Told of every call that reaches this process. */
+    public void called(Call<?> call) {
+        twins.called(call);
     }
 
     /** Completes with the reason if this node must leave its address to another process. */
@@ -643,7 +643,7 @@ public final class Membership {
         }
         return inherited.thenCompose(_ -> left
                 ? Futures.failed(new TidewaterException(ErrorCode.UNAVAILABLE, "this node is stopping"))
-                : heartbeats.write(ownStatus.get(), restarts));
+                : heartbeats.write(ownStatus.get(), restarts, twins.contest()));
     }
 
     private CompletableFuture<Void> discover() {

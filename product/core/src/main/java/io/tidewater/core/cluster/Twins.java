@@ -3,6 +3,7 @@ package io.tidewater.core.cluster;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
 import java.util.Comparator;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -10,11 +11,11 @@ import org.jspecify.annotations.Nullable;
 
 /**
  * Notices another process that runs under this node's address. Peers know one node at each address, so only the heartbeat
- * that the two overwrite in turn can show it. One of them must then stop, and they cannot talk, so each waits longer the
- * better its case is: the address leads to the one that is called, and otherwise the older stays. Runs on the loop.
+ * that the two overwrite in turn can show it. One of them must then stop, and they cannot agree on which, so each waits longer
+ * the better its case is: the address leads to the one that is called, and otherwise the older stays. Runs on the loop.
  */
 final class Twins {
-    /** The last run's final heartbeats may land late, but they do not go on moving. */
+    /** The last run's final heartbeats may land late, but they seldom go on moving. */
     private static final int SIGHTINGS = 3;
 
     private static final int LOOKS_TO_FORGET = 5;
@@ -28,6 +29,7 @@ final class Twins {
     private final CompletableFuture<String> ousted = Futures.pending();
     private @Nullable NodeStatus other;
     private boolean calledSinceLook;
+    private long pingedUntilNanos;
     private long nextLookNanos;
     private int sightings;
     private int sightingsUncalled;
@@ -37,12 +39,24 @@ final class Twins {
         this.loop = loop;
         this.timing = timing;
         this.heartbeats = heartbeats;
+        this.pingedUntilNanos = loop.nanoTime();
         this.nextLookNanos = loop.nanoTime() + timing.discovery().toNanos();
     }
 
-    /** A peer or a client has reached this process at the address. */
-    void called() {
-        calledSinceLook = true;
+    void called(Call<?> call) {
+        if (call instanceof Call.Ping) {
+            pingedUntilNanos = loop.nanoTime() + timing.discovery().toNanos();
+        } else if (call instanceof Call.Routed<?> && !(call instanceof Call.BetweenNodes)) {
+            calledSinceLook = true;
+        }
+    }
+
+    private boolean isPinged() {
+        return loop.nanoTime() - pingedUntilNanos < 0;
+    }
+
+    Heartbeat.@Nullable Contest contest() {
+        return isInSight() ? new Heartbeat.Contest(isPinged()) : null;
     }
 
     CompletableFuture<String> ousted() {
@@ -61,7 +75,7 @@ final class Twins {
     /** For when this node's own heartbeat is oldest, and so most likely to have been overwritten. */
     void look(NodeStatus self) {
         nextLookNanos = loop.nanoTime() + timing.discovery().toNanos();
-        boolean called = calledSinceLook;
+        boolean calledByClient = calledSinceLook;
         calledSinceLook = false;
         loop.resume(heartbeats.newest(self.address())).thenAccept(found -> {
             NodeStatus stored = found.map(Heartbeat::status).orElse(self);
@@ -72,8 +86,12 @@ final class Twins {
                 sightings = seenBefore ? sightings + 1 : 1;
                 looksInVain = 0;
                 other = stored;
-                sightingsUncalled = called || !seenBefore ? 0 : sightingsUncalled + 1;
-                if (mustStop(self, stored, found.orElseThrow().introduces())) {
+                Heartbeat twin = found.orElseThrow();
+                Heartbeat.Contest theirs = twin.contest();
+                // Peers use only the address, while a client may come by another road, such as a load balancer.
+                boolean called = isPinged() || (calledByClient && (theirs == null || !theirs.pinged()));
+                sightingsUncalled = called || sightings == 1 ? 0 : sightingsUncalled + 1;
+                if (mustStop(self, twin)) {
                     ousted.complete(describe(stored) + ", so this one stops. Give each node its own `advertise`");
                 }
             }
@@ -81,8 +99,13 @@ final class Twins {
     }
 
     /** A node of an earlier release never stops, so its age alone must not oust the one that the address leads to. */
-    private boolean mustStop(NodeStatus self, NodeStatus twin, boolean twinWouldStop) {
-        boolean younger = AGE.compare(self, twin) > 0;
+    private boolean mustStop(NodeStatus self, Heartbeat twin) {
+        boolean twinWouldStop = twin.introduces();
+        if (twinWouldStop && twin.contest() == null) {
+            // One that ran beside this node would have seen it. These may be a dead run's heartbeats, landing late.
+            return false;
+        }
+        boolean younger = AGE.compare(self, twin.status()) > 0;
         return sightingsUncalled >= (younger ? SIGHTINGS : 2 * SIGHTINGS)
                 || (younger && twinWouldStop && sightings >= 4 * SIGHTINGS);
     }

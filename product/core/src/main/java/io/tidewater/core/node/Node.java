@@ -235,9 +235,7 @@ public final class Node {
         if (!started) {
             throw new TidewaterException(ErrorCode.UNAVAILABLE, "node " + address + " is starting");
         }
-        if (call instanceof Call.Ping || (call instanceof Call.Routed<?> && !(call instanceof Call.BetweenNodes))) {
-            membership.called();
-        }
+        membership.called(call);
         switch (call) {
             case Call.Routed<?> routed -> steward().reception().accept(new Request(routed, checked, reply));
             case Call.GetRoutes routes -> steward().answer(routes, reply);

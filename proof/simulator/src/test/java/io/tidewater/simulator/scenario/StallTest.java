@@ -17,9 +17,13 @@ import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.Rule;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
@@ -219,6 +223,59 @@ class StallTest {
             assertThat(replacement.host().dead()).isFalse();
             assertThat(first.host().dead()).isTrue();
             story.cluster.forget(first);
+        }
+    }
+
+    @Test
+    void soIsOneThatALoadBalancerStillSendsCallsTo() {
+        try (var story = new Story(Story.hasty().shards(6), 6)) {
+            Machine first = story.freezeOwner();
+            Machine replacement = story.cluster.addTwinOf(first);
+            story.pass(30);
+
+            first.wake();
+            for (int second = 0; second < 200 && !first.host().dead(); second++) {
+                first.host().execute(() -> {
+                    for (int table = 0; table < 20; table++) {
+                        var call = new Call.DescribeTable(new TableName("shop", "t" + table));
+                        first.host()
+                                .cancelAfter(
+                                        Duration.ofSeconds(1), first.forwarder().call(call));
+                    }
+                });
+                story.pass(1);
+            }
+
+            assertThat(replacement.host().dead()).isFalse();
+            assertThat(first.host().dead()).isTrue();
+            story.cluster.forget(first);
+        }
+    }
+
+    @Test
+    void aLoneNodeOutlivesTheLateHeartbeatsOfItsLastRun() {
+        try (var story = new Story()) {
+            Machine lone = story.owner();
+            story.peersOf(lone).forEach(peer -> story.await(peer.stop()));
+            Predicate<StoreRequest> beats = request -> request.puts() && Keys.isHeartbeat(request.key());
+            var distinct = new HashSet<String>();
+            var late = story.hold(Story.sentBy(lone)
+                    .and(beats)
+                    .and(request -> distinct.add(request.key() + Arrays.hashCode(request.bytes()))));
+            story.until(() -> late.hits() >= 8 * SimulatedStore.STRIPES);
+            lone.kill();
+            lone.start();
+            story.pass(5);
+
+            // Its own heartbeats stay out of the way, so that it sees each of the late ones.
+            var own = story.when(Story.sentBy(lone).and(beats), Fate.FAILS);
+            for (int beat = 0; beat < 8; beat++) {
+                late.release(SimulatedStore.STRIPES);
+                story.pass(15);
+            }
+            own.lift();
+
+            assertThat(lone.host().dead()).isFalse();
         }
     }
 
