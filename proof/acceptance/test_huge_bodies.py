@@ -43,6 +43,18 @@ def test_huge_texts_and_lists_are_refused(frail: FrailCluster) -> None:
     assert frail.nodes_are_alive()
 
 
+def test_a_json_call_full_of_rows_is_refused(frail: FrailCluster) -> None:
+    frail.heap_mib = 256
+    frail.start_nodes()
+    frail.run("table", "create", "hard.small", "--columns", "id long")
+    append = frail.first_append("hard.small", "native", bytes(47 * MIB))
+
+    assert frail.call_owner([append])[0]["code"] == "limit_exceeded"
+    # Whatever comes before "op" is kept until the kind of call is known.
+    assert frail.call({"rows": append["rows"], "op": "append"})["code"] == "bad_request"
+    assert frail.nodes_are_alive()
+
+
 def test_the_longest_list_of_columns_is_taken(frail: FrailCluster) -> None:
     frail.start_nodes()
     columns = ", ".join(f"{f'c{n}':_<255} timestamptz not null" for n in range(10_000))

@@ -7,6 +7,7 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonStreamContext;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.JsonTokenId;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.exc.StreamConstraintsException;
 import com.fasterxml.jackson.core.util.JsonParserDelegate;
@@ -22,12 +23,15 @@ import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.fasterxml.jackson.databind.introspect.Annotated;
 import com.fasterxml.jackson.databind.introspect.AnnotatedParameter;
 import com.fasterxml.jackson.databind.introspect.NopAnnotationIntrospector;
+import io.netty.buffer.ByteBufOutputStream;
+import io.netty.buffer.Unpooled;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Wire;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.lang.reflect.Constructor;
 import java.util.ArrayList;
 import java.util.List;
@@ -105,7 +109,7 @@ public final class StrictReader {
     /** The calls of a {@link Wire.Request}. A call that is wrong spoils only itself; bad syntax fails the request. */
     List<Parsed> readCalls(byte[] body) {
         String shape = "the body must be one object with one array, \"calls\"";
-        try (JsonParser parser = new WholeStrings(mapper.createParser(body))) {
+        try (JsonParser parser = parserOf(body)) {
             checkBytesBesideRows(body);
             List<Parsed> parsed = null;
             require(parser.nextToken() == JsonToken.START_OBJECT, shape);
@@ -126,6 +130,14 @@ public final class StrictReader {
         } catch (IOException e) {
             throw explain(e);
         }
+    }
+
+    private JsonParser parserOf(byte[] body) throws IOException {
+        JsonParser parser = new WholeStrings(mapper.createParser(body));
+        return body.length > Limits.MAX_BYTES_BESIDE_ROWS
+                        && !mapper.getFactory().canHandleBinaryNatively()
+                ? new RowsAsBytes(parser, body)
+                : parser;
     }
 
     /** Passes over a large body without keeping any of it, since reading one huge text could fill a small heap. */
@@ -231,6 +243,68 @@ public final class StrictReader {
         public byte[] getBinaryValue(Base64Variant variant) throws IOException {
             finishToken();
             return super.getBinaryValue(variant);
+        }
+    }
+
+    /**
+     * Shows the Base64 under {@code rows} as bytes, as CBOR would. Held as text it takes up to five times its size. A parser
+     * of its own decodes it, so the body's only skips it, and stays in step if it is malformed.
+     */
+    private final class RowsAsBytes extends JsonParserDelegate {
+        private final byte[] body;
+
+        RowsAsBytes(JsonParser parser, byte[] body) {
+            super(parser);
+            this.body = body;
+        }
+
+        private boolean isAtRows() {
+            return delegate.hasToken(JsonToken.VALUE_STRING)
+                    && "rows".equals(getParsingContext().getCurrentName());
+        }
+
+        @Override
+        public @Nullable JsonToken nextToken() throws IOException {
+            delegate.nextToken();
+            return currentToken();
+        }
+
+        @Override
+        public @Nullable JsonToken currentToken() {
+            return isAtRows() ? JsonToken.VALUE_EMBEDDED_OBJECT : delegate.currentToken();
+        }
+
+        @Override
+        public int currentTokenId() {
+            return isAtRows() ? JsonTokenId.ID_EMBEDDED_OBJECT : delegate.currentTokenId();
+        }
+
+        @Override
+        public boolean hasToken(JsonToken token) {
+            return currentToken() == token;
+        }
+
+        @Override
+        public boolean hasTokenId(int id) {
+            return currentTokenId() == id;
+        }
+
+        @Override
+        public Object getEmbeddedObject() {
+            // The first pass only counts, since a buffer that grew would need twice the room.
+            byte[] rows = new byte[decodeTo(OutputStream.nullOutputStream())];
+            decodeTo(new ByteBufOutputStream(Unpooled.wrappedBuffer(rows).clear()));
+            return rows;
+        }
+
+        private int decodeTo(OutputStream out) {
+            int start = (int) currentTokenLocation().getByteOffset();
+            try (JsonParser text = mapper.createParser(body, start, body.length - start)) {
+                text.nextToken();
+                return text.readBinaryValue(out);
+            } catch (IOException | IllegalArgumentException e) {
+                throw bad("\"rows\" is not valid Base64");
+            }
         }
     }
 

@@ -11,8 +11,12 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Wire;
 import java.io.IOException;
+import java.util.Base64;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -46,5 +50,21 @@ class StrictReaderTest {
                 .isInstanceOf(Map.class);
         assertThatThrownBy(() -> StrictReader.JSON.read((largest + " ").getBytes(UTF_8), Object.class))
                 .hasMessageContaining("besides its rows");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"{'op': 'convert_rows', %s}", "{%s, 'op': 'convert_rows'}"})
+    void aLargeJsonBodyGivesTheSameRowsAndBadBase64SpoilsOnlyItsOwnCall(String shape) throws IOException {
+        byte[] rows = new byte[Limits.MAX_BYTES_BESIDE_ROWS];
+        new Random(1).nextBytes(rows);
+        String schema = Wire.JSON.writeValueAsString(Schema.parse("id long"));
+        String escaped = Base64.getEncoder().encodeToString(rows).replace("/", "\\/");
+        String calls = Stream.of("AAAAA", escaped, "AA*A", "", "AQ==")
+                .map(text -> shape.formatted("'rows' : '" + text + "', 'table': 'shop.orders', 'schema': " + schema))
+                .collect(Collectors.joining(", ", "\uFEFF{'calls': [", "]}"));
+
+        assertThat(StrictReader.JSON.readCalls(calls.replace('\'', '"').getBytes(UTF_8)))
+                .map(parsed -> parsed instanceof StrictReader.Parsed.Valid(Call.ConvertRows call) ? call.rows() : null)
+                .containsExactly(null, rows, null, new byte[0], new byte[] {1});
     }
 }
