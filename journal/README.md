@@ -282,6 +282,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A Java hook that appends under a lock stalls while another adds a temporary file](new-hook-with-a-lock-stalls.md) |
 | | [One Java hook's last appends went unchecked while another added a temporary file](new-hooks-race-past-the-check.md) |
 | | [One request with a huge text ended a small node](new-huge-text-ends-a-small-node.md) |
+| | [A JSON call full of rows ended a small node](new-base64-rows-end-a-small-node.md) |
 | | [A cache disk that hung stopped packs, large appends and merges](new-hung-cache-disk.md) |
 | | [Python stored a `map()` or a generator as an empty list in a large batch](new-iterators-stored-empty.md) |
 | | [The Java client's exit check blocked a hook's join, and halted a hook in its catch](new-java-hooks-joined-and-halted.md) |
@@ -358,6 +359,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [With every node down, no example alert paged](new-total-outage-pages-nobody.md) |
 | | [A crash between a snapshot and its trim left an idle shard's old log](new-trim-cut-short.md) |
 | | [Two nodes on one address looked healthy](new-two-nodes-on-one-address.md) |
+| | [A sound node gave way to a dead or a wrong twin](new-the-wrong-twin-stopped.md) |
 | | [One node with a typo in the first bucket's URL damaged the running cluster](new-typo-in-first-bucket.md) |
 | | [A node that nobody could reach was ready and healthy, and inherited shards](new-unreachable-node-looks-healthy.md) |
 | | [Unread replies held up every other large reply of their token](new-unread-replies-hold-up-the-token.md) |

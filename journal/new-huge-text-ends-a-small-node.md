@@ -19,6 +19,6 @@ nothing, and refuses it with `limit_exceeded`. Other nodes are exempt, since one
 
 **What the fix missed.** An independent model-run test named the huge field `rows`, on a route that has none, and the node died as before. Those routes now limit the whole body, and `test_huge_bodies.py` and `StrictReaderTest` have the case.
 
-**Still open.** On `/v1/calls`, 63 MiB of Base64 under `rows` ends the same node, since the parser holds it as text first. A batch of 30 MiB is taken. No fix was tried, and `test_known_bodies.py` shows it.
+On `/v1/calls`, 63 MiB of Base64 under `rows` ended it too, until [a later fix](new-base64-rows-end-a-small-node.md).
 
 **Cost.** A body of over 16 MiB is scanned twice. It still arrives whole before it is refused, within `request-memory`.
