@@ -131,7 +131,7 @@ A model that wrote none of them read the changes since. None had loosened a test
 | `StallTest` | The twins' status is watched, and the sweeps share helpers | Stricter: the checks at 150 s remain, later only by the time that asking for the status takes |
 
 That reading also found two stories that were never closed, so that their final checks did not run: one in `SharedFateTest`, and the small one in `BurstTest`. Both pass them now.
-The burst of 2,000 checkpoints is still left open. With its final checks it had not ended after several minutes, where it takes 9 s without, and why was not looked into.
+The burst of 2,000 checkpoints is still left open. Its final checks take minutes, probably because they look for garbage twice a second through an hour of retention. Run once with a look each minute, they passed.
 
 **Expected failures that expected too much.** The acceptance tests' harness fails by `assert`, so a node that never started passed for the known fault. Those tests now expect only `KnownFault`, which one marked
 assertion raises (`known.py`). Where a node or a reply gives the cause, that assertion looks for its words.
