@@ -41,6 +41,7 @@ STORED = {
     "sys.exit": ("write(); sys.exit(0)", 1),
     "os._exit": ("write(); os._exit(0)", 1),
     "os._exit with a status that wraps to 0": ("write(); os._exit(256)", 1),
+    "os._exit with a status of NumPy's": ("import numpy; write(); os._exit(numpy.uint8(0))", 1),
     "exec": ("write(); os.execlp('true', 'true')", 1),
     "only the client closed": ("with tidewater.connect() as tw: write(open=tw.stream)", 1),
     "thread outlives main": (

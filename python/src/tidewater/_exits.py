@@ -3,6 +3,7 @@
 import atexit
 import functools
 import importlib
+import operator
 import os
 import sys
 import threading
@@ -47,7 +48,7 @@ def _wrap_exit() -> None:
 
 def _exit_once_stored(status: int) -> NoReturn:
     # Only the low byte is kept, so the 256 of a failed `os.system` ends well too.
-    if status % 256 == 0:
+    if operator.index(status) % 256 == 0:
         _store_or_fail()
     _exit(status)
 
