@@ -13,3 +13,6 @@
 **Test.** Both refusals in `test_range_index.py` failed before the fix.
 
 **Cost.** A job that meant such a column to be null must drop the note, with `replace_schema_metadata()`. An index that is no column of the table is still left out.
+
+**A damaged note.** A later model-run test found that a note which is not JSON raised a bare `JSONDecodeError`, if the table lacked a column. That is now `bad_rows`, as on the command line,
+and a note of another shape names no index. `test_a_damaged_note_may_have_stood_for_a_missing_column` and the test after it failed before.

@@ -38,3 +38,23 @@ def test_a_note_of_no_column_of_the_table_does_no_harm(tw: Client) -> None:
         stream.append(pa.Table.from_pandas(FRAME.reset_index(drop=True)))
 
     assert tw.scan(table).count() == 4
+
+
+@pytest.mark.parametrize("note", [b'{"index_columns": [{"kind": "ra', b"\xff"])
+def test_a_damaged_note_may_have_stood_for_a_missing_column(tw: Client, note: bytes) -> None:
+    table = create(tw, {"id": "int64", "v": "string"})
+    rows = pa.table({"v": ["a"]}, metadata={"pandas": note})
+
+    with tw.stream(table, "job") as stream:
+        with pytest.raises(TidewaterError, match=r"damaged.*bad_rows"):
+            stream.append(rows)
+        stream.append(rows.replace_schema_metadata())
+        stream.append(rows.append_column("id", pa.array([1])))
+
+    assert tw.scan(table).count() == 2
+
+
+@pytest.mark.parametrize("note", ["", "[1]", '{"index_columns": null}'])
+def test_one_of_another_shape_names_no_index(tw: Client, note: str) -> None:
+    with tw.stream(create(tw, {"id": "int64", "v": "string"}), "job") as stream:
+        assert stream.append(pa.table({"v": ["a"]}, metadata={"pandas": note})).result() == 1

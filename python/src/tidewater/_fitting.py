@@ -149,7 +149,12 @@ class Fitter:
     def _check_ranges(self, given: pa.Schema) -> None:
         """The note outlives a sort, so the values that it stands for could land beside the wrong rows."""
         absent = {name.lower() for name in self.schema.names} - {name.strip().lower() for name in given.names}
-        for name in _frames.noted_ranges(given) if absent else []:
+        try:
+            noted = _frames.noted_ranges(given) if absent else []
+        except ValueError:
+            why = "what pandas noted in the Arrow table is damaged, and may stand for a column that it lacks"
+            raise TidewaterError(ErrorCode.BAD_ROWS, f"{why}: if not, use replace_schema_metadata()") from None
+        for name in noted:
             if name.strip().lower() in absent:
                 why = f'"{name}" is a pandas index of which the Arrow table has only a note, and would be null'
                 how = "append the frame itself, or make the table with preserve_index=True"

@@ -1,5 +1,6 @@
 """Lays Arrow columns out anew, and tells which already hold a table's values. It changes no value and refuses none."""
 
+import json
 from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import date
 from decimal import Decimal
@@ -148,7 +149,10 @@ def with_named_index(frame: Any) -> Any:
 
 def noted_ranges(schema: pa.Schema) -> list[str]:
     """The named index levels of which pandas has left Arrow only a start and a step."""
-    levels = (schema.pandas_metadata or {}).get("index_columns", [])
+    note = json.loads((schema.metadata or {}).get(b"pandas") or "{}")
+    levels = note.get("index_columns") if isinstance(note, dict) else None
+    if not isinstance(levels, list):
+        return []
     return [str(level["name"]) for level in levels if isinstance(level, dict) and level.get("name") is not None]
 
 
