@@ -29,3 +29,6 @@ from its metadata cannot be recognised.
 **The refusal went too far.** A second model-run test had `sales-20260901.parquet` refused beside `sales-20260901.metadata.json`: a date is
 eight hex digits too. The metadata's name must now have the `v` or `v-2` that every release puts before the checksum.
 `test_a_date_in_a_name_is_no_checksum` failed before.
+
+A third had such a file refused in a folder named `2026090112000000-1`. A data file's name must now also have the upload's twelve digits and the `d` or `c` with a number, as in every release.
+`test_nor_in_a_folder_that_could_pass_for_a_tables` failed before. The test of Tidewater's own tables used a name that no release writes, and now makes one from a real metadata file's.

@@ -162,7 +162,7 @@ def test_so_are_those_of_tidewaters_own_tables(cluster: Cluster) -> None:
     cluster.run("table", "create", "choices.source", "--columns", "id long")
     cluster.run("append", "choices.source", "rows.csv")
     *_, folder, metadata = cluster.json("checkpoint", "choices.source")["metadata_location"].split("/")
-    part = "1-s0-2-0-0badcafe.parquet"
+    part = metadata.replace("v-2-", "d0-s0-").replace("metadata.json", "parquet")
     for name in ("copy", folder, "alone"):
         save(f"{name}/{part}", 1)
     place(f"copy/{metadata}").touch()
@@ -177,6 +177,22 @@ def test_a_date_in_a_name_is_no_checksum(cluster: Cluster) -> None:
     place("sales-20260901.metadata.json").write_text("{}")
 
     assert load(cluster, "sales-20260901.parquet") == [(1, None)]
+
+
+@pytest.mark.parametrize("folder", ["2026090112000000-1", "described"])
+def test_nor_in_a_folder_that_could_pass_for_a_tables(cluster: Cluster, folder: str) -> None:
+    save(f"{folder}/sales-20260901.parquet", 1)
+    place("described/sales-v-20260901.metadata.json").write_text("{}")
+
+    assert load(cluster, f"{folder}/sales-20260901.parquet") == [(1, None)]
+
+
+@pytest.mark.parametrize("name", ["000000000007-d0", "1-s0-000000000007-p2d10", "1-s0-000000000007-c0-s3"])
+def test_but_the_names_of_every_release_are_known(cluster: Cluster, name: str) -> None:
+    save(f"copy/{name}-0badcafe.parquet", 1)
+    place("copy/000000000007-v-0badcafe.metadata.json").touch()
+
+    assert "Iceberg table of Tidewater's" in refusal(cluster, "copy/*.parquet")
 
 
 def test_output_of_databricks_loads_only_as_far_as_it_is_committed(cluster: Cluster) -> None:

@@ -20,8 +20,12 @@ final class LakeTables {
     private static final Pattern VERSION = Pattern.compile(
             "(v\\d+|\\d{5,}-\\p{XDigit}{8}(-\\p{XDigit}{4}){3}-\\p{XDigit}{12})(\\.gz)?\\.metadata\\.json(\\.gz)?");
 
-    /** Tidewater's own tables have data and metadata in one folder, under names that end in a checksum. */
-    private static final Pattern OWN_DATA = Pattern.compile(".+-\\p{XDigit}{8}\\.parquet");
+    /**
+     * Tidewater's own tables have data and metadata in one folder. A date can pass for the checksum in their names, so the
+     * numbers of the upload, piece, file and schema must be there too.
+     */
+    private static final Pattern OWN_DATA =
+            Pattern.compile(".*\\d{12}-(p\\d+)?[cd]\\d+(-s\\d+)?-\\p{XDigit}{8}\\.parquet");
 
     private static final Pattern OWN_METADATA = Pattern.compile(".+-v(-2)?-\\p{XDigit}{8}\\.metadata\\.json");
 
