@@ -271,6 +271,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Escaping the dots in Parquet's names changed exports, and made PyIceberg read nulls](new-escaped-dots-went-too-far.md) |
 | | [The Java client's exit hook cost rows in programs that had a hook of their own](new-exit-hook-fights-the-programs-own.md) |
 | | [`System.exit` in a Java callback hung for 30 s and lost its status](new-exit-in-a-callback.md) |
+| | [`os._exit(numpy.uint8(0))` raised once `tidewater` was imported](new-exit-status-of-numpy.md) |
 | | [A log that could not be trimmed, and maintenance that always failed, showed as healthy](new-failing-upkeep-looks-healthy.md) |
 | | [PyIceberg's `in` missed a file in which a float column was all zeros](new-file-of-zeros.md) |
 | | [A forwarded request with many appends to one stream had no deadline](new-forwarded-appends-have-no-deadline.md) |
@@ -333,6 +334,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Python stored null for a pandas index that came in an Arrow table](new-range-index-in-an-arrow-table.md) |
 | | [Python mishandled three rarer layouts of Arrow](new-rare-arrow-layouts.md) |
 | | [A Python reader that had raised ended cleanly when it was read on](new-reader-ends-cleanly-after-an-error.md) |
+| | [An append that was refused in a callback lost its rows with exit 0](new-refused-append-only-logged.md) |
 | | [Refusing `routes` could end a node's own feed of routes](new-refused-routes-end-the-feed.md) |
 | | [Two fixes overlooked that release 0.1 listed required fields in optional structs](new-required-fields-of-release-01.md) |
 | | [Sound shards waited 30 s behind a claim that the store refused](new-rescue-waits-for-a-refused-claim.md) |

@@ -11,7 +11,7 @@ so does a callback that appends after the last round.
 
 **Tests.** `test_what_callbacks_append_during_the_exit_is_stored` and the test after it failed before the fix.
 
-**Cost.** A job whose callbacks append for ever used to exit 0 at once. It must now stop them, or close the stream.
+**Cost.** A job whose callbacks append for ever used to exit 0 at once. It must now stop them, or abandon the stream.
 
 **Java differs.** Its last check covers what was appended before every hook had ended. A stage that appends later is like a daemon thread, so a job must wait for its last future.
 

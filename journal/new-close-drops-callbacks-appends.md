@@ -12,4 +12,4 @@ if the chain is still going after `connect_timeout`.
 
 **Test.** All five cases of `test_closing.py` failed before the fix.
 
-**Cost.** Callbacks that append for ever delay `close()` by `connect_timeout`. Closing the stream ends them at once, since `append` then refuses their rows.
+**Cost.** Callbacks that append for ever delay `close()` by `connect_timeout`. Closing the stream ends them at once, since `append` then refuses their rows, but [they must catch that](new-refused-append-only-logged.md).

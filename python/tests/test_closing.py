@@ -71,6 +71,16 @@ def test_the_failure_of_a_callbacks_batch_is_raised(tw: Client, table: str) -> N
     assert raised.value.code == ErrorCode.STREAM_FENCED
 
 
+def test_so_is_the_refusal_of_its_append(table: str) -> None:
+    client = tidewater.connect()
+    first, closed = client.stream(table, "job"), client.stream(table, "audit")
+    closed.close()
+    after_a_batch(client, first, lambda: closed.append(ROW))
+
+    with pytest.raises(TidewaterError, match="the stream is closed"):
+        client.close()
+
+
 def test_callbacks_that_never_stop_are_cut_off_with_an_error(table: str) -> None:
     client = tidewater.connect()
     chain(client, [client.stream(table, "job")], 10**9)

@@ -53,3 +53,15 @@ class TidewaterError(Exception):
             return cls(ErrorCode(reply["code"]), reply["message"])
         except (KeyError, ValueError):
             return cls(ErrorCode.INTERNAL, f"a node sent an error that this client does not know: {reply}")
+
+
+def errors_in(raised: BaseException | None, *, besides: BaseException | None) -> list[BaseException]:
+    """An error with its causes and its group's members. The job was already handling `besides`, which is left out."""
+    found: dict[int, BaseException] = {}
+    pending = [raised]
+    while pending:
+        if (error := pending.pop()) is not None and error is not besides and id(error) not in found:
+            found[id(error)] = error
+            members = error.exceptions if isinstance(error, BaseExceptionGroup) else ()
+            pending += [error.__cause__, error.__context__, *members]
+    return list(found.values())

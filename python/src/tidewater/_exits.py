@@ -14,7 +14,7 @@ from typing import NoReturn
 
 from tidewater._optional import if_imported
 
-from ._errors import TidewaterError
+from ._errors import TidewaterError, errors_in
 from ._outbox import Outbox
 
 _exit = os._exit
@@ -79,12 +79,10 @@ def _watch_finalizers() -> None:
     usual = sys.unraisablehook
 
     def note(unraisable: "sys.UnraisableHookArgs") -> None:
-        error = unraisable.exc_value
-        # The finalizer may have run inside one of the job's own `except` clauses.
-        while error is not None and error is not sys.exception():
+        for error in errors_in(unraisable.exc_value, besides=sys.exception()):
             if isinstance(error, TidewaterError):
                 Outbox.only_logged(error)
-            error = error.__context__
+            Outbox.fail_if_refusal(error)
         usual(unraisable)
 
     sys.unraisablehook = note
@@ -107,11 +105,13 @@ def note_append_in_callback(outbox: Outbox) -> None:
 def _flush_or_fail() -> None:
     global _flushing
     _flushing = True
-    _flush_once_or_fail()
+    _flush_once_or_fail(Outbox.unsettled())
     began = time.monotonic()
     while _from_callbacks and time.monotonic() - began < _from_callbacks[0].loop.patience:
         _from_callbacks.clear()
-        _flush_once_or_fail()
+        _flush_once_or_fail(Outbox.unsettled())
+    # A callback's append may have been refused meanwhile.
+    _flush_once_or_fail([outbox for outbox in Outbox.unsettled() if outbox.has_failed])
     _flushing = False
     if _from_callbacks:
         _fail_for_callback()
@@ -122,10 +122,10 @@ def _fail_for_callback() -> NoReturn:
     fail(f"rows of {outbox.name} may not be stored: a callback went on appending at the exit; {outbox.progress}")
 
 
-def _flush_once_or_fail() -> None:
+def _flush_once_or_fail(outboxes: list[Outbox]) -> None:
     failures = []
     patient = True
-    for outbox in Outbox.unsettled():
+    for outbox in outboxes:
         try:
             outbox.flush(patience := outbox.loop.patience if patient else 0)
             outbox.loop.await_callbacks(patience)

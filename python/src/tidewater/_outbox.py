@@ -10,11 +10,15 @@ from dataclasses import dataclass, field
 from functools import partial
 from queue import Empty, SimpleQueue
 from threading import get_ident, main_thread
+from traceback import walk_tb
 from typing import Any, ClassVar, Protocol
 from weakref import WeakKeyDictionary, ref
 
-from ._errors import ErrorCode, TidewaterError
+from ._errors import ErrorCode, TidewaterError, errors_in
 from ._pipeline import Pipeline
+
+# A future that is done already runs a new callback on the caller's thread.
+_threads_in_callbacks: list[int] = []
 
 
 class Loop(Protocol):
@@ -88,10 +92,15 @@ class Outbox:
     @classmethod
     def disown_all(cls) -> None:
         cls._owed.clear()
+        _threads_in_callbacks.clear()
 
     @property
     def next_offset(self) -> int:
         return self._last().offset
+
+    @property
+    def has_failed(self) -> bool:
+        return self._failure is not None
 
     @property
     def progress(self) -> str:
@@ -109,6 +118,20 @@ class Outbox:
         self._raise_failure()
         if self.closed:
             raise TidewaterError(ErrorCode.BAD_REQUEST, "the stream is closed")
+
+    def attempt(self, append: Callable[[], Future[int]]) -> Future[int]:
+        """This frame in an error's traceback says that rows were refused, and whose."""
+        return append()
+
+    @classmethod
+    def fail_if_refusal(cls, logged: BaseException) -> None:
+        """Nobody has heard of this error. If an append raised it, the stream has lost those rows."""
+        for frame, _ in walk_tb(logged.__traceback__):
+            if frame.f_code is cls.attempt.__code__ and (outbox := frame.f_locals.get("self")) is not None:
+                code = logged.code if isinstance(logged, TidewaterError) else ErrorCode.BAD_REQUEST
+                why = logged.message if isinstance(logged, TidewaterError) else repr(logged)
+                outbox.fed_by_callbacks = True
+                outbox.fail(TidewaterError(code, f"an append was refused, and Python only logged it: {why}"))
 
     def put(self, rows: memoryview, count: int, cursor: str | None) -> Future[int]:
         acknowledged = _Acknowledgement(self)
@@ -192,6 +215,8 @@ class Outbox:
 
     def shown(self, error: TidewaterError) -> TidewaterError:
         """The failure is about to be raised as `error`. If that is in an exit handler, Python may only log it."""
+        if get_ident() in _threads_in_callbacks:
+            return error
         if self._told:
             Outbox._told_by.pop(error, None)
         elif get_ident() != main_thread().ident or main_thread().is_alive():
@@ -252,18 +277,23 @@ class _Acknowledgement(Future[int]):
     def __init__(self, outbox: Outbox) -> None:
         super().__init__()
         self._outbox = outbox
-        self._threads_in_callbacks: list[int] = []
         self.set_running_or_notify_cancel()
 
     def add_done_callback(self, fn: Callable[[Future[int]], object]) -> None:
         """What a callback raises is only logged, so its look at a failure does not count as telling the job."""
 
         def unheard(done: Future[int]) -> None:
-            self._threads_in_callbacks.append(get_ident())
+            handled = sys.exception()
+            _threads_in_callbacks.append(thread := get_ident())
             try:
                 fn(done)
+            except Exception as logged:
+                for error in errors_in(logged, besides=handled):
+                    Outbox.fail_if_refusal(error)
+                raise
             finally:
-                self._threads_in_callbacks.remove(get_ident())
+                with suppress(ValueError):  # The callback has forked.
+                    _threads_in_callbacks.remove(thread)
 
         super().add_done_callback(unheard)
 
@@ -279,7 +309,7 @@ class _Acknowledgement(Future[int]):
             copy := caller.f_locals.get("dest"), asyncio.Future
         ):
             self._outbox.copied_to(copy)
-        elif get_ident() not in self._threads_in_callbacks:
+        else:
             self._outbox.shown(failure)
         return failure
 

@@ -59,12 +59,7 @@ class Stream:
         if sys.is_finalizing():
             _exits.fail(f"rows were appended to {self._outbox.name} after Python had stopped its threads")
         self._check_process()
-        if not isinstance(cursor, str | None):
-            raise TypeError(f"a cursor is text, not {type(cursor).__name__}")
-        if cursor is not None and len(cursor.encode()) > _MAX_CURSOR_BYTES:
-            raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
-        self._outbox.check_open()
-        acknowledged = self._put(self._fitter.fit(rows), cursor)
+        acknowledged = self._outbox.attempt(lambda: self._take(rows, cursor))
         if self._outbox.loop.in_callback():
             _exits.note_append_in_callback(self._outbox)
         elif _exits.is_ending():
@@ -72,6 +67,14 @@ class Stream:
         elif not self._in_block and _exits.in_pool_worker():
             self._outbox.flush()
         return acknowledged
+
+    def _take(self, rows: Rows, cursor: str | None) -> Future[int]:
+        if not isinstance(cursor, str | None):
+            raise TypeError(f"a cursor is text, not {type(cursor).__name__}")
+        if cursor is not None and len(cursor.encode()) > _MAX_CURSOR_BYTES:
+            raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
+        self._outbox.check_open()
+        return self._put(self._fitter.fit(rows), cursor)
 
     def _put(self, rows: pa.Table, cursor: str | None) -> Future[int]:
         in_parts = False

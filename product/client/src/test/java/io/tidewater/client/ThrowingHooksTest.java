@@ -18,7 +18,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class ThrowingHooksTest {
     @ParameterizedTest
-    @ValueSource(strings = {"client", "writer", "future", "another thread"})
+    @ValueSource(strings = {"client", "writer", "future", "another thread", "suppressed"})
     void aFailureThatEndsAHookFailsTheJvm(String waitedFor) throws Exception {
         assertThat(run(Job.class, waitedFor))
                 .contains("Exception in thread", "tidewater: rows of")
@@ -48,6 +48,12 @@ class ThrowingHooksTest {
                 case "another thread" ->
                     () -> CompletableFuture.runAsync(writer::close, task -> new Thread(task).start())
                             .join();
+                case "suppressed" ->
+                    () -> {
+                        try (writer) {
+                            throw new IllegalStateException("the hook's own");
+                        }
+                    };
                 default -> writer::close;
             };
             Runtime.getRuntime().addShutdownHook(new Thread(hook));

@@ -2,13 +2,9 @@ package io.tidewater.client.stream;
 
 import io.tidewater.api.error.TidewaterException;
 import java.util.Objects;
-import java.util.stream.Stream;
 
 /** The JVM only prints what a shutdown hook throws, and keeps its exit status. */
 final class HookFailures {
-    /** A chain of causes may be a loop. */
-    private static final int MOST_CAUSES = 100;
-
     private static final Thread NO_HOOK = new Thread(() -> {});
 
     private HookFailures() {}
@@ -38,9 +34,7 @@ final class HookFailures {
             try {
                 usual.uncaughtException(thread, thrown);
             } finally {
-                if (Stream.iterate(thrown, Objects::nonNull, Throwable::getCause)
-                        .limit(MOST_CAUSES)
-                        .anyMatch(TidewaterException.class::isInstance)) {
+                if (Causes.of(thrown, TidewaterException.class).findAny().isPresent()) {
                     action.run();
                 }
             }

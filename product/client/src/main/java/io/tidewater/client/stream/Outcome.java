@@ -4,6 +4,8 @@ import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.CompletionException;
+import java.util.concurrent.CompletionStage;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Executor;
@@ -11,12 +13,14 @@ import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BiConsumer;
 import java.util.function.BiFunction;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.function.Supplier;
 
 /**
  * A future that knows when its failure reaches the application, so that only one that nobody saw is reported again. A
- * handler that throws has only passed the failure on. The writer is also told of a wait that timed out.
+ * handler that throws has only passed the failure on. The writer is also told of a wait that timed out, and of
+ * a {@link Refusal} that a stage let escape.
  */
 final class Outcome<T> extends CompletableFuture<T> {
     /** The futures whose handlers a thread is in. */
@@ -155,6 +159,83 @@ final class Outcome<T> extends CompletableFuture<T> {
         return super.exceptionallyAsync(seenByFallback(handler), executor);
     }
 
+    @Override
+    public <U> CompletableFuture<U> thenApply(Function<? super T, ? extends U> action) {
+        return super.thenApply(value -> watched(() -> action.apply(value)));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> action) {
+        return thenApplyAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenApplyAsync(Function<? super T, ? extends U> action, Executor executor) {
+        return super.thenApplyAsync(value -> watched(() -> action.apply(value)), executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenCompose(Function<? super T, ? extends CompletionStage<U>> action) {
+        return super.thenCompose(value -> watched(() -> action.apply(value)));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(Function<? super T, ? extends CompletionStage<U>> action) {
+        return thenComposeAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public <U> CompletableFuture<U> thenComposeAsync(
+            Function<? super T, ? extends CompletionStage<U>> action, Executor executor) {
+        return super.thenComposeAsync(value -> watched(() -> action.apply(value)), executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenAccept(Consumer<? super T> action) {
+        return super.thenAccept(value -> runWatched(() -> action.accept(value)));
+    }
+
+    @Override
+    public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action) {
+        return thenAcceptAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<Void> thenAcceptAsync(Consumer<? super T> action, Executor executor) {
+        return super.thenAcceptAsync(value -> runWatched(() -> action.accept(value)), executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> thenRun(Runnable action) {
+        return super.thenRun(() -> runWatched(action));
+    }
+
+    @Override
+    public CompletableFuture<Void> thenRunAsync(Runnable action) {
+        return thenRunAsync(action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<Void> thenRunAsync(Runnable action, Executor executor) {
+        return super.thenRunAsync(() -> runWatched(action), executor);
+    }
+
+    private static void runWatched(Runnable stage) {
+        watched(() -> {
+            stage.run();
+            return true;
+        });
+    }
+
+    private static <U> U watched(Supplier<U> stage) {
+        try {
+            return stage.get();
+        } catch (RuntimeException escaped) {
+            Causes.of(escaped, Refusal.class).forEach(Refusal::noteUnheard);
+            throw escaped;
+        }
+    }
+
     private BiConsumer<T, Throwable> seenByAction(BiConsumer<? super T, ? super Throwable> action) {
         return (value, thrown) -> seenBy(() -> {
             action.accept(value, thrown);
@@ -174,7 +255,7 @@ final class Outcome<T> extends CompletableFuture<T> {
         Deque<Outcome<?>> handling = HANDLING.get();
         handling.push(this);
         try {
-            U handled = handler.get();
+            U handled = watched(handler);
             noteSeen();
             return handled;
         } finally {
@@ -190,6 +271,11 @@ final class Outcome<T> extends CompletableFuture<T> {
     private void noteSeen() {
         if (isCompletedExceptionally() && !isCancelled()) {
             onFailureSeen.run();
+            try {
+                super.join();
+            } catch (CompletionException seen) {
+                Causes.of(seen, Refusal.class).forEach(Refusal::noteHeard);
+            }
         }
     }
 }

@@ -44,6 +44,11 @@ public final class StreamWriter {
     private @Nullable TidewaterException failure;
     private boolean failureSeen;
 
+    /** Rows were refused in a stage at whose future the application has not looked. Batches may still be under way. */
+    private @Nullable Refusal unheard;
+
+    private boolean refusalsKnown;
+
     /** The application's wait for batches that are still under way has timed out. */
     private boolean givenUpOn;
 
@@ -176,6 +181,7 @@ public final class StreamWriter {
 
     /** Stops at once. Batches that were not acknowledged fail, though a first part of them may be stored. */
     public void abandon() {
+        noteRefusalHeard();
         close();
         stop(new TidewaterException(
                 ErrorCode.UNAVAILABLE, "stream \"" + name + "\" was abandoned before the batch was acknowledged"));
@@ -194,11 +200,12 @@ public final class StreamWriter {
     }
 
     synchronized boolean isInDoubt() {
-        return failure != null || givenUpOn || given.stream().anyMatch(Outcome::isAwaitedElsewhere);
+        return failure != null || unheard != null || givenUpOn || given.stream().anyMatch(Outcome::isAwaitedElsewhere);
     }
 
     private synchronized void noteSuperseded() {
         superseded = true;
+        unheard = null;
         noteFailureSeen();
     }
 
@@ -208,9 +215,14 @@ public final class StreamWriter {
 
     /** What the application must still be told, with what it needs to resume. */
     synchronized @Nullable TidewaterException takeUnseenFailure() {
-        TidewaterException cause = failure;
-        if (cause == null || failureSeen) {
+        Refusal refusal = unheard;
+        TidewaterException cause = failure == null || failureSeen ? refusal : failure;
+        if (cause == null) {
             return null;
+        }
+        if (refusal != null) {
+            HookFailures.ifOneEndsAThread(refusal::noteUnheard);
+            unheard = null;
         }
         noteFailureSeen();
         return new TidewaterException(
@@ -227,6 +239,7 @@ public final class StreamWriter {
             HookFailures.ifOneEndsAThread(this::noteFailureUnheard);
         }
         failureSeen = failure != null;
+        unheard = failureSeen ? null : unheard;
         givenUpOn = bufferedBytes > 0;
         track();
     }
@@ -241,6 +254,22 @@ public final class StreamWriter {
         }
     }
 
+    void noteRefusalUnheard(Refusal refusal) {
+        synchronized (this) {
+            unheard = refusalsKnown ? null : refusal;
+            track();
+        }
+        if (writers != null) {
+            writers.changed();
+        }
+    }
+
+    synchronized void noteRefusalHeard() {
+        refusalsKnown = true;
+        unheard = null;
+        track();
+    }
+
     private void fail(TidewaterException cause) {
         failure = failure == null ? cause : failure;
         ended = failure;
@@ -249,7 +278,7 @@ public final class StreamWriter {
 
     private void track() {
         if (writers != null) {
-            writers.track(this, failure == null ? bufferedBytes > 0 : !failureSeen);
+            writers.track(this, unheard != null || (failure == null ? bufferedBytes > 0 : !failureSeen));
         }
     }
 
@@ -263,8 +292,9 @@ public final class StreamWriter {
 
     private void checkOpen() {
         if (ended != null) {
+            TidewaterException cause = failureSeen && unheard == null ? ended : new Refusal(this, ended);
             noteFailureSeen();
-            throw new TidewaterException(ended.code(), String.valueOf(ended.getMessage()), ended);
+            throw new TidewaterException(ended.code(), String.valueOf(ended.getMessage()), cause);
         }
     }
 

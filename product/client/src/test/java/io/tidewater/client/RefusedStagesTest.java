@@ -1,0 +1,114 @@
+package io.tidewater.client;
+
+import static io.tidewater.client.ShutdownHooksTest.ROW;
+import static io.tidewater.client.ShutdownHooksTest.connect;
+import static io.tidewater.client.ShutdownHooksTest.run;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.wire.Reply;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junitpioneer.jupiter.ExpectedToFail;
+
+/** What a stage throws goes only to that stage's future, at which the job may never look. */
+@Timeout(120)
+class RefusedStagesTest {
+    private final CompletableFuture<Reply> answer = new CompletableFuture<>();
+    private final Tidewater client = connect(Duration.ofSeconds(100), append -> answer);
+    private final TableWriter writer = client.stream("web.clicks", "job");
+    private final TableWriter audit = client.stream("web.clicks", "job");
+
+    @ParameterizedTest
+    @ValueSource(strings = {"run", "accept", "apply", "compose", "whenComplete", "handle", "async"})
+    void anAppendToAClosedWriterIsReported(String kind) {
+        CompletableFuture<Long> first = writer.append(ROW);
+        audit.close();
+
+        settle(
+                switch (kind) {
+                    case "run" -> first.thenRun(() -> audit.append(ROW));
+                    case "accept" -> first.thenAccept(offset -> audit.append(ROW));
+                    case "apply" -> first.thenApply(offset -> audit.append(ROW));
+                    case "compose" -> first.thenCompose(offset -> audit.append(ROW));
+                    case "whenComplete" -> first.whenComplete((offset, thrown) -> audit.append(ROW));
+                    case "handle" -> first.handle((offset, thrown) -> audit.append(ROW));
+                    default -> first.thenRunAsync(() -> audit.append(ROW));
+                });
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "is closed");
+    }
+
+    @Test
+    void soIsAFailureThatOnlySuchAnAppendMet() {
+        answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        settle(audit.append(ROW));
+
+        settle(writer.async().flush().thenRun(() -> audit.append(ROW)));
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"joins", "handles", "catches", "abandons", "has abandoned", "resumes"})
+    void unlessTheJob(String does) {
+        audit.close();
+        if (does.equals("has abandoned")) {
+            audit.async().abandon();
+        }
+        Runnable append = () -> audit.append(ROW);
+        var stage = writer.append(ROW).thenRun(does.equals("catches") ? () -> assertThatThrownBy(append::run) : append);
+        settle(stage);
+
+        switch (does) {
+            case "joins" -> assertThatThrownBy(stage.thenRun(() -> {})::join).hasMessageContaining("is closed");
+            case "handles" -> settle(stage.exceptionally(thrown -> null));
+            case "abandons" -> audit.async().abandon();
+            case "resumes" ->
+                assertThat(client.stream("web.clicks", "job").cursor()).isNull();
+            default -> {}
+        }
+
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @Test
+    void itFailsTheJvmToo() throws Exception {
+        assertThat(run(Job.class, "")).contains("may not be stored").endsWith("exit 1");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "an open writer leaves a refusal to the stage's future, through which the job may retry",
+            withExceptions = AssertionError.class)
+    void aBadRowIsReportedToo() {
+        settle(writer.append(ROW).thenRun(() -> audit.append(List.of(Map.of("id", "bad")))));
+
+        assertThatThrownBy(client::close).hasMessageContaining("may not be stored");
+    }
+
+    /** This wait does not count as a look at the failure. */
+    private void settle(CompletableFuture<?> stage) {
+        answer.complete(new Reply.Appended(1));
+        CompletableFuture.allOf(stage).exceptionally(thrown -> null).join();
+    }
+
+    static final class Job {
+        private Job() {}
+
+        public static void main(String[] arguments) {
+            var job = new RefusedStagesTest();
+            var stage = job.writer.append(ROW).thenRun(() -> job.writer.append(ROW));
+            job.writer.async().close();
+            job.settle(stage);
+        }
+    }
+}

@@ -1,0 +1,82 @@
+"""Python only logs what escapes from a callback, a finalizer or an exit handler."""
+
+from pathlib import Path
+from uuid import uuid4
+
+import pytest
+from test_exits import run
+
+from tidewater import Client
+
+
+@pytest.fixture
+def table(tw: Client) -> str:
+    return tw.create_table(f"logged.t{uuid4().hex}", {"id": "int64"}).name
+
+
+REFUSALS = """
+import contextlib, weakref
+client, ROW = tidewater.connect(), [dict(id=9)]
+stream, closed = client.stream(TABLE, "job"), client.stream(TABLE, "closed")
+closed.close()
+def in_callback(call):
+    attached = threading.Event()
+    client._session().post(attached.wait)
+    stream.append(ROW).add_done_callback(lambda _: call())
+    attached.set()
+def append_and_handle():
+    with contextlib.suppress(tidewater.TidewaterError): closed.append(ROW)
+"""
+
+
+@pytest.mark.parametrize(
+    ("end", "status"),
+    [
+        ("in_callback(lambda: closed.append(ROW))", 1),
+        ("in_callback(lambda: (time.sleep(0.5), closed.append(ROW))); os._exit(0)", 1),
+        ("in_callback(lambda: stream.append([dict(id='must be converted')]))", 1),
+        ("done = stream.append(ROW); done.result(); done.add_done_callback(lambda _: closed.append(ROW))", 1),
+        ("weakref.finalize(set(), closed.append, ROW)", 1),
+        ("atexit.register(stream.append, [dict(id='bad')])", 1),
+        ("early.append(lambda: closed.append(ROW))", 1),
+        ("in_callback(append_and_handle)", 0),
+        ("in_callback(lambda: (stream.append(ROW), 1 / 0))", 0),
+        ("closed.abandon(); in_callback(lambda: closed.append(ROW))", 0),
+        ("try: closed.append(ROW)\nexcept Exception: weakref.finalize(set(), lambda: 1 / 0)", 0),
+    ],
+)
+def test_a_refused_append_that_is_only_logged_fails_the_process(
+    table: str, tmp_path: Path, end: str, status: int
+) -> None:
+    done = run(REFUSALS + end, tmp_path, table)
+
+    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
+
+
+FAILED = """
+import weakref
+from concurrent import futures
+stream = tidewater.stream(TABLE, "job")
+tidewater.stream(TABLE, "job")
+failed = stream.append([dict(id=9)])
+futures.wait([failed])
+def close_and_raise(wrap):
+    try: stream.close()
+    except tidewater.TidewaterError as error: kept = error
+    raise wrap(kept) from (kept if wrap is OSError else None)
+"""
+
+
+@pytest.mark.parametrize(
+    ("end", "status"),
+    [
+        ("weakref.finalize(set(), close_and_raise, OSError)", 1),
+        ("weakref.finalize(set(), close_and_raise, lambda error: ExceptionGroup('sinks', [error]))", 1),
+        ("failed.add_done_callback(lambda _: stream.flush())", 1),
+        ("failed.exception(); failed.add_done_callback(lambda done: done.result())", 0),
+    ],
+)
+def test_so_does_a_failure_of_the_stream(table: str, tmp_path: Path, end: str, status: int) -> None:
+    done = run(FAILED + end, tmp_path, table)
+
+    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
