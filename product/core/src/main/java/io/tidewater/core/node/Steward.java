@@ -46,6 +46,7 @@ final class Steward implements Claims.Listener {
     private final Reception reception;
     private final Succession succession;
     private final Balancer balancer;
+    private final Parting parting;
     private final long startedAtMillis;
     private final CompletableFuture<Void> drained = Futures.pending();
     private Survey survey;
@@ -78,6 +79,7 @@ final class Steward implements Claims.Listener {
                 claims,
                 node.env().store());
         this.balancer = new Balancer(loop, timing, node.settings().shardsPerNode(), membership, directory, claims);
+        this.parting = new Parting(membership.witness());
         this.startedAtMillis = loop.wallMillis();
         this.reviewDueNanos = loop.nanoTime();
         this.survey = Survey.of(status(), membership, map, directory);
@@ -92,8 +94,14 @@ final class Steward implements Claims.Listener {
     /** Completes once every shard is handed over, or no node is left to take one. */
     CompletableFuture<Void> drain() {
         draining = true;
+        parting.note(claims.statuses());
         announceSoon();
-        return drained;
+        // A store that is down must not keep the node from stopping.
+        return drained.thenCompose(_ -> {
+                    parting.note(claims.statuses());
+                    return loop.cancelAfter(timing.failureTimeout(), parting.kept());
+                })
+                .handle((_, _) -> null);
     }
 
     Directory directory() {
@@ -124,6 +132,10 @@ final class Steward implements Claims.Listener {
 
     NodeStatus status() {
         int failing = claims.served().stream().mapToInt(Shard::failingTablets).sum();
+        List<NodeStatus.ShardStatus> shards = claims.statuses();
+        if (draining) {
+            parting.note(shards);
+        }
         return new NodeStatus(
                 mine.address(),
                 mine.run(),
@@ -135,7 +147,7 @@ final class Steward implements Claims.Listener {
                 draining || membership.isIsolated(),
                 reachesStore() && !handicaps.givesWay(),
                 standing.capacity(),
-                claims.statuses(),
+                shards,
                 node.pool().status(failing),
                 node.stalls().found().after(membership.isolation()).after(membership.twin()),
                 Envelope.FORMAT_VERSION);

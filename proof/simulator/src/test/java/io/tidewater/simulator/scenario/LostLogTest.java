@@ -17,6 +17,7 @@ import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.Rows;
 import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,6 +51,23 @@ class LostLogTest {
     void aCleanStopLeavesItsEvidenceToo() {
         long kept = writeTwice();
         story.cluster.machines().forEach(machine -> story.await(machine.stop()));
+        loseAfter(kept);
+
+        story.cluster.addMachine();
+        assertRefusedWith("ends at position " + kept);
+        assertAllComesBack(10);
+    }
+
+    /** The owner hands the shard to a node that stops before it has taken it. */
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1, 2, 5, 10, 20, 50, 100, 200, 500})
+    void soDoStopsThatFollowEachOtherClosely(int millis) {
+        long kept = writeTwice();
+        Machine owner = story.owner();
+        var stops = new ArrayList<>(List.of(owner.stop()));
+        story.world.runFor(Duration.ofMillis(millis));
+        story.cluster.machines().stream().filter(other -> other != owner).forEach(other -> stops.add(other.stop()));
+        stops.forEach(story::await);
         loseAfter(kept);
 
         story.cluster.addMachine();
