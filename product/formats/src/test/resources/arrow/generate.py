@@ -74,6 +74,8 @@ save(
 frame = pd.DataFrame(ROWS).astype({"kind": "category", "id": "float64"})
 frame["day"] = pd.to_datetime(frame["day"])
 frame.to_feather(HERE / "pandas.feather")
+indexed = pd.DataFrame({"v": ["a", "b"]}, pd.RangeIndex(101, 103, name="id"))
+save("pandas-range.arrows", pa.Table.from_pandas(indexed))
 
 polars = pl.DataFrame(ROWS).with_columns(pl.col("kind").cast(pl.Categorical))
 polars.write_ipc(HERE / "polars.arrow")

@@ -9,6 +9,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -103,6 +104,20 @@ class ArrowTest {
         RowBatch rows = RowFormats.decode(RowFormat.ARROW, stream.toByteArray(), Schema.parse("text string"));
 
         assertThat(rows.get(0, "text")).isEqualTo("");
+    }
+
+    @Test
+    void anAppendIsRefusedIfPandasOnlyNotedOneOfTheTablesColumns() throws IOException {
+        byte[] rows = Inputs.arrowFixture("pandas-range.arrows");
+        Schema table = Schema.parse("ID long, v string");
+
+        assertThatThrownBy(() -> RowFormats.decode(RowFormat.ARROW, rows, table))
+                .hasMessageContainingAll("ID", "preserve_index=True");
+        assertThatThrownBy(() -> ArrowReader.decodeFrame(rows, table, 1 << 20, _ -> true))
+                .hasMessageContaining("preserve_index=True");
+        assertThat(decode("pandas-range.arrows", Schema.parse("other long, v string"))
+                        .rows())
+                .hasToString("[{other=null, v=a}, {other=null, v=b}]");
     }
 
     @Test

@@ -86,6 +86,7 @@ public final class ArrowReader implements BatchReader {
     public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
         try {
             ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes, false);
+            reader.refuseNotedColumns(target);
             return Conversion.unchecked(checked(reader::readAll), target, new Budget(limitBytes));
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -96,6 +97,7 @@ public final class ArrowReader implements BatchReader {
     public static RowBatch decodeFrame(byte[] bytes, Schema target, int limitBytes, Rejections rejections) {
         try {
             ArrowReader reader = new ArrowReader(messagesOf(bytes), limitBytes, true);
+            reader.refuseNotedColumns(target);
             return checked(() -> reader.new Sieve(target, limitBytes, rejections).readAll());
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -105,6 +107,13 @@ public final class ArrowReader implements BatchReader {
     /** These rows, with the index that pandas may have noted in place of a column. */
     public PandasIndex withPandasIndex() throws IOException {
         return new PandasIndex(this, schema(), checked(pandasMetadata).orElse(null));
+    }
+
+    /** Rows with as many columns as the table lack none, or are refused for a name. */
+    private void refuseNotedColumns(Schema target) throws IOException {
+        if (schema().size() < target.size() && checked(pandasMetadata).isPresent()) {
+            withPandasIndex().refuseIfNotedIn(target);
+        }
     }
 
     /** The types that hold the input's values. Every column is optional, and none has an id. */

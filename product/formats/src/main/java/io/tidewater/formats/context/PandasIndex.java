@@ -1,7 +1,10 @@
 package io.tidewater.formats.context;
 
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonStreamContext;
+import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.json.JsonReadFeature;
-import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
@@ -15,7 +18,9 @@ import java.math.BigDecimal;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import org.jspecify.annotations.Nullable;
@@ -33,6 +38,7 @@ public final class PandasIndex implements BatchReader {
     }
 
     private final BatchReader source;
+    private final Schema stored;
     private final Schema schema;
     private final List<Range> leftOut = new ArrayList<>();
 
@@ -45,21 +51,14 @@ public final class PandasIndex implements BatchReader {
     /** @param metadata what the file has under the key {@code pandas}, if anything */
     public PandasIndex(BatchReader source, Schema stored, @Nullable String metadata) {
         this.source = source;
+        this.stored = stored;
         var fields = new ArrayList<>(stored.fields());
-        for (JsonNode level : parse(metadata == null ? "{}" : metadata).path("index_columns")) {
-            // An index without a name is only a row number.
-            if (level.path("kind").asText().equals("range") && level.hasNonNull("name")) {
-                var range = new Range(
-                        level.get("name").asText(),
-                        level.path("start").asLong(),
-                        level.path("stop").asLong(),
-                        level.path("step").asLong());
-                if (stored.indexOf(range.name()) >= 0) {
-                    namesakes.add(range);
-                } else {
-                    leftOut.add(range);
-                    fields.add(Field.optional(range.name(), Type.LONG));
-                }
+        for (Range range : metadata == null ? List.<Range>of() : rangesIn(metadata)) {
+            if (stored.indexOf(range.name()) >= 0) {
+                namesakes.add(range);
+            } else {
+                leftOut.add(range);
+                fields.add(Field.optional(range.name(), Type.LONG));
             }
         }
         this.schema = new Schema(fields);
@@ -67,6 +66,23 @@ public final class PandasIndex implements BatchReader {
 
     public Schema schema() {
         return schema;
+    }
+
+    /**
+     * For rows that a program sends. A note outlives a sort in memory, so the values that it stands for could land beside the
+     * wrong rows.
+     */
+    public void refuseIfNotedIn(Schema target) {
+        var noted = new TreeSet<>(String.CASE_INSENSITIVE_ORDER);
+        leftOut.forEach(range -> noted.add(range.name().strip()));
+        stored.fields().forEach(field -> noted.remove(field.name().strip()));
+        for (Field column : target.fields()) {
+            if (noted.contains(column.name().strip())) {
+                throw new BadRowException("the rows have only pandas' note of this index, so it would be null;"
+                                + " make the Arrow table with preserve_index=True")
+                        .within(column.name());
+            }
+        }
     }
 
     @Override
@@ -125,14 +141,47 @@ public final class PandasIndex implements BatchReader {
         }
     }
 
-    private static JsonNode parse(String metadata) {
-        try {
-            return Wire.JSON
-                    .reader()
-                    .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
-                    .readTree(metadata);
+    /** It builds no tree, which for a note of 16 MiB could fill a node's heap. */
+    private static List<Range> rangesIn(String metadata) {
+        var ranges = new ArrayList<Range>();
+        try (JsonParser parser = Wire.JSON
+                .reader()
+                .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
+                .createParser(metadata)) {
+            while (parser.nextToken() != null && ranges.size() <= Limits.MAX_COLUMNS) {
+                JsonStreamContext place = parser.getParsingContext();
+                if (parser.hasToken(JsonToken.START_OBJECT)
+                        && place.getNestingDepth() == 3
+                        && "index_columns".equals(place.getParent().getParent().getCurrentName())) {
+                    readLevel(parser).ifPresent(ranges::add);
+                }
+            }
+            return ranges;
         } catch (IOException e) {
-            throw new BadRowException("what pandas noted about the file is damaged");
+            throw new BadRowException("what pandas noted about the rows is damaged");
         }
+    }
+
+    /** An index without a name is only a row number. */
+    private static Optional<Range> readLevel(JsonParser parser) throws IOException {
+        String kind = "";
+        String name = null;
+        long start = 0;
+        long stop = 0;
+        long step = 0;
+        while (parser.nextValue() != JsonToken.END_OBJECT) {
+            switch (parser.currentName()) {
+                case "kind" -> kind = parser.getValueAsString("");
+                case "name" -> name = parser.hasToken(JsonToken.VALUE_NULL) ? null : parser.getValueAsString("");
+                case "start" -> start = parser.getValueAsLong();
+                case "stop" -> stop = parser.getValueAsLong();
+                case "step" -> step = parser.getValueAsLong();
+                default -> {}
+            }
+            parser.skipChildren();
+        }
+        return kind.equals("range") && name != null
+                ? Optional.of(new Range(name, start, stop, step))
+                : Optional.empty();
     }
 }
