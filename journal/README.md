@@ -258,6 +258,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A client waited for ever when another cluster had taken its addresses](new-client-waits-for-a-replaced-cluster.md) |
 | | [Python's `Client.close()` did not wait for what callbacks appended](new-close-drops-callbacks-appends.md) |
 | | [A job that closed its client in an exit handler lost rows with exit 0](new-close-in-an-exit-handler.md) |
+| | [Nodes that were stopped one just after another left no sign of how long a log was](new-close-stops-forget-positions.md) |
 | | [`append -` crashed when standard input was closed](new-closed-standard-input.md) |
 | | [Commands overlooked the heartbeats in other buckets](new-commands-overlook-spare-heartbeats.md) |
 | | [Ctrl-C on a pipeline stored half a line of CSV as a row](new-ctrl-c-stores-half-a-line.md) |
@@ -282,6 +283,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](new-hook-appends-after-a-temporary-file.md) |
 | | [A Java hook that appends under a lock stalls while another adds a temporary file](new-hook-with-a-lock-stalls.md) |
 | | [One Java hook's last appends went unchecked while another added a temporary file](new-hooks-race-past-the-check.md) |
+| | [An Arrow append by HTTP stored null for a pandas index](new-http-arrow-drops-a-range-index.md) |
 | | [One request with a huge text ended a small node](new-huge-text-ends-a-small-node.md) |
 | | [A JSON call full of rows ended a small node](new-base64-rows-end-a-small-node.md) |
 | | [A cache disk that hung stopped packs, large appends and merges](new-hung-cache-disk.md) |
@@ -329,6 +331,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Large ids in a pandas frame's named index were rounded when one was missing](new-pandas-index-rounds-ids.md) |
 | | [A trash list that landed while its permit was being dropped left its garbage for ever](new-permit-dropped-under-a-late-list.md) |
 | | [`probes/0` was both an object and a folder](new-probe-hides-marks.md) |
+| | [Python's `add_column` raised `TypeError` when a rival got in first](new-python-type-names-in-a-race.md) |
 | | [A split under a long queue of batches took part of a node's row memory for good](new-queue-behind-large-batch-overflows.md) |
 | | [A quiet table's metadata file grew with every round of a rewrite](new-quiet-table-metadata-grows.md) |
 | | [Python stored null for a pandas index that came in an Arrow table](new-range-index-in-an-arrow-table.md) |

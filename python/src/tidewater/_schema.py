@@ -36,6 +36,8 @@ _NAMES = {
     pa.date64(): "date",
 }
 
+_OTHER_NAMES = {"bool": "boolean", "integer": "int", "bigint": "long", "text": "string", "varchar": "string"}
+
 _PATH_PART = r"""(?:"(?:[^"]|"")+"|`(?:[^`]|``)+`|[^."`][^.]*)"""
 
 
@@ -131,9 +133,8 @@ def _part(name: str, number: int, field: pa.Field, ids: Iterator[int]) -> Messag
 
 
 def _iceberg_type(arrow: pa.DataType | str, ids: Iterator[int]) -> Message | str:
-    """A type's name, such as "long", stands for itself."""
     if isinstance(arrow, str):
-        return arrow
+        return _usual_name(arrow)
     if pa.types.is_struct(arrow):
         return _struct(arrow, ids)
     if pa.types.is_map(arrow):
@@ -148,6 +149,14 @@ def _iceberg_type(arrow: pa.DataType | str, ids: Iterator[int]) -> Message | str
     if name is None:
         raise TidewaterError(ErrorCode.BAD_REQUEST, f"the Arrow type {arrow} has no counterpart in a table")
     return name
+
+
+def _usual_name(given: str) -> str:
+    """As a node spells it in replies. The node refuses what is no type."""
+    if "<" in given:
+        raise TidewaterError(ErrorCode.BAD_REQUEST, f'"{given}" is a nested type: give it as an Arrow type')
+    name = given.strip().lower()
+    return _OTHER_NAMES.get(name, name)
 
 
 def primitive_name(arrow: pa.DataType) -> str | None:

@@ -1,0 +1,40 @@
+"""A column's type may be given by any of its names."""
+
+from uuid import uuid4
+
+import pyarrow as pa
+import pytest
+
+from tidewater import Client, TidewaterError, _schema
+from tidewater._protocol import Message
+from tidewater._tables import Tables
+
+
+@pytest.mark.parametrize(
+    ("name", "wanted"),
+    [("text", pa.string()), ("BIGINT", pa.int64()), (" bool", pa.bool_()), ("numeric(9)", pa.decimal128(9, 0))],
+)
+def test_a_column_is_added_though_a_rival_gets_in_first(
+    tw: Client, monkeypatch: pytest.MonkeyPatch, name: str, wanted: pa.DataType
+) -> None:
+    table = tw.create_table(f"names.t{uuid4().hex}", {"id": "int64"}).name
+    describe = Tables._definition
+
+    async def overtaken(tables: Tables, table: str) -> Message:
+        monkeypatch.undo()
+        definition = await describe(tables, table)
+        await tables.alter(table, lambda old: _schema.with_column(old, "theirs", "long"))
+        return definition
+
+    monkeypatch.setattr(Tables, "_definition", overtaken)
+    schema = tw.add_column(table, "mine", name).schema
+
+    assert schema.names == ["id", "theirs", "mine"]
+    assert schema.field("mine").type == wanted
+
+
+def test_a_nested_type_is_refused_as_text(tw: Client) -> None:
+    table = tw.create_table(f"names.t{uuid4().hex}", {"id": "int64"}).name
+
+    with pytest.raises(TidewaterError, match="as an Arrow type"):
+        tw.add_column(table, "tags", "list<string>")
