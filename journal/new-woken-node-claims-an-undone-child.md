@@ -16,4 +16,4 @@ since the restore, or named packs that were gone. Rows acknowledged after the wa
 
 **Cost.** Each takeover of a child lists the marks twice, the second time beside a listing that it made anyway. While one of the first two buckets hangs, it waits for that bucket twice.
 
-**Left.** The marks are the last thing that `accept-loss` stores. By the code, a node that wakes between the command's last reading and those marks can still serve the child. That has not been tried.
+**What this missed.** The marks are the last thing that `accept-loss` stores, so [a node that woke before them](new-node-wakes-during-a-restore.md) still served the child.

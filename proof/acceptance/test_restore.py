@@ -3,13 +3,14 @@
 import re
 import signal
 import subprocess
+import threading
 import time
 from contextlib import suppress
 from pathlib import Path
 
 import pytest
 
-from frail import FrailCluster, StoreRequest, behave
+from frail import FrailCluster, StoreProxy, StoreRequest, behave
 from harness import PATIENCE_S, wait_until
 from repairs import (
     NO_PACKS,
@@ -366,15 +367,11 @@ def test_woken_nodes_forget_a_split_that_a_restore_undid(frail: FrailCluster, sn
     wake_and_expect_the_backup(frail)
 
 
-@pytest.mark.parametrize("folder", ["snapshots", "log"])
-def test_a_node_that_was_paused_while_taking_a_child_does_not_serve_it_after_a_restore(
-    frail: FrailCluster, folder: str
-) -> None:
-    """It is paused at the child's first snapshot or at its claim, and so after it has replayed and checked it."""
-    backup = back_up_one_row(frail)
-    frail.start_nodes(*NO_PACKS)
-    (parent,) = shards_of(frail)
-    Writer(frail).append("undone")
+def pause_while_taking_children(cluster: FrailCluster, folder: str) -> str:
+    """At each child's first snapshot or at its claim, and so after it was replayed and checked. Gives the parent."""
+    cluster.start_nodes(*NO_PACKS)
+    (parent,) = shards_of(cluster)
+    Writer(cluster).append("undone")
     refused: set[str] = set()
 
     def refuse_the_children(request: StoreRequest) -> int | None:
@@ -383,10 +380,97 @@ def test_a_node_that_was_paused_while_taking_a_child_does_not_serve_it_after_a_r
             return 503
         return None
 
-    frail.proxy.mischief = refuse_the_children
-    frail.run("shard", "split", parent, "--yes")
+    cluster.proxy.mischief = refuse_the_children
+    cluster.run("shard", "split", parent, "--yes")
     wait_until(lambda: len(refused) == 2, "both children to be written to")
-    pause(frail)
+    pause(cluster)
+    return parent
+
+
+@pytest.mark.parametrize("folder", ["snapshots", "log"])
+def test_a_node_that_was_paused_while_taking_a_child_does_not_serve_it_after_a_restore(
+    frail: FrailCluster, folder: str
+) -> None:
+    backup = back_up_one_row(frail)
+    pause_while_taking_children(frail, folder)
     restore_under_paused_nodes(frail, backup)
 
     wake_and_expect_the_backup(frail)
+
+
+def kill_accept_loss_at(cluster: FrailCluster, folder: str) -> None:
+    """Before it stores anything in a folder of that name."""
+    gate, reached = StoreProxy(cluster.proxy.store_port), threading.Event()
+
+    def refuse(request: StoreRequest) -> int | None:
+        if request.method != "PUT" or f"/{folder}/" not in request.path:
+            return None
+        reached.set()
+        return 503
+
+    gate.mischief = refuse
+    command = cluster.spawn("accept-loss", "--restored", "--yes", "--endpoint", f"http://127.0.0.1:{gate.server_port}")
+    try:
+        assert reached.wait(PATIENCE_S)
+    finally:
+        command.kill()
+        command.wait()
+        gate.shutdown()
+        gate.server_close()
+
+
+def wake_and_expect_no_owner(cluster: FrailCluster, shards: str) -> None:
+    before = len(cluster.log())
+    cluster.proxy.mischief = behave
+    signal_nodes(cluster, signal.SIGCONT)
+
+    verdict = f"serving shard {shards} |shard {shards} does not exist|take shard {shards}: .*accept-loss"
+    wait_until(lambda: re.search(verdict, cluster.log()[before:]), "a takeover to end")
+    cluster.kill_nodes()
+    assert not re.search(f"serving shard {shards} ", cluster.log()[before:])
+
+
+@pytest.mark.parametrize("killed_at", [None, "snapshots", "marks"])
+def test_a_node_that_wakes_before_accept_loss_has_ended_does_not_serve_an_undone_child(
+    frail: FrailCluster, killed_at: str | None
+) -> None:
+    backup = back_up_one_row(frail)
+    parent = pause_while_taking_children(frail, "snapshots")
+    while copy(frail) != backup:
+        put_back(frail, backup)
+    if killed_at:
+        kill_accept_loss_at(frail, killed_at)
+
+    wake_and_expect_no_owner(frail, f"{parent}[ab]")
+
+    if not killed_at:
+        assert b"not a whole backup" in frail.run("accept-loss", "--restored", "--yes", expect=1).stderr
+        put_back(frail, backup)
+    frail.run("accept-loss", "--yes", *([] if killed_at else ["--restored"]))
+    frail.start_nodes()
+    Writer(frail).append("new")
+    assert (shards_of(frail), notes(frail)) == ([parent], ["kept", "new"])
+
+
+def test_a_node_that_was_paused_at_its_claim_does_not_serve_a_log_that_was_put_back(frail: FrailCluster) -> None:
+    backup = back_up_one_row(frail)
+    frail.start_nodes(*NO_PACKS)
+    (shard,) = shards_of(frail)
+    Writer(frail).append("undone")
+    frail.kill_nodes()
+    claiming = threading.Event()
+
+    def refuse_the_claim(request: StoreRequest) -> int | None:
+        if request.method != "PUT" or not re.search(f"/shards/{shard}/log/0*[1-9]", request.path):
+            return None
+        claiming.set()
+        return 503
+
+    frail.proxy.mischief = refuse_the_claim
+    frail.launch_nodes(*NO_PACKS)
+    assert claiming.wait(PATIENCE_S)
+    pause(frail)
+    while copy(frail) != backup:
+        put_back(frail, backup)
+
+    wake_and_expect_no_owner(frail, shard)

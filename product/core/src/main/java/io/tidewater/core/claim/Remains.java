@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -32,12 +33,18 @@ final class Remains {
     private final ObjectStore store;
     private final Witness witness;
     private final Map<String, Long> uploadEpochs;
+    private final long undoneBelow;
     private final List<Remnant> unsplit = new ArrayList<>();
     private final List<Remnant> unclosed = new ArrayList<>();
     private final List<Snapshot> closings = new ArrayList<>();
 
-    /** The evidence must be older than this reading, or a log that has only grown would look short. */
-    Remains(ObjectStore store, List<ShardId> roots, Witness witness, Map<String, Long> uploadEpochs) {
+    /**
+     * The evidence must be older than this reading, or a log that has only grown would look short.
+     *
+     * @param undoneBelow children that no log leads to, and that end below this position, were undone by a restore
+     */
+    Remains(ObjectStore store, List<ShardId> roots, Witness witness, Map<String, Long> uploadEpochs, long undoneBelow) {
+        this.undoneBelow = undoneBelow;
         this.store = store;
         this.witness = witness;
         this.uploadEpochs = uploadEpochs;
@@ -57,6 +64,13 @@ final class Remains {
     /** Every log that an owner could still write to. */
     Stream<Remnant> open() {
         return Stream.concat(unclosed.stream(), unsplit.stream()).filter(left -> !left.isBarred());
+    }
+
+    /** When the last run that was told of a restore, and was cut short, barred a log. */
+    OptionalLong restoreTime() {
+        return Stream.concat(unclosed.stream(), unsplit.stream())
+                .flatMapToLong(Remnant::restoreTimes)
+                .max();
     }
 
     /** The log objects and snapshots that count as lost although something has their key. */
@@ -98,15 +112,16 @@ final class Remains {
 
     /** A node that was paused through a restore leaves traces of the children that it knew, all from before the leap. */
     private boolean hasOutlivedChildren(Manifest parent) {
+        long leap = Math.max(undoneBelow, Mending.wasMended(parent) ? parent.position() : 0);
         return !parent.isSplit()
-                && Mending.wasMended(parent)
+                && leap > 0
                 && parent.shard().children().stream()
                         .flatMap(child -> Stream.concat(
                                 Stream.of(witness.reached(child)),
                                 await(store.list(Keys.SHARDS + child.name())).stream()
                                         .filter(key -> !key.endsWith("/"))
                                         .map(Keys::numberIn)))
-                        .allMatch(position -> position < parent.position());
+                        .allMatch(position -> position < leap);
     }
 
     private Remnant read(ShardId shard, Start start, long witnessed) {

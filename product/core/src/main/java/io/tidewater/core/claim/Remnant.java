@@ -10,6 +10,7 @@ import io.tidewater.core.manifest.Mending;
 import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
 import java.util.List;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -82,6 +83,13 @@ record Remnant(
     /** Whether a run that was told of a restore has been cut short before this shard. */
     boolean awaitsRestore() {
         return isBarred() && beyond.getLast().records().contains(AFTER_A_RESTORE);
+    }
+
+    /** When a run that was told of a restore barred this log, once for each such bar that no snapshot covers. */
+    LongStream restoreTimes() {
+        return beyond.stream()
+                .filter(object -> object.records().contains(AFTER_A_RESTORE))
+                .mapToLong(LogObject::writtenAtMillis);
     }
 
     /** The tables that the objects beyond the hole speak of. */

@@ -3,12 +3,14 @@ package io.tidewater.core.claim;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.layout.Envelope;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Mending;
 import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.core.record.LogObject;
+import io.tidewater.core.record.LogRecord;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -66,7 +68,7 @@ public final class Replay {
         }
     }
 
-    /** The shard has no snapshot, and the log of one of its ancestors keeps ending without the split that would make it. */
+    /** The log of one of the shard's ancestors ends without the split that would make it. */
     static final class Unsplit extends TidewaterException {
         private static final long serialVersionUID = 1;
 
@@ -155,6 +157,66 @@ public final class Replay {
         ShardId shard = result.manifest().shard();
         return store.list(Keys.snapshotsOf(shard), Keys.snapshot(shard, result.snapshotPosition()), 1)
                 .thenApply(newer -> !newer.isEmpty());
+    }
+
+    /** Whether the store still has what the claim at the replay's end was built on. A restore frees its position too. */
+    CompletableFuture<Boolean> isFounded(Result claimed) {
+        ShardId shard = claimed.manifest().shard();
+        long start = claimed.snapshotPosition();
+        long claim = claimed.manifest().position();
+        CompletableFuture<Boolean> follows;
+        if (claim - 1 > start) {
+            follows = peek(shard, claim - 1)
+                    .thenApply(found -> found.isPresent()
+                            && fenceIn(shard, claim - 1, found)
+                                    .filter(Remnant::isBar)
+                                    .isEmpty());
+        } else {
+            follows = start == 0
+                    ? Futures.completed(true)
+                    : store.peek(Keys.snapshot(shard, start), 0, 1).thenApply(Optional::isPresent);
+        }
+        return logAfter(shard, start)
+                .thenApply(keys ->
+                        keys.stream().filter(key -> Keys.numberIn(key) <= claim).count() == claim - start)
+                .thenCombine(follows, Boolean::logicalAnd);
+    }
+
+    /** The position of the split that the shard's log ends with, if it does. It takes no replay. */
+    CompletableFuture<Optional<Long>> findSplit(ShardId shard) {
+        // The last snapshot of a split shard lies one position past the split.
+        return newestSnapshot(shard)
+                .thenCompose(newest -> logAfter(shard, Math.max(0, newest - 2)))
+                .thenCompose(keys -> {
+                    if (keys.isEmpty()) {
+                        return Futures.completed(Optional.empty());
+                    }
+                    long last = Keys.numberIn(keys.getLast());
+                    return peek(shard, last)
+                            .thenApply(found -> fenceIn(shard, last, found)
+                                    .filter(object -> object.records().contains(new LogRecord.Split()))
+                                    .map(LogObject::position));
+                });
+    }
+
+    /** Where a split shard's history ends, by a replay. Fails as {@link Unsplit} if it has not split. */
+    CompletableFuture<Long> requireSplit(ShardId shard) {
+        return load(shard).thenApply(result -> {
+            if (!result.manifest().isSplit()) {
+                throw new Unsplit(shard);
+            }
+            return result.manifest().position();
+        });
+    }
+
+    private CompletableFuture<Optional<byte[]>> peek(ShardId shard, long position) {
+        return store.peek(Keys.log(shard, position), 0, LogObject.FENCE_BYTES);
+    }
+
+    /** Anything that is too long to be a fence has been cut off, and does not decode. */
+    private static Optional<LogObject> fenceIn(ShardId shard, long position, Optional<byte[]> peeked) {
+        return peeked.filter(bytes -> !Envelope.isDamaged(bytes))
+                .map(bytes -> LogObject.decode(shard, position, bytes));
     }
 
     private CompletableFuture<Result> load(ShardId shard, int attempt) {

@@ -86,6 +86,12 @@ public final class Salvage {
     private boolean restored;
 
     /**
+     * Above 0 once a restore is known to have put back every split that stands. Children that turn up later, below this
+     * position, are a woken node's, which does not serve them.
+     */
+    private long undoneBelow;
+
+    /**
      * @param keysOf reads every key that a version of a base table reaches
      * @param restored whether the store was put back whole, so that every log may have lost an end that nothing shows
      */
@@ -146,9 +152,13 @@ public final class Salvage {
 
     /** Gives up what the plan names, and no more. If it is cut short it can be run again. */
     public void accept(Plan plan) {
+        boolean wholeRestore = restored && plan.closed().isEmpty();
+        if (wholeRestore) {
+            undoneBelow = Math.max(undoneBelow, Mending.positionByClock(nowMillis));
+        }
         Remains remains;
         if (restored || !plan.losses().isEmpty() || !plan.barred().isEmpty()) {
-            remains = barEveryLog();
+            remains = barEveryLog(wholeRestore);
             carryOn(remains, plan);
         } else {
             remains = read();
@@ -165,26 +175,31 @@ public final class Salvage {
 
     /** A restore is of the whole store, so one bar that tells of it speaks for the shards that its run did not reach. */
     private Remains read() {
-        var remains = new Remains(store, roots, witness, uploadEpochs);
+        var remains = new Remains(store, roots, witness, uploadEpochs, undoneBelow);
+        long leap = remains.restoreTime().stream().map(Mending::positionByClock).sum();
+        if (leap > undoneBelow) {
+            undoneBelow = leap;
+            return read();
+        }
         restored |= remains.unsplit().stream().anyMatch(Remnant::awaitsRestore);
         return remains;
     }
 
     /** Ends with a reading in which every log is barred, so no node can have written since, however long it was paused. */
-    private Remains barEveryLog() {
+    private Remains barEveryLog(boolean ofWholeRestore) {
         while (true) {
             Remains remains = read();
             List<Remnant> open = remains.open().toList();
             if (open.isEmpty()) {
                 return remains;
             }
-            open.forEach(this::bar);
+            open.forEach(left -> bar(left, ofWholeRestore));
         }
     }
 
     /** A running owner may take the position first, and then the next one is tried. */
-    private void bar(Remnant left) {
-        LogObject bar = left.bar(restored, nowMillis);
+    private void bar(Remnant left, boolean ofWholeRestore) {
+        LogObject bar = left.bar(ofWholeRestore, nowMillis);
         for (long position = bar.position(); ; position++) {
             long at = position;
             var object = new LogObject(bar.shard(), at, bar.epoch(), nowMillis, bar.records());
@@ -217,7 +232,8 @@ public final class Salvage {
         copyAside(trash);
         await(store.delete(trash));
         states.forEach(this::save);
-        // By these a node that wakes knows that a shard has outlived any children of its lost part.
+        // By these a node that wakes knows, even without a shard's bucket, that it has outlived any children of its
+        // lost part.
         states.forEach(state -> await(witness.keep(state.shard().name(), state.position())));
     }
 

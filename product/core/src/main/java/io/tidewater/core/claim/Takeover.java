@@ -14,6 +14,7 @@ import io.tidewater.core.record.LogObject;
 import io.tidewater.core.record.LogRecord;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
@@ -221,22 +222,63 @@ public final class Takeover {
     }
 
     /**
-     * A claim also lands in the empty folder of a child whose split a restore has undone, where no snapshot overtakes it.
-     * So a child's descent is judged again, by marks that are read after the claim.
+     * A claim also lands in a log that a restore has wound back, and in the empty folder of a child whose split it has
+     * undone, where no snapshot overtakes it. So the log and a child's descent are judged again, by what is read after the claim.
      */
     private CompletableFuture<Outcome> confirm(Replay.Result claimed) {
-        CompletableFuture<Void> marks = replay.ancestorsOf(shard).isEmpty() ? Futures.done() : witness.readMarks(shard);
+        CompletableFuture<Boolean> founded = replay.isFounded(claimed);
+        CompletableFuture<Void> ancestry = readAncestry(claimed.manifest().position());
         return unlessOvertaken(
                 claimed,
                 () -> env.loop()
-                        .resume(marks.thenCompose(_ -> unlessOutlived(Futures.completed(claimed))))
-                        .handle((checked, failure) -> {
-                            if (failure != null) {
-                                return unlessSplit(failure);
-                            }
-                            return checked.equals(claimed) ? win(claimed) : goOnFrom(checked);
-                        })
-                        .thenCompose(outcome -> outcome));
+                        .resume(founded)
+                        .thenCompose(stands -> stands ? winByDescent(claimed, ancestry) : run()));
+    }
+
+    private CompletableFuture<Outcome> winByDescent(Replay.Result claimed, CompletableFuture<Void> ancestry) {
+        return env.loop()
+                .resume(ancestry.thenCompose(_ -> unlessOutlived(Futures.completed(claimed))))
+                .handle((checked, failure) -> {
+                    if (failure != null) {
+                        return unlessSplit(failure);
+                    }
+                    return checked.equals(claimed) ? win(claimed) : goOnFrom(checked);
+                })
+                .thenCompose(outcome -> outcome);
+    }
+
+    /**
+     * Fails unless each ancestor's own log shows its split, as none does from the moment that a restore has undone it. The
+     * marks, which come only at the end of {@code accept-loss}, speak for an ancestor whose bucket is down.
+     */
+    private CompletableFuture<Void> readAncestry(long position) {
+        List<ShardId> ancestors = replay.ancestorsOf(shard);
+        if (ancestors.isEmpty()) {
+            return Futures.done();
+        }
+        CompletableFuture<Void> read = witness.readMarks(shard);
+        for (ShardId ancestor : ancestors) {
+            CompletableFuture<Long> end = endOf(ancestor);
+            // The failure of the furthest ancestor comes first, since it explains those of the others.
+            CompletableFuture<Void> nearer = read;
+            read = end.thenCompose(at -> {
+                if (at > position) {
+                    witness.saw(ancestor.name(), at);
+                }
+                return nearer;
+            });
+        }
+        return read;
+    }
+
+    /** Gives 0 if the ancestor lies in another bucket, and that does not answer. */
+    private CompletableFuture<Long> endOf(ShardId ancestor) {
+        CompletableFuture<Optional<Long>> split = replay.findSplit(ancestor);
+        var buckets = env.store().buckets();
+        if (!buckets.numberOf(Keys.logOf(ancestor)).equals(buckets.numberOf(Keys.logOf(shard)))) {
+            split = witness.unlessDown(split, Optional.of(0L));
+        }
+        return split.thenCompose(found -> found.map(Futures::completed).orElseGet(() -> replay.requireSplit(ancestor)));
     }
 
     private CompletableFuture<Outcome> win(Replay.Result claimed) {

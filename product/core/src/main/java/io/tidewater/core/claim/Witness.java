@@ -156,6 +156,13 @@ public final class Witness {
                 .toList();
     }
 
+    /** The answer of a bucket that can be done without, or {@code otherwise} if it fails or outlasts the grace. */
+    <T> CompletableFuture<T> unlessDown(CompletableFuture<T> request, T otherwise) {
+        return settle(List.of(Futures.done(), request.thenRun(() -> {})))
+                .thenApply(
+                        _ -> Copies.answers(List.of(request)).stream().findAny().orElse(otherwise));
+    }
+
     private CompletableFuture<Void> settle(List<CompletableFuture<Void>> requests) {
         return grace == null || store.buckets().first() == 1
                 ? Futures.all(requests).thenRun(() -> {})

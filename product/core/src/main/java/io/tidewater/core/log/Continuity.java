@@ -27,9 +27,6 @@ import java.util.stream.Stream;
 final class Continuity {
     private static final Duration INTERVAL = Duration.ofSeconds(1);
 
-    /** More than any claim takes. */
-    private static final int CLAIM_BYTES = 16 << 10;
-
     /** An object that was stored is gone or replaced, and no snapshot of this owner's has taken its place. */
     static final class Broken extends TidewaterException {
         private static final long serialVersionUID = 1;
@@ -95,7 +92,7 @@ final class Continuity {
         long position = manifest.position();
         long epoch = manifest.epoch();
         LogRecord.Claim claim = manifest.claim();
-        return new Mark(position, 0, CLAIM_BYTES, found -> {
+        return new Mark(position, 0, LogObject.FENCE_BYTES, found -> {
             try {
                 LogObject object = LogObject.decode(shard, position, found);
                 return object.epoch() == epoch && object.records().contains(claim);

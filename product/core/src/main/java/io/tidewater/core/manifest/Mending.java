@@ -101,7 +101,7 @@ public final class Mending {
         Garbage garbage = Objects.requireNonNull(earlierGarbage.get(manifest.shard()));
         return new Snapshot(
                 mended.shard(),
-                lost ? Math.max(bar + LEAP, positionByClock()) : bar,
+                lost ? Math.max(bar + LEAP, positionByClock(nowMillis)) : bar,
                 // Two restores of one backup must not give their uploads the same keys.
                 lastEpoch + nowMillis % LEAP,
                 null,
@@ -127,7 +127,7 @@ public final class Mending {
      * A backup does not show how far its log went on, and a late snapshot from further on would hide all that follows the
      * restore. No log keeps up with this count, even one that an earlier restore has moved up to it.
      */
-    private long positionByClock() {
+    public static long positionByClock(long nowMillis) {
         return Math.min(HIGHEST_BY_CLOCK, (nowMillis - FIRST_MILLIS) / MILLIS_PER_POSITION);
     }
 

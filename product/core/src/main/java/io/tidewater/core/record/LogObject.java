@@ -22,6 +22,9 @@ public record LogObject(
         long writtenAtMillis,
         @Nullable Long retentionMillis,
         List<LogRecord> records) {
+    /** More than an object with a claim or a split takes. */
+    public static final int FENCE_BYTES = 16 << 10;
+
     /** An object on which no receipt rests. */
     public LogObject(String shard, long position, long epoch, long writtenAtMillis, List<LogRecord> records) {
         this(shard, position, epoch, writtenAtMillis, null, records);

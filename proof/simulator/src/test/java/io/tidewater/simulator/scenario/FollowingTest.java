@@ -33,8 +33,9 @@ class FollowingTest {
         assertThat(story.manifest().holdings().loggedBytes()).isPositive();
         long end = story.manifest().position();
         var log = story.when(
-                reading(Keys.logOf(story.manifest().shard())).and(request -> Keys.numberIn(request.key()) <= end),
+                reading(Keys.logOf(story.manifest().shard())).and(request -> Keys.numberIn(request.key()) < end),
                 Fate.SUCCEEDS);
+        var last = story.when(reading(Keys.log(story.manifest().shard(), end)), Fate.SUCCEEDS);
 
         Machine old = story.owner();
         old.kill();
@@ -42,6 +43,7 @@ class FollowingTest {
         story.checkpoint();
 
         assertThat(log.hits()).isZero();
+        assertThat(last.hits()).as("looks at what the claim was built on").isOne();
         assertThat(snapshots.hits()).isZero();
         assertThat(story.rowsInBase()).isEqualTo(150);
     }
