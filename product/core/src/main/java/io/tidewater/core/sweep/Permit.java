@@ -25,14 +25,41 @@ final class Permit {
         this.askedNanos = env.loop().nanoTime();
     }
 
-    /** Fails if the object has gone. A slow answer may hide a pause, but two are a slow store, which must not stop deletion. */
+    /**
+     * Fails if the object has gone. A slow store must not stop deletion, so a second slow answer counts, but only if this node
+     * has run all the while.
+     */
     CompletableFuture<Void> confirm() {
-        return lookUnlessFresh().thenCompose(_ -> lookUnlessFresh());
+        return lookUnlessFresh().thenCompose(_ -> lookUntilUnpaused());
+    }
+
+    private CompletableFuture<Void> lookUntilUnpaused() {
+        long began = env.loop().nanoTime();
+        if (isRecent(askedNanos)) {
+            return Futures.done();
+        }
+        CompletableFuture<Void> look = lookUnlessFresh();
+        return runsUntil(look, began).thenCompose(ran -> ran ? look : look.thenCompose(_ -> lookUntilUnpaused()));
+    }
+
+    /** Whether the loop has never stood still for a moment, from {@code ranNanos} until the request has ended. */
+    private CompletableFuture<Boolean> runsUntil(CompletableFuture<Void> request, long ranNanos) {
+        return Futures.anyOf(request, env.loop().sleep(MOMENT.dividedBy(4)))
+                .handle((_, _) -> env.loop().nanoTime())
+                .thenCompose(now -> {
+                    boolean ended = request.isDone();
+                    boolean ran = isRecent(ranNanos);
+                    return ran && !ended ? runsUntil(request, now) : Futures.completed(ran);
+                });
+    }
+
+    private boolean isRecent(long nanos) {
+        return env.loop().nanoTime() - nanos < MOMENT.toNanos();
     }
 
     private CompletableFuture<Void> lookUnlessFresh() {
         long now = env.loop().nanoTime();
-        if (now - askedNanos < MOMENT.toNanos()) {
+        if (isRecent(askedNanos)) {
             return Futures.done();
         }
         return env.store().peek(key, 0, 1).thenAccept(found -> {

@@ -7,9 +7,11 @@ import io.tidewater.core.layout.Filing;
 import io.tidewater.core.layout.TableFolders;
 import io.tidewater.core.layout.Trash;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Rule;
 import io.tidewater.simulator.world.StoreRequest;
 import io.tidewater.simulator.world.StoreRequest.Verb;
 import io.tidewater.store.Bucket;
+import java.time.Duration;
 import java.util.List;
 import java.util.function.Predicate;
 import org.junit.jupiter.api.AutoClose;
@@ -25,26 +27,60 @@ class WokenEmptierTest {
 
     private final Bucket bucket = story.cluster.store().direct();
     private final String list = Filing.key(story.manifest().shard(), 0, 0, 0, 1);
+    private final String permit = Filing.permitFor(list).orElseThrow();
 
     @Test
     void itDeletesNoListedFile() {
-        assertSparedAfterPauseAt(
-                FILES, request -> request.verb() == Verb.GET && request.key().equals(list));
+        file(FILES);
+        assertSparedAfterPauseAt(story.hold(reading(list)));
     }
 
     @Test
     void itDeletesNothingInADroppedTablesFolder() {
-        assertSparedAfterPauseAt(
-                List.of(STEM),
-                request -> request.verb() == Verb.LIST && request.key().startsWith(STEM));
+        file(List.of(STEM));
+        assertSparedAfterPauseAt(story.hold(
+                request -> request.verb() == Verb.LIST && request.key().startsWith(STEM)));
     }
 
-    private void assertSparedAfterPauseAt(List<String> garbage, Predicate<StoreRequest> step) {
-        String permit = Filing.permitFor(list).orElseThrow();
+    @Test
+    void itDeletesNothingOnASecondReadingOfItsPermitThatItSleptThrough() {
+        file(FILES);
+        var held = story.hold(reading(list));
+        for (int slowReads = 0; slowReads < 2; slowReads++) {
+            story.untilHit(held);
+            story.world.runFor(Duration.ofMillis(1100));
+            var slow = held;
+            held = story.hold(reading(permit));
+            slow.lift();
+        }
+
+        assertSparedAfterPauseAt(held);
+    }
+
+    @Test
+    void aStoreThatIsOnlySlowIsCleaned() {
+        file(FILES);
+        var held = story.hold(reading(list).or(reading(permit)));
+
+        for (int reads = 0; reads < 8; reads++) {
+            story.world.runFor(Duration.ofMillis(1500));
+            held.release(Integer.MAX_VALUE);
+        }
+
+        assertThat(story.cluster.store().objects().keySet()).doesNotContainAnyElementsOf(FILES);
+    }
+
+    private static Predicate<StoreRequest> reading(String key) {
+        return request -> request.verb() == Verb.GET && request.key().equals(key);
+    }
+
+    private void file(List<String> garbage) {
         FILES.forEach(file -> bucket.put(file, new byte[1]));
         bucket.put(permit, Envelope.TRASH.write(new Trash(List.of())));
         bucket.put(list, Envelope.TRASH.write(new Trash(garbage)));
-        var held = story.hold(step);
+    }
+
+    private void assertSparedAfterPauseAt(Rule<?, ?> held) {
         story.untilHit(held);
         Machine emptier = story.owner();
 
