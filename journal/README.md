@@ -319,6 +319,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A node that was refused only listings was handed shards that it could not open](new-node-that-may-not-list.md) |
 | | [PyIceberg's `not like` skips a truncated partition](new-not-like-skips-a-truncated-partition.md) |
 | | [A null struct or map given as a pyarrow scalar was stored as a value](new-null-arrow-struct.md) |
+| | [A node that woke before `accept-loss` had ended served a history that the restore had undone](new-node-wakes-during-a-restore.md) |
 | | [Python could not append a batch whose lists of structs with a uuid were all null](new-null-lists-of-uuids.md) |
 | | [Spark and PyIceberg gave the rows of a null partition for `!=`](new-null-partition-is-unequal.md) |
 | | [One argument that JSON could not spell hung a Python client for good](new-numpy-integer-hangs-the-client.md) |
@@ -329,6 +330,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A pandas column of fixed-width bytes was cut at each value's first zero](new-pandas-bytes-cut-at-zero.md) |
 | | [`to_pandas()` failed on a list of uuids](new-pandas-fails-on-lists-of-uuids.md) |
 | | [Large ids in a pandas frame's named index were rounded when one was missing](new-pandas-index-rounds-ids.md) |
+| | [A node that was paused during its second reading of a permit deleted live files](new-pause-in-a-permits-second-reading.md) |
 | | [A trash list that landed while its permit was being dropped left its garbage for ever](new-permit-dropped-under-a-late-list.md) |
 | | [`probes/0` was both an object and a folder](new-probe-hides-marks.md) |
 | | [Python's `add_column` raised `TypeError` when a rival got in first](new-python-type-names-in-a-race.md) |
