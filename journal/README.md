@@ -248,9 +248,11 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [`--like --decimal-mark comma` made a long of a column of addresses](new-addresses-taken-for-numbers.md) |
 | | [Log writes waited in the queue of scans' reads](new-appends-queue-behind-scans.md) |
 | | [A plain `multiprocessing.Process` could append only five batches a second](new-appends-wait-in-a-plain-process.md) |
+| | [Python stored other instants while Arrow was told to ignore zones](new-arrow-ignores-zones.md) |
 | | [An Arrow stream that was cut between two messages loaded in part](new-arrow-stream-cut-between-messages.md) |
 | | [A future that was wrapped for asyncio and never awaited made a job exit 0 without its rows](new-asyncio-hides-a-failed-stream.md) |
 | | [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](new-bar-passes-for-own-object.md) |
+| | [A JSON call full of rows ended a small node](new-base64-rows-end-a-small-node.md) |
 | | [A node that could not read the store blocked takeovers and hung scans, once its peers had restarted](new-blind-node-holds-every-shard.md) |
 | | [`bucket add` took a prefix inside the cluster's own](new-bucket-inside-a-bucket.md) |
 | | [What a Python callback appended during the exit was not waited for](new-callback-appends-at-the-exit.md) |
@@ -285,7 +287,6 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [One Java hook's last appends went unchecked while another added a temporary file](new-hooks-race-past-the-check.md) |
 | | [An Arrow append by HTTP stored null for a pandas index](new-http-arrow-drops-a-range-index.md) |
 | | [One request with a huge text ended a small node](new-huge-text-ends-a-small-node.md) |
-| | [A JSON call full of rows ended a small node](new-base64-rows-end-a-small-node.md) |
 | | [A cache disk that hung stopped packs, large appends and merges](new-hung-cache-disk.md) |
 | | [Python stored a `map()` or a generator as an empty list in a large batch](new-iterators-stored-empty.md) |
 | | [The Java client's exit check blocked a hook's join, and halted a hook in its catch](new-java-hooks-joined-and-halted.md) |
@@ -317,9 +318,9 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A node with one live bucket and one copied bucket joined the cluster, and rows were lost](new-node-on-one-copied-bucket.md) |
 | | [A node started with a key or a name by which nobody could connect](new-node-starts-unreachable.md) |
 | | [A node that was refused only listings was handed shards that it could not open](new-node-that-may-not-list.md) |
+| | [A node that woke before `accept-loss` had ended served a history that the restore had undone](new-node-wakes-during-a-restore.md) |
 | | [PyIceberg's `not like` skips a truncated partition](new-not-like-skips-a-truncated-partition.md) |
 | | [A null struct or map given as a pyarrow scalar was stored as a value](new-null-arrow-struct.md) |
-| | [A node that woke before `accept-loss` had ended served a history that the restore had undone](new-node-wakes-during-a-restore.md) |
 | | [Python could not append a batch whose lists of structs with a uuid were all null](new-null-lists-of-uuids.md) |
 | | [Spark and PyIceberg gave the rows of a null partition for `!=`](new-null-partition-is-unequal.md) |
 | | [One argument that JSON could not spell hung a Python client for good](new-numpy-integer-hangs-the-client.md) |
@@ -362,11 +363,11 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A stranger with other tokens, at a dead node's address, ended open writers](new-strangers-401-ends-writers.md) |
 | | [The last survivor of many nodes replayed all their rows at once](new-survivor-replays-everything.md) |
 | | [Five ways in which unusual files changed values, with exit 0](new-text-files-change-values.md) |
+| | [A sound node gave way to a dead or a wrong twin](new-the-wrong-twin-stopped.md) |
 | | [One table that the store throttled held up its namespace's checkpoints for minutes](new-throttled-table-starves-its-namespace.md) |
 | | [With every node down, no example alert paged](new-total-outage-pages-nobody.md) |
 | | [A crash between a snapshot and its trim left an idle shard's old log](new-trim-cut-short.md) |
 | | [Two nodes on one address looked healthy](new-two-nodes-on-one-address.md) |
-| | [A sound node gave way to a dead or a wrong twin](new-the-wrong-twin-stopped.md) |
 | | [One node with a typo in the first bucket's URL damaged the running cluster](new-typo-in-first-bucket.md) |
 | | [A node that nobody could reach was ready and healthy, and inherited shards](new-unreachable-node-looks-healthy.md) |
 | | [Unread replies held up every other large reply of their token](new-unread-replies-hold-up-the-token.md) |

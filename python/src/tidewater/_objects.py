@@ -2,7 +2,7 @@
 
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
-from datetime import date, datetime, timezone
+from datetime import UTC, date, datetime, timezone
 from decimal import Decimal
 from typing import Any
 from uuid import UUID
@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from tidewater._optional import if_imported
 
-from ._frames import items_of
+from ._frames import holds, items_of
 
 _Test = Callable[[Any], bool]
 
@@ -39,6 +39,7 @@ class Packer:
         self.name: str = field.name
         self._type = field.type
         self._is_uuid = field.type == pa.uuid()
+        self._has_instants = holds(field.type, lambda part: part == pa.timestamp("us", "UTC"))
         self._is_exact = _test_of_field(field)
         if self._is_uuid:
             self._is_exact = lambda value: type(value) is UUID or (value is None and field.nullable)
@@ -88,7 +89,7 @@ class Packer:
         if all(value is None for value in values):
             return pa.nulls(len(values), self._type), others
         try:
-            return pa.array(values, self._type), others
+            return pa.array(_in_utc(values) if self._has_instants else values, self._type), others
         except pa.ArrowNotImplementedError:
             return pa.nulls(len(values), self._type), list(range(len(values)))
 
@@ -157,6 +158,16 @@ def own_unless_changed(own: Any, copy: Any) -> Any:
         if as_it_is_now(own) == copy:
             return own
     return copy
+
+
+def _in_utc(exact: Any) -> Any:
+    """Arrow drops each time's zone while `PYARROW_IGNORE_TIMEZONE` is set, as it is by `import pyspark.pandas`."""
+    kind = type(exact)
+    if kind is datetime and exact.tzinfo:
+        return exact.astimezone(UTC)
+    if kind is list:
+        return list(map(_in_utc, exact))
+    return {key: _in_utc(item) for key, item in exact.items()} if kind is dict else exact
 
 
 def _places_of(wanted: type, classes: list[type]) -> Iterator[int]:
