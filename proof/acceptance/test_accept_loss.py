@@ -127,3 +127,19 @@ def test_a_writer_whose_rows_outlived_its_stream_is_stopped(frail: FrailCluster)
     Writer(frail, AWAY).append("new")
     frail.run("checkpoint", TABLE)
     assert notes(frail) == sorted([AT_HOME, AWAY, "new"])
+
+
+def test_a_lost_claim_that_a_snapshot_covers_is_replaced(frail: FrailCluster) -> None:
+    parent, _ = split_for_good(frail)
+    fences = frail.keys(f"^shards/{parent}/log/0*[1-9]")
+    claim, split = fences[0], fences[-1]
+    delete(frail, [claim, split])
+    assert claim in frail.run("verify", expect=1).stdout.decode()
+
+    assert claim in frail.run("accept-loss", "--dry-run").stdout.decode()
+    frail.run("accept-loss", "--yes")
+
+    frail.run("verify")
+    assert frail.json("accept-loss", "--dry-run") == {"accepted": []}
+    frail.start_nodes()
+    assert notes(frail) == ["kept"]

@@ -121,6 +121,7 @@ public final class AcceptLossCommand extends Action {
             deeds.add("void every token and ticket that was given out before the restore");
         }
         plan.closed().forEach(shard -> deeds.add("record again that shard " + shard + " has split"));
+        plan.unfenced().forEach(key -> deeds.add("replace the old claim " + key + ", which held no rows"));
         if (!plan.barred().isEmpty()) {
             deeds.add("finish a run that was cut short");
         }

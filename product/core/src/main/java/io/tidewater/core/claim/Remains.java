@@ -37,6 +37,7 @@ final class Remains {
     private final List<Remnant> unsplit = new ArrayList<>();
     private final List<Remnant> unclosed = new ArrayList<>();
     private final List<Snapshot> closings = new ArrayList<>();
+    private final List<LogObject> standIns = new ArrayList<>();
 
     /**
      * The evidence must be older than this reading, or a log that has only grown would look short.
@@ -59,6 +60,11 @@ final class Remains {
     /** A closing snapshot for each shard whose children are known although its own log no longer leads to them. */
     List<Snapshot> closings() {
         return closings;
+    }
+
+    /** A claim for each position that a snapshot covers, and that has lost its claim or split. */
+    List<LogObject> standIns() {
+        return standIns;
     }
 
     /** Every log that an owner could still write to. */
@@ -91,6 +97,7 @@ final class Remains {
             left = read(shard, start, witness.reached(shard));
         }
         Manifest manifest = left.manifest();
+        standIns.addAll(left.standIns());
         if (!manifest.isSplit() && !hasChildren) {
             unsplit.add(left);
             return;

@@ -32,6 +32,7 @@ record Remnant(
         long lastEpoch) {
     private static final LogRecord.Claim AFTER_A_LOSS = new LogRecord.Claim("accept-loss", "loss");
     private static final LogRecord.Claim AFTER_A_RESTORE = new LogRecord.Claim("accept-loss", "restore");
+    private static final LogRecord.Claim STAND_IN = new LogRecord.Claim("accept-loss", "stand-in");
 
     static boolean isBar(LogObject object) {
         return object.records().contains(AFTER_A_LOSS) || object.records().contains(AFTER_A_RESTORE);
@@ -74,6 +75,14 @@ record Remnant(
                 lastEpoch + Mending.LEAP,
                 nowMillis,
                 List.of(restored ? AFTER_A_RESTORE : AFTER_A_LOSS));
+    }
+
+    /** Rule R3: a deposed owner could write where a fence has gone. No replay follows an epoch of 0. */
+    List<LogObject> standIns() {
+        return manifest.fences().stream()
+                .filter(position -> !fences.contains(position))
+                .map(position -> new LogObject(shard().name(), position, 0, 0, List.of(STAND_IN)))
+                .toList();
     }
 
     boolean isBarred() {

@@ -54,6 +54,7 @@ public final class Salvage {
      *
      * @param closed split shards whose children are all that is left of them
      * @param barred shards that stay shut until a run that was cut short is finished
+     * @param unfenced the keys of old claims that are gone, which costs no row
      * @param tables those that may lose what was written last
      * @param vanished those that will not exist
      * @param holed those that have lost rows which their streams' offsets count
@@ -65,6 +66,7 @@ public final class Salvage {
             List<Loss> losses,
             List<String> closed,
             List<String> barred,
+            List<String> unfenced,
             Set<TableName> tables,
             Set<TableName> vanished,
             Set<TableName> holed,
@@ -142,6 +144,7 @@ public final class Salvage {
                         .filter(Remnant::isBarred)
                         .map(left -> left.shard().name())
                         .toList(),
+                remains.standIns().stream().map(this::keyOf).toList(),
                 tables,
                 vanished,
                 mending.holed(),
@@ -152,6 +155,9 @@ public final class Salvage {
 
     /** Gives up what the plan names, and no more. If it is cut short it can be run again. */
     public void accept(Plan plan) {
+        if (!plan.unfenced().isEmpty()) {
+            read().standIns().forEach(claim -> await(store.create(keyOf(claim), claim.encode())));
+        }
         boolean wholeRestore = restored && plan.closed().isEmpty();
         if (wholeRestore) {
             undoneBelow = Math.max(undoneBelow, Mending.positionByClock(nowMillis));
@@ -171,6 +177,10 @@ public final class Salvage {
         }
         // They have been copied aside, and snapshots cover their positions.
         await(store.delete(remains.damaged()));
+    }
+
+    private String keyOf(LogObject object) {
+        return Keys.log(ShardId.parse(object.shard(), roots.size()), object.position());
     }
 
     /** A restore is of the whole store, so one bar that tells of it speaks for the shards that its run did not reach. */
