@@ -305,6 +305,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [`accept-loss` said only that a table "keeps rows", though it lost most of them](new-loss-told-as-kept-rows.md) |
 | | [A bucket that no node could use went unreported](new-lost-bucket-looks-healthy.md) |
 | | [A lost `buckets/N` was not named, and `status TABLE` named another table's file](new-lost-bucket-record-unnamed.md) |
+| | [`accept-loss` did not mend a log that had lost an old claim](new-lost-old-claim-unmended.md) |
 | | [Thousands of jobs that added the same column hung the whole shard](new-many-alters-wedge-shard.md) |
 | | [Widenings of many tables at once had no shared bound on memory](new-many-widenings-at-once.md) |
 | | [A node with the wrong certificate or `node` token looked healthy, and gave good tokens a 401](new-misfit-node-looks-healthy.md) |

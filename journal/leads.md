@@ -33,7 +33,7 @@ Independent model-run tests and readings of the code left these suspicions. This
 | `accept-loss` keeps trash that a sibling filed for inherited packs | Real, fixed | [K5](k5-trash-of-a-lost-part.md) |
 | `verify` faults a mended table for ever | Real, fixed | [False faults](new-verify-finds-false-faults.md) |
 | `verify` passes a damaged `mirrors/1/cluster` | True, and left: it is a copy, which every node that starts writes again | `SpareRecords` |
-| `accept-loss` does not mend an old claim that is lost | Seen once, and left: `verify` is right to report it, and no row depends on it. By the code, `--restored` forgets the claim | `Remains` |
+| `accept-loss` does not mend an old claim that is lost | Real, fixed | [Old claims](new-lost-old-claim-unmended.md) |
 | A node starts with an expired certificate, or an `advertise` that leads nowhere | True, and left: its peers cannot reach it, so it is never ready. A cluster of one node has no such check | [Unreachable nodes](new-unreachable-node-looks-healthy.md) |
 | `verify` calls live files safe to delete | Real, fixed: nothing is called safe | [N9](n9-children-of-a-damaged-parent.md) |
 | Another cluster's second bucket is accepted | Real, fixed | [N5](n5-wrong-second-bucket.md) |
