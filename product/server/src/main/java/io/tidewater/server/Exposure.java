@@ -73,6 +73,9 @@ final class Exposure {
             throw invalid("clients and peers cannot connect to " + url
                     + ": set --advertise to an IP address, or to a host name of letters, digits, hyphens and dots");
         }
+        if (URI.create(url).getPort() > 65_535) {
+            throw invalid("the port in --advertise may be at most 65535");
+        }
         return url.matches(".*:\\d+") || given.contains("://") ? url : url + ":" + boundPort;
     }
 

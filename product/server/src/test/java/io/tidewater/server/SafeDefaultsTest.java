@@ -63,6 +63,7 @@ class SafeDefaultsTest {
         assertRefused(Map.of("listen", "0.0.0.0:0", "tokens-file", tokens), "needs --advertise");
         assertRefused(Map.of("tls-cert", tokens), "set --tls-key");
         assertRefused(Map.of("advertise", "http://node/path"), "without a path");
+        assertRefused(Map.of("advertise", "127.0.0.1:99999"), "at most 65535");
         assertRefused(Map.of("advertise", "tidewater_node_1:7400"), "letters, digits, hyphens and dots");
     }
 
