@@ -244,8 +244,10 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | X25 | [A `create_table` that came 10,000 drops late made its table again](x25-late-creation.md) |
 | X32 | [A node whose clock was 15 minutes wrong could not use the store](x32-wrong-clock-cut-off.md) |
 | X36 | [Checkpoints from the command line could not trip the alert for slow ones](x36-short-polls-hid-slow-checkpoints.md) |
+| | [Abandoned scans of a silent store hold up other scans](new-abandoned-scans-keep-their-memory.md) |
 | | [A node with an absolute name refused its own certificate](new-absolute-name-refuses-its-certificate.md) |
 | | [`--like --decimal-mark comma` made a long of a column of addresses](new-addresses-taken-for-numbers.md) |
+| | [A node started under a port that cannot exist](new-advertised-port-out-of-range.md) |
 | | [Log writes waited in the queue of scans' reads](new-appends-queue-behind-scans.md) |
 | | [A plain `multiprocessing.Process` could append only five batches a second](new-appends-wait-in-a-plain-process.md) |
 | | [Python stored other instants while Arrow was told to ignore zones](new-arrow-ignores-zones.md) |
