@@ -351,6 +351,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A Java job that timed out and resumed was told that its rows might be lost](new-resume-after-a-deadline.md) |
 | | [A bucket that came back stayed unusable while the first was down](new-returning-bucket-waits-for-the-first.md) |
 | | [After K21's fix, a node that came back to a busy cluster got no shard](new-returning-node-gets-nothing.md) |
+| | [One bucket's outage stopped the maintenance of other buckets' tables](new-round-waits-for-a-lost-log.md) |
 | | [Nodes ignored what release 0.1's heartbeats showed of a short log](new-short-log-unseen-at-the-upgrade.md) |
 | | [A bucket that was slow, but answered, held up the tables of other buckets](new-slow-bucket-holds-up-the-others.md) |
 | | [A scan of 300 rows waited 18 s behind other readers, if its table had a list](new-small-scans-wait-for-tables-with-lists.md) |
@@ -358,6 +359,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A deposed owner could store its snapshot over a restored log](new-snapshot-over-anothers-log.md) |
 | | [A running Spark stream gives null for the new digits of a widened decimal](new-spark-stream-nulls-widened-decimals.md) |
 | | [A PySpark job that left its stream open succeeded without its rows](new-spark-task-drops-its-rows.md) |
+| | [One sparse table that could not upload held up every checkpoint by 30 s](new-sparse-pass-holds-up-the-others.md) |
 | | [A burst of checkpoints of sparse, partitioned tables ran a node out of memory](new-sparse-passes-fill-the-heap.md) |
 | | [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](new-split-in-a-heartbeat.md) |
 | | [A split moved sound tables into a bucket that was down](new-split-into-a-lost-bucket.md) |

@@ -11,6 +11,7 @@ import io.tidewater.core.Counters;
 import io.tidewater.core.Environment;
 import io.tidewater.core.Settings;
 import io.tidewater.core.Stalls;
+import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.manifest.Manifest;
 import io.tidewater.core.manifest.Tablet;
@@ -145,6 +146,11 @@ public final class Tenure {
         return resume(Futures.allOf(objects.stream()
                 .map(object -> env.store().upload(object.key(), object.bytes(), due))
                 .toArray(CompletableFuture[]::new)));
+    }
+
+    /** A log whose bucket is lost tries for ever. */
+    public boolean logIsStuck() {
+        return log.waitingForStore().compareTo(new Timing(settings().failureTimeout()).logStall()) > 0;
     }
 
     public void after(Duration delay, Runnable task) {

@@ -49,6 +49,13 @@ final class Maintainer {
         }
     }
 
+    /** As {@link Merger#followLog} does for passes. */
+    void followLog() {
+        if (tenure.logIsStuck()) {
+            rounds.values().forEach(Round::leavePoolIfUploaded);
+        }
+    }
+
     private void queue(Round round) {
         round.bucket = WorkerPool.Job.bucketOf(tenure, round.home);
         Queue<Round> line = lines.computeIfAbsent(round.bucket, _ -> new ArrayDeque<>());
@@ -71,13 +78,15 @@ final class Maintainer {
                 && tenure.env()
                         .lake()
                         .wantsMaintenance(tablet.definition(), tablet.home().base())
-                && tenure.log().isOpen();
+                && tenure.log().isOpen()
+                && !tenure.logIsStuck();
     }
 
     private final class Round implements WorkerPool.Job {
         private final Tablet home;
         private int bucket;
         private int failures;
+        private WorkerPool.@Nullable Worker committing;
 
         /** From the first failure on. A round that is only long, or queued, holds up nobody. */
         private Stalls.@Nullable Work stall;
@@ -104,6 +113,7 @@ final class Maintainer {
         @Override
         public CompletableFuture<?> run(WorkerPool.Worker worker) {
             return (wantsMaintenance(home) ? rewrite(worker) : Futures.done()).whenComplete((_, failure) -> {
+                committing = null;
                 if (failure == null) {
                     rounds.remove(home);
                     endStall();
@@ -121,6 +131,12 @@ final class Maintainer {
                 line.remove();
                 advance(line);
             });
+        }
+
+        void leavePoolIfUploaded() {
+            if (committing != null) {
+                committing.end();
+            }
         }
 
         void endStall() {
@@ -148,7 +164,10 @@ final class Maintainer {
                                                 .sum());
                                         worker.encoded();
                                         return tenure.upload(rewrite.uploads(), worker.due())
-                                                .thenCompose(_ -> publisher.rewrite(home, rewrite, lot.number()));
+                                                .thenCompose(_ -> {
+                                                    committing = worker;
+                                                    return publisher.rewrite(home, rewrite, lot.number());
+                                                });
                                     }))
                     .thenRun(() -> tenure.counters().increment(Counters.Count.REWRITES));
         }

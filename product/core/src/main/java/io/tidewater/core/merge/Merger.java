@@ -3,7 +3,6 @@ package io.tidewater.core.merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply.Progress;
 import io.tidewater.core.Counters;
-import io.tidewater.core.cluster.Timing;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Generations;
@@ -35,7 +34,6 @@ public final class Merger {
     private final ReadAhead reader;
     private final Publisher publisher;
     private final Offerer offerer;
-    private final Duration logStall;
     private final Map<Tablet, Work> works = new LinkedHashMap<>();
 
     public Merger(Tenure tenure, WorkerPool pool, ReadAhead reader, Waiters waiters, Publisher publisher) {
@@ -44,7 +42,6 @@ public final class Merger {
         this.reader = reader;
         this.publisher = publisher;
         this.offerer = new Offerer(tenure, waiters);
-        this.logStall = new Timing(tenure.settings().failureTimeout()).logStall();
         tenure.log().onClose(() -> works.values().forEach(pool::remove));
         tenure.manifest().tablets().forEach(this::passOnMerges);
     }
@@ -76,15 +73,11 @@ public final class Merger {
      * shard's. So while it is stuck, those that have only their commit left leave the pool, and no others begin.
      */
     void followLog() {
-        if (logIsStuck()) {
+        if (tenure.logIsStuck()) {
             works.values().forEach(Work::leavePoolIfUploaded);
         } else {
             works.values().stream().filter(work -> work.putOff).toList().forEach(Work::enqueue);
         }
-    }
-
-    private boolean logIsStuck() {
-        return tenure.log().waitingForStore().compareTo(logStall) > 0;
     }
 
     /** A tablet that has filled up is due at once, since more is on its way. One that is only old can let a burst pass. */
@@ -199,6 +192,11 @@ public final class Merger {
         }
 
         @Override
+        public boolean failedLast() {
+            return failures > 0;
+        }
+
+        @Override
         public int bucket() {
             return bucket;
         }
@@ -257,7 +255,7 @@ public final class Merger {
                 works.remove(tablet);
                 return Futures.done();
             }
-            if (logIsStuck()) {
+            if (tenure.logIsStuck()) {
                 putOff = true;
                 return Futures.done();
             }

@@ -100,7 +100,7 @@ final class Pass {
         TableDefinition table = tablet.definition();
         String prefix = piece.number() == 0 ? keyPrefix : keyPrefix + "p" + piece.number();
         Lake lake = tenure.env().lake();
-        DecodingMemory.Lease memory = worker.decodingMemory().lease();
+        DecodingMemory.Lease memory = worker.leaseDecodingMemory();
         CompletableFuture<Step> first = reader.fetch(piece.packed())
                 .thenComposeAsync(
                         ranges -> {
@@ -129,6 +129,7 @@ final class Pass {
             CompletableFuture<Void> stored = tenure.upload(step.encoded.uploads(), worker.due());
             Iterator<Lake.Encoded> rest = step.rest;
             if (rest.hasNext()) {
+                watch(before, worker, memory);
                 return before.thenCompose(_ ->
                         store(Futures.supplyAsync(() -> Step.of(rest), worker), stored, keyPrefix, worker, memory));
             }
@@ -141,6 +142,17 @@ final class Pass {
                     step.encoded.files().stream().mapToLong(DataFile::sizeBytes).sum();
             return before;
         });
+    }
+
+    private void watch(CompletableFuture<Void> upload, WorkerPool.Worker worker, DecodingMemory.Lease memory) {
+        if (!upload.isDone() && memory.isHeld()) {
+            tenure.after(WorkerPool.PATIENCE, () -> {
+                if (!upload.isDone()) {
+                    worker.isHeldUpWith(memory);
+                    watch(upload, worker, memory);
+                }
+            });
+        }
     }
 
     /** Rule R8: the record is submitted only after the files are stored. */

@@ -74,6 +74,7 @@ public final class Patrol {
         }
         oldestUnmergedAtMillis = oldest;
         merger.followLog();
+        maintainer.followLog();
         return Futures.done();
     }
 

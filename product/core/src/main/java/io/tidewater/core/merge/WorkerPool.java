@@ -9,6 +9,7 @@ import io.tidewater.core.pack.DecodingMemory;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
@@ -29,7 +30,7 @@ public final class WorkerPool {
     private static final double TURN_BYTES = 32 << 20;
 
     /** A job that has had nothing to compute for this long is waiting for a slow bucket. */
-    private static final Duration PATIENCE = Duration.ofSeconds(1);
+    static final Duration PATIENCE = Duration.ofSeconds(1);
 
     /** The buckets that a job reads from and writes to. */
     record Route(int from, int to) {
@@ -68,6 +69,10 @@ public final class WorkerPool {
             return false;
         }
 
+        default boolean failedLast() {
+            return false;
+        }
+
         /** Whether it rewrites a base table's files. */
         default boolean isMaintenance() {
             return false;
@@ -82,6 +87,8 @@ public final class WorkerPool {
         private final int bucket;
         private final Route route;
         private final int checkpoints;
+        private final boolean failedLast;
+        private final List<DecodingMemory.Lease> leases = new ArrayList<>();
         private Due due;
         private Room room;
         private long memory;
@@ -93,6 +100,7 @@ public final class WorkerPool {
             this.bucket = job.bucket();
             this.route = job.route();
             this.checkpoints = triggered.remove(job) ? 1 : 0;
+            this.failedLast = job.failedLast();
             this.due = due;
             this.room = room;
             room.count(route, 0, encoding);
@@ -125,10 +133,31 @@ public final class WorkerPool {
             dispatchSoon();
         }
 
-        /** A job keeps decoded rows while it waits for its bucket, so each bucket's jobs have memory of their own. */
-        DecodingMemory decodingMemory() {
-            return decoding.computeIfAbsent(
-                    bucket, _ -> new DecodingMemory(settings.memoryBytes() / (bucket == Job.ANY_BUCKET ? 4 : 8)));
+        /**
+         * A job keeps decoded rows while it waits for its bucket, so each bucket's jobs have memory of their own, and so have
+         * those whose last attempt failed.
+         */
+        DecodingMemory.Lease leaseDecodingMemory() {
+            long sizeBytes = settings.memoryBytes() / (bucket == Job.ANY_BUCKET ? 4 : 8);
+            DecodingMemory.Lease lease = (failedLast
+                            ? heldUp
+                            : decoding.computeIfAbsent(bucket, _ -> new DecodingMemory(sizeBytes)))
+                    .lease();
+            leases.add(lease);
+            return lease;
+        }
+
+        /** The store has kept it waiting with these rows decoded, so others should not wait for it. */
+        void isHeldUpWith(DecodingMemory.Lease lease) {
+            if (!failedLast) {
+                lease.moveTo(heldUp);
+            }
+            dispatchSoon();
+        }
+
+        private boolean onlyWaitsForMemory() {
+            return computing.idleNanos() >= PATIENCE.toNanos()
+                    && leases.stream().anyMatch(DecodingMemory.Lease::isWaiting);
         }
 
         /** Only uploads and commits remain. */
@@ -176,6 +205,7 @@ public final class WorkerPool {
     private final List<Room> rooms;
 
     private final Map<Integer, DecodingMemory> decoding = new HashMap<>();
+    private final DecodingMemory heldUp;
     private final DecodingMemory packing;
     private final Set<Job> triggered = new HashSet<>();
     private final Set<Worker> running = new HashSet<>();
@@ -194,6 +224,7 @@ public final class WorkerPool {
         this.small = new Room(settings.memoryBytes() / 8 * 3);
         this.large = new Room(settings.memoryBytes() / 4);
         this.maintenance = new Room(2 * Maintainer.roundBytes(settings));
+        this.heldUp = new DecodingMemory(settings.memoryBytes() / 8);
         this.packing = new DecodingMemory(settings.memoryBytes() / 8);
         this.rooms = List.of(small, large, maintenance);
     }
@@ -267,11 +298,17 @@ public final class WorkerPool {
         }
     }
 
-    /** Workers that wait for a slow bucket count only against jobs of their own route. Memory bounds them as ever. */
+    /**
+     * Workers that wait for a slow bucket count only against jobs of their own route, and those that wait for decoding memory
+     * against none. Memory bounds them as ever.
+     */
     private void dispatch() {
         while (true) {
             List<Route> waiting = running.size() < workers ? List.of() : routesOfWaitingWorkers();
-            int free = workers - running.size() + waiting.size();
+            long idle = running.size() < workers
+                    ? 0
+                    : running.stream().filter(Worker::onlyWaitsForMemory).count();
+            long free = workers - running.size() + waiting.size() + idle;
             if (running.size() >= workers) {
                 lookAgainLater();
             }
@@ -298,6 +335,7 @@ public final class WorkerPool {
         return running.stream()
                 .filter(worker ->
                         !worker.route.equals(Route.ONLY) && worker.computing.idleNanos() >= PATIENCE.toNanos())
+                .filter(worker -> !worker.onlyWaitsForMemory())
                 .map(worker -> worker.route)
                 .toList();
     }

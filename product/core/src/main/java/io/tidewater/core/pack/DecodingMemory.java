@@ -7,6 +7,7 @@ import java.util.Queue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Memory for rows that are far larger decoded than stored, which nobody knows until they are read. It is given in the
@@ -29,6 +30,7 @@ public final class DecodingMemory {
     public final class Lease {
         private final CompletableFuture<Void> granted = Futures.pending();
         private long bytes;
+        private @Nullable Lease moved;
 
         private Lease() {}
 
@@ -45,8 +47,42 @@ public final class DecodingMemory {
             return Futures.done().thenApply(_ -> work.get());
         }
 
+        public boolean isWaiting() {
+            synchronized (DecodingMemory.this) {
+                return waiting.contains(this);
+            }
+        }
+
+        /** Whether it counts against the memory that it was taken from. */
+        public boolean isHeld() {
+            synchronized (DecodingMemory.this) {
+                return bytes > 0;
+            }
+        }
+
+        /** Counts against {@code other} from now on, if that has room. Not while {@link #take} waits. */
+        public void moveTo(DecodingMemory other) {
+            synchronized (DecodingMemory.this) {
+                if (bytes == 0 || moved != null || (moved = other.takeIfFree(bytes)) == null) {
+                    return;
+                }
+            }
+            release();
+        }
+
         /** Not while {@link #take} waits. A repeat does nothing. */
         public void giveBack() {
+            release();
+            Lease elsewhere;
+            synchronized (DecodingMemory.this) {
+                elsewhere = moved;
+            }
+            if (elsewhere != null) {
+                elsewhere.giveBack();
+            }
+        }
+
+        private void release() {
             var next = new ArrayList<Lease>();
             synchronized (DecodingMemory.this) {
                 heldBytes -= bytes;
@@ -58,6 +94,16 @@ public final class DecodingMemory {
             }
             next.forEach(lease -> lease.granted.complete(null));
         }
+    }
+
+    private synchronized @Nullable Lease takeIfFree(long bytes) {
+        var lease = new Lease();
+        lease.bytes = bytes;
+        if (!fits(lease)) {
+            return null;
+        }
+        heldBytes += bytes;
+        return lease;
     }
 
     private boolean fits(Lease lease) {

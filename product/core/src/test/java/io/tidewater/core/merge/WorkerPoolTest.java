@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.Settings;
+import io.tidewater.core.pack.DecodingMemory;
 import io.tidewater.store.Due;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -141,6 +142,47 @@ class WorkerPoolTest {
     }
 
     @Test
+    void decodedRowsThatWaitForTheStoreMakeWayForOthersOnce() {
+        WorkerPool pool = pool(Settings.builder().workers(3).memoryBytes(MEMORY));
+        List<Job> jobs = List.of(new Job(10), new Job(10), new Job(10));
+        jobs.forEach(job -> pool.enqueue(job, now("a")));
+        settle();
+        jobs.forEach(Job::decode);
+        assertThat(jobs).extracting(job -> job.decoded).containsExactly(true, false, false);
+
+        jobs.get(0).worker.isHeldUpWith(jobs.get(0).lease);
+        jobs.get(1).worker.isHeldUpWith(jobs.get(1).lease);
+        assertThat(jobs).extracting(job -> job.decoded).containsExactly(true, true, false);
+
+        jobs.get(0).lease.giveBack();
+        jobs.get(1).worker.isHeldUpWith(jobs.get(1).lease);
+        assertThat(jobs.get(2).decoded).isTrue();
+    }
+
+    @Test
+    void aJobThatFailedLastTimeTakesNoDecodingMemoryFromOthers() {
+        WorkerPool pool = pool(Settings.builder().workers(3).memoryBytes(MEMORY));
+        List<Job> jobs = List.of(new Job(10), new Job(10), new Job(10));
+        jobs.subList(0, 2).forEach(job -> job.failedLast = true);
+        jobs.forEach(job -> pool.enqueue(job, now("a")));
+        settle();
+        jobs.forEach(Job::decode);
+        assertThat(jobs).extracting(job -> job.decoded).containsExactly(true, false, true);
+    }
+
+    @Test
+    void jobsThatWaitForDecodingMemoryKeepNoWorkerFromOthers() {
+        WorkerPool pool = pool(Settings.builder().workers(2).memoryBytes(MEMORY));
+        IntStream.range(0, 2).forEach(_ -> pool.enqueue(new Job(10), now("a")));
+        settle();
+        started.forEach(Job::decode);
+        loop.nanos += WorkerPool.PATIENCE.toNanos();
+        IntStream.range(0, 2).forEach(_ -> pool.enqueue(new Job(10), now("a")));
+        settle();
+        assertThat(started).hasSize(3);
+    }
+
+    @Test
     void aHugeJobsSlicesLetALaterSmallOnePassAndStillAllRun() {
         WorkerPool pool = pool(Settings.builder());
         var ran = new ArrayList<String>();
@@ -242,7 +284,10 @@ class WorkerPoolTest {
         final boolean maintenance;
         final CompletableFuture<Void> done = new CompletableFuture<>();
         WorkerPool.Worker worker;
+        DecodingMemory.Lease lease;
         int bucket = ANY_BUCKET;
+        boolean failedLast;
+        boolean decoded;
 
         Job(long bytes) {
             this(bytes, false);
@@ -256,6 +301,16 @@ class WorkerPoolTest {
         Job to(int number) {
             bucket = number;
             return this;
+        }
+
+        void decode() {
+            lease = worker.leaseDecodingMemory();
+            var _ = lease.take(MEMORY, () -> decoded = true, Runnable::run);
+        }
+
+        @Override
+        public boolean failedLast() {
+            return failedLast;
         }
 
         @Override

@@ -137,13 +137,7 @@ class SharedFateTest {
     void passesThatWaitForAThrottledBucketKeepNoOtherBucketsOutOfThePool() {
         try (var story = new Story(cramped(), 1)) {
             Map<Boolean, List<TableName>> bySlowness = fill(story, 160, _ -> true).stream()
-                    .collect(Collectors.partitioningBy(table -> isInSecondBucket(story.cluster
-                            .auditors()
-                            .history()
-                            .tablet(table, 0)
-                            .home()
-                            .base()
-                            .metadataKey())));
+                    .collect(Collectors.partitioningBy(table -> hasFilesInSecondBucket(story, table)));
             var outage = story.when(
                     request -> request.key().startsWith(TableFolders.ALL) && isInSecondBucket(request.key()),
                     Fate.THROTTLED);
@@ -209,13 +203,7 @@ class SharedFateTest {
         try (var story = new Story(Story.hasty().shards(2).workers(2), 1)) {
             leaveOneNode(story);
             Map<Boolean, List<TableName>> bySlowness = fill(story, 16, _ -> true).stream()
-                    .collect(Collectors.partitioningBy(table -> isInSecondBucket(story.cluster
-                            .auditors()
-                            .history()
-                            .tablet(table, 0)
-                            .home()
-                            .base()
-                            .metadataKey())));
+                    .collect(Collectors.partitioningBy(table -> hasFilesInSecondBucket(story, table)));
             var slowness = story.hold(request ->
                     !request.puts() && request.key().endsWith(ToyLake.DATA_SUFFIX) && isInSecondBucket(request.key()));
 
@@ -226,6 +214,38 @@ class SharedFateTest {
             assertThat(slowness.hits()).isPositive();
             assertThat(story.count(Counters.Count.REWRITES)).isPositive();
         }
+    }
+
+    @Test
+    void aRoundWhoseLogIsInALostBucketHoldsUpNoOtherShardsMaintenance() {
+        try (var story = new Story(Story.hasty().shards(2).workers(2), 1)) {
+            leaveOneNode(story);
+            Map<Boolean, List<TableName>> byLostLog = fill(story, 16, _ -> true).stream()
+                    .filter(table -> !hasFilesInSecondBucket(story, table))
+                    .collect(Collectors.partitioningBy(table -> hasLogInSecondBucket(story, table)));
+            var reads = story.hold(request -> !request.puts() && request.key().endsWith(ToyLake.DATA_SUFFIX));
+            commitOftenEnoughForMaintenance(story, byLostLog.get(true).getFirst());
+            story.until(() -> reads.hits() > 0);
+            var outage = story.hold(request -> request.key().contains("/log/") && isInSecondBucket(request.key()));
+            reads.lift();
+            story.until(() -> outage.hits() > 0);
+
+            commitOftenEnoughForMaintenance(story, byLostLog.get(false).getFirst());
+            story.pass(10);
+
+            assertThat(story.count(Counters.Count.REWRITES)).isPositive();
+            outage.lift();
+        }
+    }
+
+    private static boolean hasFilesInSecondBucket(Story story, TableName table) {
+        return isInSecondBucket(story.cluster
+                .auditors()
+                .history()
+                .tablet(table, 0)
+                .home()
+                .base()
+                .metadataKey());
     }
 
     private static void commitOftenEnoughForMaintenance(Story story, TableName table) {
