@@ -3,11 +3,15 @@ package io.tidewater.core.merge;
 import io.tidewater.core.merge.WorkerPool.Job;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,7 +61,30 @@ final class Room {
 
     /** The queue whose first job may start now, if there is one. */
     @Nullable
-    DueQueue<Job> next(Predicate<Job> hasWorker) {
+    DueQueue<Job> next(Predicate<Job> hasWorker, BooleanSupplier someAreHeldUp) {
+        DueQueue<Job> next = first(hasWorker);
+        if (next == null || fits(next.first())) {
+            return next;
+        }
+        // Each route's first job has its share, so many routes through one slow bucket can fill the room. One job of
+        // other
+        // buckets may then start beside them.
+        Set<Integer> suspects = bucketsOfEveryHolder();
+        return suspects.isEmpty() || !someAreHeldUp.getAsBoolean()
+                ? null
+                : first(hasWorker.and(
+                        job -> Collections.disjoint(suspects, job.route().buckets())));
+    }
+
+    private Set<Integer> bucketsOfEveryHolder() {
+        return heldByRoute.entrySet().stream()
+                .filter(held -> held.getValue() > 0)
+                .map(held -> held.getKey().buckets())
+                .reduce((some, others) -> some.stream().filter(others::contains).collect(Collectors.toSet()))
+                .orElse(Set.of());
+    }
+
+    private @Nullable DueQueue<Job> first(Predicate<Job> hasWorker) {
         Predicate<Job> mayStart = hasWorker.and(job -> !exceedsShare(job));
         while (!queue.isEmpty() && !mayStart.test(queue.first())) {
             Job job = queue.first();
@@ -72,7 +99,7 @@ final class Room {
                 next = aside;
             }
         }
-        return next != null && fits(next.first()) ? next : null;
+        return next;
     }
 
     private boolean exceedsShare(Job job) {

@@ -36,6 +36,10 @@ public final class WorkerPool {
     record Route(int from, int to) {
         /** That of every job of a cluster with one bucket. */
         static final Route ONLY = new Route(Job.ANY_BUCKET, Job.ANY_BUCKET);
+
+        Set<Integer> buckets() {
+            return equals(ONLY) ? Set.of() : Set.copyOf(List.of(from, to));
+        }
     }
 
     interface Job {
@@ -153,6 +157,10 @@ public final class WorkerPool {
                 lease.moveTo(heldUp);
             }
             dispatchSoon();
+        }
+
+        private boolean waitsForItsBucket() {
+            return !route.equals(Route.ONLY) && computing.idleNanos() >= PATIENCE.toNanos() && !onlyWaitsForMemory();
         }
 
         private boolean onlyWaitsForMemory() {
@@ -318,13 +326,19 @@ public final class WorkerPool {
             Room chosen = null;
             DueQueue<Job> next = null;
             for (Room room : rooms) {
-                DueQueue<Job> queue = room.next(job -> Collections.frequency(waiting, job.route()) < free);
+                DueQueue<Job> queue = room.next(
+                        job -> Collections.frequency(waiting, job.route()) < free,
+                        () -> running.stream()
+                                .anyMatch(worker -> worker.room.equals(room) && worker.waitsForItsBucket()));
                 if (queue != null && (next == null || queue.nextTurnNanos() < next.nextTurnNanos())) {
                     chosen = room;
                     next = queue;
                 }
             }
             if (chosen == null || next == null) {
+                if (rooms.stream().anyMatch(room -> room.queued() > 0)) {
+                    lookAgainLater();
+                }
                 return;
             }
             start(chosen, next);
@@ -333,9 +347,7 @@ public final class WorkerPool {
 
     private List<Route> routesOfWaitingWorkers() {
         return running.stream()
-                .filter(worker ->
-                        !worker.route.equals(Route.ONLY) && worker.computing.idleNanos() >= PATIENCE.toNanos())
-                .filter(worker -> !worker.onlyWaitsForMemory())
+                .filter(Worker::waitsForItsBucket)
                 .map(worker -> worker.route)
                 .toList();
     }

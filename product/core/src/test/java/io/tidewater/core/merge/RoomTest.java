@@ -30,7 +30,7 @@ class RoomTest {
 
         room.add(new Pass(new WorkerPool.Route(0, 0), 10), new Due(0, "shop"));
 
-        assertThat(room.next(_ -> true)).isNotNull();
+        assertThat(room.next(_ -> true, () -> false)).isNotNull();
     }
 
     @Test
@@ -48,7 +48,7 @@ class RoomTest {
         for (int started = 0; started < 100; started++) {
             var pass = new Pass(route, 10);
             room.add(pass, new Due(0, "shop"));
-            boolean starts = room.next(_ -> true) != null;
+            boolean starts = room.next(_ -> true, () -> false) != null;
             room.remove(pass);
             if (!starts) {
                 return started;

@@ -183,6 +183,26 @@ class WorkerPoolTest {
     }
 
     @Test
+    void jobsThatFillTheMemoryAndWaitForOneBucketLetOneAtATimePassElsewhere() {
+        WorkerPool pool = pool(Settings.builder().workers(64).memoryBytes(MEMORY));
+        IntStream.range(0, 4)
+                .forEach(log -> pool.enqueue(new Job(5000).from(log).to(3), now("a")));
+        settle();
+        assertThat(started).hasSize(3);
+        List<Job> sound = List.of(new Job(5000).to(0), new Job(5000).to(1));
+        sound.forEach(job -> pool.enqueue(job, now("a")));
+        settle();
+        assertThat(started).hasSize(3);
+
+        loop.pass(WorkerPool.PATIENCE);
+        settle();
+        assertThat(started).hasSize(4).endsWith(sound.getFirst());
+        sound.getFirst().done.complete(null);
+        settle();
+        assertThat(started).hasSize(5).endsWith(sound.getLast());
+    }
+
+    @Test
     void aHugeJobsSlicesLetALaterSmallOnePassAndStillAllRun() {
         WorkerPool pool = pool(Settings.builder());
         var ran = new ArrayList<String>();
@@ -251,7 +271,15 @@ class WorkerPoolTest {
 
     private static final class Loop implements Scheduler {
         final Deque<Runnable> tasks = new ArrayDeque<>();
+        final List<Runnable> timers = new ArrayList<>();
         long nanos;
+
+        /** Every timer is taken to be due by then. */
+        void pass(Duration time) {
+            nanos += time.toNanos();
+            tasks.addAll(timers);
+            timers.clear();
+        }
 
         @Override
         public void execute(Runnable task) {
@@ -275,7 +303,8 @@ class WorkerPoolTest {
 
         @Override
         public Timer schedule(Duration delay, Runnable task) {
-            throw new UnsupportedOperationException();
+            timers.add(task);
+            return () -> timers.remove(task);
         }
     }
 
@@ -286,6 +315,7 @@ class WorkerPoolTest {
         WorkerPool.Worker worker;
         DecodingMemory.Lease lease;
         int bucket = ANY_BUCKET;
+        int source = ANY_BUCKET;
         boolean failedLast;
         boolean decoded;
 
@@ -301,6 +331,16 @@ class WorkerPoolTest {
         Job to(int number) {
             bucket = number;
             return this;
+        }
+
+        Job from(int number) {
+            source = number;
+            return this;
+        }
+
+        @Override
+        public WorkerPool.Route route() {
+            return new WorkerPool.Route(source == ANY_BUCKET ? bucket : source, bucket);
         }
 
         void decode() {
