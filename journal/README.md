@@ -353,6 +353,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [After K21's fix, a node that came back to a busy cluster got no shard](new-returning-node-gets-nothing.md) |
 | | [One bucket's outage stopped the maintenance of other buckets' tables](new-round-waits-for-a-lost-log.md) |
 | | [Nodes ignored what release 0.1's heartbeats showed of a short log](new-short-log-unseen-at-the-upgrade.md) |
+| | [On four buckets, one slow bucket could still fill the memory of large passes](new-slow-bucket-fills-the-room-by-many-routes.md) |
 | | [A bucket that was slow, but answered, held up the tables of other buckets](new-slow-bucket-holds-up-the-others.md) |
 | | [A scan of 300 rows waited 18 s behind other readers, if its table had a list](new-small-scans-wait-for-tables-with-lists.md) |
 | | [A split of a shard with over 1 GiB of rows in memory could not be finished](new-snapshot-over-a-gibibyte.md) |
@@ -372,6 +373,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [One table that the store throttled held up its namespace's checkpoints for minutes](new-throttled-table-starves-its-namespace.md) |
 | | [With every node down, no example alert paged](new-total-outage-pages-nobody.md) |
 | | [A crash between a snapshot and its trim left an idle shard's old log](new-trim-cut-short.md) |
+| | [A node that nobody could reach took every shard, while another was slow at the store](new-troubled-peer-makes-a-tie.md) |
 | | [Two nodes on one address looked healthy](new-two-nodes-on-one-address.md) |
 | | [One node with a typo in the first bucket's URL damaged the running cluster](new-typo-in-first-bucket.md) |
 | | [A node that nobody could reach was ready and healthy, and inherited shards](new-unreachable-node-looks-healthy.md) |

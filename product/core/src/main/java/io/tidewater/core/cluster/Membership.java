@@ -462,21 +462,29 @@ public final class Membership {
 
     /**
      * Of two equal sides of a cut, the one with the lowest address counts as the larger. That node gives way if the other
-     * side cannot reach it, since clients may not either. A peer that cannot reach the store has no say: it could take no shard,
-     * and its trouble is the likelier reason that its pings do not arrive.
+     * side cannot reach it, since clients may not either. A peer with store trouble has no say if it only answers, since that
+     * trouble is the likelier reason that its pings do not arrive. Nor has it in a tie, since it could take no shard.
      */
     private boolean isMost(Predicate<Peer> onThisSide, Predicate<Peer> cannotReachThisNode) {
         List<Peer> live = peers.values().stream()
-                .filter(peer -> !peer.dead && (peer.status == null || peer.status.storeReachable()))
+                .filter(peer -> !peer.dead && (peer.hasStore() || !cannotReachThisNode.test(peer)))
                 .toList();
-        long side = 1 + live.stream().filter(onThisSide).count();
-        if (2 * side != live.size() + 1) {
-            return 2 * side > live.size() + 1;
+        if (lead(live, onThisSide) == 0) {
+            live = live.stream().filter(Peer::hasStore).toList();
+        }
+        long lead = lead(live, onThisSide);
+        if (lead != 0) {
+            return lead > 0;
         }
         Peer lowest = live.getFirst();
         return address.compareTo(lowest.address) < 0
                 ? live.stream().noneMatch(cannotReachThisNode)
                 : onThisSide.test(lowest) || (lowest.status != null && lowest.status.draining());
+    }
+
+    /** By how many this node's side is the larger. */
+    private static long lead(List<Peer> voters, Predicate<Peer> onThisSide) {
+        return 1 + 2 * voters.stream().filter(onThisSide).count() - voters.size();
     }
 
     /** A node that does not know the cluster's format is never heard, so it is given no shard and keeps none. */

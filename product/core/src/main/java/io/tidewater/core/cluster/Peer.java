@@ -73,6 +73,10 @@ final class Peer {
         return everReached && everCalled;
     }
 
+    boolean hasStore() {
+        return status == null || status.storeReachable();
+    }
+
     /** Statuses can arrive out of order, by two roads, and from an earlier run of the process. */
     boolean isNews(NodeStatus heard) {
         return heard.beat() > beatByRun.getOrDefault(heard.run(), -1L);

@@ -8,7 +8,9 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
+import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.SimulatedStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -135,6 +137,28 @@ class IsolationTest {
             NodeStatus status = statusAt(story, sound, sound);
             assertThat(status.draining()).isFalse();
             assertThat(status.shards()).hasSize(6);
+        }
+    }
+
+    @ParameterizedTest
+    @CsvSource({"0, 1, 2", "0, 2, 1", "1, 0, 2", "2, 1, 0"})
+    void aPeerWithStoreTroubleStillShowsWhichOfTheOthersIsCutOff(int cut, int troubled, int sound) {
+        try (var story = new Story(Story.hasty().shards(6), 1)) {
+            List<Machine> machines = story.cluster.machines();
+            var trouble = story.hold(sentBy(machines.get(troubled))
+                    .and(request -> ShardStriping.INSTANCE.stripeOf(request.key(), SimulatedStore.STRIPES) == 1));
+            story.pass(30);
+            assertThat(statusAt(story, machines.get(sound), machines.get(troubled))
+                            .storeReachable())
+                    .isFalse();
+
+            cutOff(story, machines.get(cut));
+            story.pass(40);
+
+            NodeStatus status = statusAt(story, machines.get(sound), machines.get(sound));
+            assertThat(status.draining()).isFalse();
+            assertThat(status.shards()).hasSize(6);
+            trouble.lift();
         }
     }
 
