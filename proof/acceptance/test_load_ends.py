@@ -305,3 +305,20 @@ def test_a_closed_pipe_ends_a_scan_quietly_in_any_language(cluster: Cluster, for
     scan = into_closed_pipe(cluster, "scan", table, "--format", form, LANGUAGE="de")
 
     assert (scan.returncode, scan.stderr) == (0, b"")
+
+
+def test_a_gzip_file_that_is_cut_to_nothing_appends_nothing(cluster: Cluster, tmp_path: Path) -> None:
+    table = create(cluster)
+    (tmp_path / "a.jsonl.gz").write_bytes(gzip.compress(b'{"id":1}\n'))
+    (tmp_path / "b.jsonl.gz").touch()
+
+    load = cluster.spawn("append", table, tmp_path, stderr=PIPE)
+    _, said = load.communicate(timeout=PATIENCE_S)
+
+    assert b"b.jsonl.gz: the gzipped input is cut short" in said
+    assert load.returncode
+    assert ids(cluster, table) == []
+    (tmp_path / "b.jsonl.gz").write_bytes(gzip.compress(b""))
+    (tmp_path / "c.jsonl").touch()
+    cluster.run("append", table, tmp_path)
+    assert ids(cluster, table) == [1]

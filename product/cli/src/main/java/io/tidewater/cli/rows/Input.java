@@ -53,6 +53,10 @@ public final class Input {
         this.name = name;
         this.terminal = terminal;
         this.file = !name.equals(STDIN) && Files.isRegularFile(Path.of(name)) ? Path.of(name) : null;
+        if (file != null && name.matches("(?is).*\\.gz") && Files.size(file) == 0) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_ROWS, name + ": the gzipped input is cut short: it has no bytes");
+        }
         this.folders = new FolderValues(file == null ? List.of() : Links.waysTo(file));
         this.streamed = flags.streamedFormatOf(name, file);
         this.csv = flags.csvOptions(name, new EmptyRows.Skipped(this::skipped, () -> hasRowsOfSpaces = true));
