@@ -263,6 +263,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Python's `Client.close()` did not wait for what callbacks appended](new-close-drops-callbacks-appends.md) |
 | | [A job that closed its client in an exit handler lost rows with exit 0](new-close-in-an-exit-handler.md) |
 | | [Nodes that were stopped one just after another left no sign of how long a log was](new-close-stops-forget-positions.md) |
+| | [A Java job whose class loader was closed lost its batches and exited 0](new-closed-class-loader.md) |
 | | [`append -` crashed when standard input was closed](new-closed-standard-input.md) |
 | | [Commands overlooked the heartbeats in other buckets](new-commands-overlook-spare-heartbeats.md) |
 | | [Ctrl-C on a pipeline stored half a line of CSV as a row](new-ctrl-c-stores-half-a-line.md) |
@@ -284,6 +285,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Rows from a generator were stored as they stood after its last row](new-generators-read-late.md) |
 | | [Going back in the middle of a roll fenced live writers](new-going-back-fences-writers.md) |
 | | [The fixes for wrong loads refused five kinds of sound input](new-good-inputs-refused.md) |
+| | [A gzip file that was cut to no bytes loaded as no rows](new-gzip-cut-to-nothing.md) |
 | | [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](new-hook-appends-after-a-temporary-file.md) |
 | | [A Java hook that appends under a lock stalls while another adds a temporary file](new-hook-with-a-lock-stalls.md) |
 | | [One Java hook's last appends went unchecked while another added a temporary file](new-hooks-race-past-the-check.md) |

@@ -1,5 +1,6 @@
 package io.tidewater.client.stream;
 
+import java.lang.invoke.MethodHandles;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
@@ -54,18 +55,35 @@ final class JvmEnd {
     JvmEnd(Runnable onExit, BooleanSupplier needsCheck, Runnable check) {
         this.needsCheck = needsCheck;
         this.check = check;
+        loadNow(Waiter.class, JoinedHook.class, VirtualThreads.class, Outcome.class);
         try {
             Runtime.getRuntime().addShutdownHook(new Thread(this::begin, "tidewater-exit") {
                 @Override
                 @SuppressWarnings("UnsynchronizedOverridesSynchronized") // Only the JVM calls it, once.
                 public void start() {
                     ender = Thread.currentThread();
-                    onExit.run();
+                    try {
+                        onExit.run();
+                    } catch (RuntimeException | Error broken) {
+                        // If this method threw, the JVM would neither start its other hooks nor wait for any.
+                        broken.printStackTrace(System.err);
+                    }
                     super.start();
                 }
             });
         } catch (IllegalStateException alreadyEnding) {
             ending = true;
+        }
+    }
+
+    /** A runner of jobs may close the client's class loader before the JVM ends. */
+    private static void loadNow(Class<?>... needed) {
+        try {
+            for (Class<?> each : needed) {
+                MethodHandles.lookup().ensureInitialized(each);
+            }
+        } catch (IllegalAccessException impossible) {
+            throw new IllegalStateException(impossible);
         }
     }
 
@@ -133,7 +151,7 @@ final class JvmEnd {
                         check.run();
                     }
                 }
-            } catch (InterruptedException interrupted) {
+            } catch (InterruptedException | RuntimeException | Error cannotWait) {
                 check.run();
             }
         }

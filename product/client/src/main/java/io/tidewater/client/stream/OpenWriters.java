@@ -127,6 +127,9 @@ public final class OpenWriters {
                 for (Throwable other : failure.getSuppressed()) {
                     System.err.println("tidewater: " + other.getMessage());
                 }
+            } catch (RuntimeException | Error broken) {
+                failed = true;
+                System.err.println("tidewater: rows of a writer that was left open may not be stored: " + broken);
             }
         }
         if (failed) {

@@ -1,0 +1,72 @@
+package io.tidewater.client;
+
+import static io.tidewater.client.ShutdownHooksTest.ROW;
+import static io.tidewater.client.ShutdownHooksTest.connect;
+import static io.tidewater.client.ShutdownHooksTest.run;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.io.File;
+import java.net.URL;
+import java.net.URLClassLoader;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+
+/** A runner of jobs may close the client's class loader before the JVM ends. */
+@Timeout(120)
+class ClosedLoaderTest {
+    private static final int HOOKS = 10;
+    private static final String HOOK_ENDED = "a hook has ended\n";
+
+    @Test
+    void rowsThatAreNotStoredFailTheJvmAfterItsHooks() throws Exception {
+        assertThat(run(Runner.class, "appends"))
+                .contains(HOOK_ENDED.repeat(HOOKS), "may not be stored")
+                .endsWith("exit 1");
+    }
+
+    @Test
+    void aClientThatWroteNothingLeavesTheHooksAlone() throws Exception {
+        assertThat(run(Runner.class, "idle")).contains(HOOK_ENDED.repeat(HOOKS)).endsWith("exit 0");
+    }
+
+    static final class Runner {
+        private Runner() {}
+
+        public static void main(String[] arguments) throws Exception {
+            var jars = new ArrayList<URL>();
+            for (String jar : System.getProperty("java.class.path").split(Pattern.quote(File.pathSeparator), -1)) {
+                jars.add(Path.of(jar).toUri().toURL());
+            }
+            try (var loader = new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+                var main = loader.loadClass(Job.class.getName()).getMethod("main", String[].class);
+                main.setAccessible(true);
+                main.invoke(null, (Object) arguments);
+            }
+            for (int i = 0; i < HOOKS; i++) {
+                Runtime.getRuntime().addShutdownHook(new Thread(() -> {
+                    new CompletableFuture<Boolean>()
+                            .completeOnTimeout(true, 2, TimeUnit.SECONDS)
+                            .join();
+                    System.out.print(HOOK_ENDED);
+                }));
+            }
+        }
+    }
+
+    static final class Job {
+        private Job() {}
+
+        public static void main(String[] arguments) {
+            Tidewater client = connect(Duration.ofSeconds(3), append -> new CompletableFuture<>());
+            if (arguments[0].equals("appends")) {
+                client.stream("web.clicks", "job").append(ROW);
+            }
+        }
+    }
+}
