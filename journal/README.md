@@ -369,6 +369,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [`status TABLE` said `healthy` while that table's merge had stalled](new-stalled-table-is-healthy.md) |
 | | [A starting node refused catalog requests in Tidewater's own form](new-starting-node-catalog-error.md) |
 | | [A stranger with other tokens, at a dead node's address, ended open writers](new-strangers-401-ends-writers.md) |
+| | [`status` said `healthy` while a large batch could not be stored](new-stuck-large-batch-is-healthy.md) |
 | | [The last survivor of many nodes replayed all their rows at once](new-survivor-replays-everything.md) |
 | | [Five ways in which unusual files changed values, with exit 0](new-text-files-change-values.md) |
 | | [A sound node gave way to a dead or a wrong twin](new-the-wrong-twin-stopped.md) |

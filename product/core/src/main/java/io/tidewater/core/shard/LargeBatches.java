@@ -39,6 +39,7 @@ final class LargeBatches {
     private final Tenure tenure;
     private final Backlog backlog;
     private final WorkerPool pool;
+    private final UploadWatch uploads;
     private final long leastBytes;
 
     /** For each stream that has a batch on its way: completes once its latest has been submitted, or has failed. */
@@ -50,6 +51,7 @@ final class LargeBatches {
         this.tenure = tenure;
         this.backlog = backlog;
         this.pool = pool;
+        this.uploads = new UploadWatch(tenure);
         this.leastBytes = Math.min(LEAST_BYTES, tenure.settings().mergeBytes() / 2);
     }
 
@@ -111,11 +113,12 @@ final class LargeBatches {
             LogRecord.Append append, Tablet tablet, Function<LogRecord, CompletableFuture<Reply>> log) {
         var rows = new LoggedRows(0, append.schemaId(), ByteBuffer.wrap(append.batch()));
         var source = new PackBuilder.Source(tablet.ref(), tablet.definition(), 0, List.of(rows));
-        return PackWriter.write(
+        CompletableFuture<Reply> outcome = PackWriter.write(
                 tenure, List.of(source), pool, tenure.dueNow(tablet.ref().table()), pack -> {
                     tenure.counters().increment(Counters.Count.LARGE_BATCHES);
                     return log.apply(new LogRecord.Uploaded(
                             append.withoutBatch(), rows.sizeBytes(), pack.key(), pack.upload(), pack.sizeBytes()));
                 });
+        return uploads.watch(tablet.ref().table(), outcome);
     }
 }

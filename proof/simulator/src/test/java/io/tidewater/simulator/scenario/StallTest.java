@@ -72,6 +72,23 @@ class StallTest {
         }
     }
 
+    @Test
+    void aLargeBatchThatTheStoreDoesNotTake() {
+        try (var story = new Story(Story.hasty().mergeBytes(600), 1)) {
+            var hang = story.hold(Story.uploading(".pack"));
+            var large = story.open("backfill").append(40);
+            story.pass(100);
+            assertThat(viewOf(story, ORDERS).stall())
+                    .extracting(NodeStatus.Stall::what)
+                    .isEqualTo("storing a large batch of " + ORDERS);
+
+            hang.lift();
+            story.await(large);
+            story.pass(45);
+            assertThat(stalls(story)).isEmpty();
+        }
+    }
+
     private static Reply.TabletView viewOf(Story story, TableName table) {
         return (Reply.TabletView) story.await(story.ask(story.owner(), new Call.ReadTablet(table, null, 0, false)));
     }
