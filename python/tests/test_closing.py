@@ -59,6 +59,20 @@ def test_so_is_what_the_callback_of_a_failed_batch_appends(tw: Client, table: st
     assert tw.scan(table).count() == 1
 
 
+def test_every_failed_stream_is_named(tw: Client, table: str) -> None:
+    client = tidewater.connect()
+    for name in ("orders", "audit"):
+        fenced = client.stream(table, name)
+        tw.stream(table, name)
+        fenced.append(ROW)
+
+    with pytest.raises(TidewaterError) as raised:
+        client.close()
+
+    assert raised.value.code == ErrorCode.STREAM_FENCED
+    assert all(f'rows of stream "{name}" of {table} may not be' in str(raised.value) for name in ("orders", "audit"))
+
+
 def test_the_failure_of_a_callbacks_batch_is_raised(tw: Client, table: str) -> None:
     client = tidewater.connect()
     first, fenced = client.stream(table, "job"), client.stream(table, "audit")

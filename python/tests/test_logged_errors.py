@@ -1,9 +1,10 @@
-"""Python only logs what escapes from a callback, a finalizer or an exit handler."""
+"""Python only logs what escapes from a callback, a finalizer, an exit handler or a thread."""
 
 from pathlib import Path
 from uuid import uuid4
 
 import pytest
+from conftest import known
 from test_exits import run
 
 from tidewater import Client
@@ -80,3 +81,58 @@ def test_so_does_a_failure_of_the_stream(table: str, tmp_path: Path, end: str, s
     done = run(FAILED + end, tmp_path, table)
 
     assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
+
+
+THREADS = """
+import asyncio, contextlib
+from concurrent.futures import ThreadPoolExecutor
+stream, rival = tidewater.stream(TABLE, "job"), tidewater.stream(TABLE, "job")
+def work(before_dying=lambda: None):
+    try:
+        with stream: stream.append([dict(id=9)]).result()
+    finally: before_dying()
+def in_thread(call, *arguments):
+    thread = threading.Thread(target=call, args=arguments)
+    thread.start()
+    thread.join()
+def handle():
+    with contextlib.suppress(tidewater.TidewaterError): stream.flush()
+def reopen():
+    tidewater.stream(TABLE, "job")
+async def in_task():
+    async def task(): work()
+    await asyncio.wait([asyncio.create_task(task())])
+"""
+
+
+@pytest.mark.parametrize(
+    ("end", "status"),
+    [
+        ("in_thread(work)", 1),
+        ("in_thread(work); in_thread(stream.flush)", 1),
+        ("in_thread(work, lambda: in_thread(stream.flush))", 1),
+        ("in_thread(work); reopen()", 0),
+        ("in_thread(work, reopen)", 0),
+        ("in_thread(work); handle()", 0),
+        ("in_thread(work, handle)", 0),
+        ("in_thread(work, stream.abandon)", 0),
+        ("usual = threading.excepthook; threading.excepthook = lambda ended: usual(ended); in_thread(work)", 0),
+        ("in_thread(rival.append, [dict(id='bad')]); rival.append([dict(id=1)]).result(); rival.abandon()", 0),
+    ],
+)
+def test_and_one_that_only_ends_a_thread(table: str, tmp_path: Path, end: str, status: int) -> None:
+    done = run(THREADS + end, tmp_path, table)
+
+    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
+
+
+@known("An error in a task's or a pool's future counts as heard, and so does a refusal that ends a thread")
+@pytest.mark.parametrize(
+    "end", ["asyncio.run(in_task())", "ThreadPoolExecutor().submit(work)", "in_thread(rival.append, [dict(id='bad')])"]
+)
+def test_and_the_error_of_work_that_nobody_waits_for(table: str, tmp_path: Path, end: str) -> None:
+    done = run(THREADS + end, tmp_path, table)
+
+    if done.returncode == 0:
+        pytest.fail("the job ended well without its rows")
+    assert "may not be stored" in done.stderr, done.stderr

@@ -88,6 +88,22 @@ def _watch_finalizers() -> None:
     sys.unraisablehook = note
 
 
+def _watch_threads() -> None:
+    """Python only prints what ends a thread. A job that has a hook of its own does hear of it."""
+    usual = threading.excepthook
+
+    def note(ended: threading.ExceptHookArgs) -> None:
+        if threading.excepthook is note and ended.exc_type is not SystemExit:
+            for error in errors_in(ended.exc_value, besides=None):
+                if isinstance(error, TidewaterError):
+                    # The job may watch its threads, and start the work again.
+                    Outbox.only_logged(error, unless_reopened=True)
+        usual(ended)
+
+    if usual is threading.__excepthook__:
+        threading.excepthook = note
+
+
 def _store_or_fail() -> None:
     global _ending, _flushing
     _flushing = _ending = True
@@ -118,8 +134,7 @@ def _flush_or_fail() -> None:
 
 
 def _fail_for_callback() -> NoReturn:
-    outbox = _from_callbacks[0]
-    fail(f"rows of {outbox.name} may not be stored: a callback went on appending at the exit; {outbox.progress}")
+    fail(_from_callbacks[0].loss("a callback went on appending at the exit"))
 
 
 def _flush_once_or_fail(outboxes: list[Outbox]) -> None:
@@ -133,7 +148,7 @@ def _flush_once_or_fail(outboxes: list[Outbox]) -> None:
             # A signal handler may raise anything, and Python would print that and keep the exit status.
             patient &= isinstance(failure, TidewaterError)
             why = str(failure) if isinstance(failure, TidewaterError | RuntimeError) else "interrupted"
-            failures.append(f"rows of {outbox.name} may not be stored: {why}; {outbox.progress}")
+            failures.append(outbox.loss(why))
     if failures:
         fail(*failures)
 
@@ -179,6 +194,7 @@ _import_thread_pools()
 _wrap_exit()
 _wrap_exec()
 _watch_finalizers()
+_watch_threads()
 atexit.register(_ExitHandler())
 
 if hasattr(os, "register_at_fork"):

@@ -38,8 +38,14 @@ def _closed() -> TidewaterError:
 
 
 def _cut_off(outbox: Outbox) -> TidewaterError:
-    why = f"rows of {outbox.name} may not be stored: a callback went on appending while the client closed"
-    return outbox.shown(TidewaterError(ErrorCode.UNAVAILABLE, f"{why}; {outbox.progress}"))
+    why = outbox.loss("a callback went on appending while the client closed")
+    return outbox.shown(TidewaterError(ErrorCode.UNAVAILABLE, why))
+
+
+def _all_of(failures: dict[Outbox, TidewaterError]) -> TidewaterError:
+    """Each of them now counts as heard, so each is named. The code is the first one's."""
+    lines = [outbox.loss(str(failure)) for outbox, failure in failures.items()]
+    return TidewaterError(next(iter(failures.values())).code, "\n".join(lines))
 
 
 class _Loop(asyncio.SelectorEventLoop):
@@ -201,6 +207,8 @@ class Session:
             self._thread.join()
             if flush:
                 failures |= {outbox: _cut_off(outbox) for outbox in self._fed_by_callbacks(failures)}
+        if len(failures) > 1:
+            raise _all_of(failures) from ExceptionGroup("the failure of each stream", list(failures.values()))
         if failures:
             raise next(iter(failures.values()))
 
