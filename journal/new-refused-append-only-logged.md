@@ -16,7 +16,7 @@ A callback that runs on the job's own thread, as on a future that is done, no lo
 
 **Tests.** In `test_logged_errors.py` every case with status 1 failed before the fix, and so did `test_so_is_the_refusal_of_its_append` and nine cases of `RefusedStagesTest`.
 
-**What is left.** An open Java writer's refusal stays in the stage's future: `RefusedStagesTest.aBadRowIsReportedToo` is a strict expected failure. So does any refusal in a stage of two futures,
-such as `thenCombine`, or in `exceptionallyCompose`. Nothing waits for a Java stage that has not appended yet.
+**What is left.** An open Java writer's refusal stays in the stage's future: `RefusedStagesTest.aBadRowIsReportedToo` is a strict expected failure. Other kinds of stage were
+[covered later](new-stages-that-hid-a-failure.md). Nothing waits for a Java stage that has not appended yet.
 
 **Cost.** Closing a stream no longer ends a chain of callbacks quietly. The callback must catch the refusal, or the job must call `abandon()`.

@@ -6,6 +6,8 @@ import static io.tidewater.client.ShutdownHooksTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Reply;
@@ -18,6 +20,7 @@ import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** What a stage throws goes only to that stage's future, at which the job may never look. */
 @Timeout(120)
@@ -47,6 +50,56 @@ class RefusedStagesTest {
         assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "is closed");
     }
 
+    @ParameterizedTest
+    @ValueSource(
+            strings = {"combine", "acceptBoth", "afterBoth", "applyEither", "acceptEither", "afterEither", "async"})
+    void soIsOneInAStageOfTwoFutures(String kind) {
+        CompletableFuture<Long> first = writer.append(ROW);
+        CompletableFuture<Long> both = writer.async().flush();
+        audit.close();
+
+        settle(
+                switch (kind) {
+                    case "combine" -> first.thenCombine(both, (one, other) -> audit.append(ROW));
+                    case "acceptBoth" -> first.thenAcceptBoth(both, (one, other) -> audit.append(ROW));
+                    case "afterBoth" -> first.runAfterBoth(both, () -> audit.append(ROW));
+                    case "applyEither" -> first.applyToEither(both, offset -> audit.append(ROW));
+                    case "acceptEither" -> first.acceptEither(both, offset -> audit.append(ROW));
+                    case "afterEither" -> first.runAfterEither(both, () -> audit.append(ROW));
+                    default -> first.thenCombineAsync(both, (one, other) -> audit.append(ROW));
+                });
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "is closed");
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"waits for room", "retries", "passes it on"})
+    void andAFailureIfTheJobOnly(String does) {
+        answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        CompletableFuture<Long> failed = writer.append(ROW);
+        settle(failed);
+
+        settle(
+                switch (does) {
+                    case "waits for room" -> writer.async().whenReady().thenRun(() -> writer.append(ROW));
+                    case "retries" -> failed.exceptionallyCompose(thrown -> writer.append(ROW));
+                    default -> failed.exceptionallyCompose(CompletableFuture::failedFuture);
+                });
+
+        assertThatThrownBy(client::close).hasMessageContainingAll("may not be stored", "fenced");
+    }
+
+    @Test
+    void butNotIfItLooksAtTheStageThatWaitedForRoom() {
+        answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        settle(writer.append(ROW));
+
+        var stage = writer.async().whenReady().thenCompose(room -> writer.append(ROW));
+
+        assertThatThrownBy(stage::join).hasMessageContaining("fenced");
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
     @Test
     void soIsAFailureThatOnlySuchAnAppendMet() {
         answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
@@ -58,7 +111,7 @@ class RefusedStagesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"joins", "handles", "catches", "abandons", "has abandoned", "resumes"})
+    @ValueSource(strings = {"joins", "handles", "falls back", "catches", "abandons", "has abandoned", "resumes"})
     void unlessTheJob(String does) {
         audit.close();
         if (does.equals("has abandoned")) {
@@ -71,6 +124,7 @@ class RefusedStagesTest {
         switch (does) {
             case "joins" -> assertThatThrownBy(stage.thenRun(() -> {})::join).hasMessageContaining("is closed");
             case "handles" -> settle(stage.exceptionally(thrown -> null));
+            case "falls back" -> settle(stage.exceptionallyCompose(thrown -> CompletableFuture.completedFuture(null)));
             case "abandons" -> audit.async().abandon();
             case "resumes" ->
                 assertThat(client.stream("web.clicks", "job").cursor()).isNull();
@@ -93,6 +147,21 @@ class RefusedStagesTest {
         settle(writer.append(ROW).thenRun(() -> audit.append(List.of(Map.of("id", "bad")))));
 
         assertThatThrownBy(client::close).hasMessageContaining("may not be stored");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "the client cannot see what becomes of an error in a stage of the job's own future",
+            withExceptions = MultipleFailuresError.class)
+    void aFailureInAnotherFuturesStageIsReportedToo() {
+        answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        settle(writer.append(ROW));
+
+        settle(CompletableFuture.runAsync(() -> writer.append(ROW)));
+
+        Throwable reported = catchThrowable(client::close);
+        assertSoftly(softly -> softly.assertThat(reported).isNotNull());
+        assertThat(reported).hasMessageContaining("may not be stored");
     }
 
     /** This wait does not count as a look at the failure. */

@@ -160,6 +160,22 @@ final class Outcome<T> extends CompletableFuture<T> {
     }
 
     @Override
+    public CompletableFuture<T> exceptionallyCompose(Function<Throwable, ? extends CompletionStage<T>> handler) {
+        return super.exceptionallyCompose(seenIfRecovered(handler));
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(Function<Throwable, ? extends CompletionStage<T>> handler) {
+        return exceptionallyComposeAsync(handler, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<T> exceptionallyComposeAsync(
+            Function<Throwable, ? extends CompletionStage<T>> handler, Executor executor) {
+        return super.exceptionallyComposeAsync(seenIfRecovered(handler), executor);
+    }
+
+    @Override
     public <U> CompletableFuture<U> thenApply(Function<? super T, ? extends U> action) {
         return super.thenApply(value -> watched(() -> action.apply(value)));
     }
@@ -220,6 +236,107 @@ final class Outcome<T> extends CompletableFuture<T> {
         return super.thenRunAsync(() -> runWatched(action), executor);
     }
 
+    @Override
+    public <U, V> CompletableFuture<V> thenCombine(
+            CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
+        return super.thenCombine(other, (one, two) -> watched(() -> action.apply(one, two)));
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombineAsync(
+            CompletionStage<? extends U> other, BiFunction<? super T, ? super U, ? extends V> action) {
+        return thenCombineAsync(other, action, defaultExecutor());
+    }
+
+    @Override
+    public <U, V> CompletableFuture<V> thenCombineAsync(
+            CompletionStage<? extends U> other,
+            BiFunction<? super T, ? super U, ? extends V> action,
+            Executor executor) {
+        return super.thenCombineAsync(other, (one, two) -> watched(() -> action.apply(one, two)), executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBoth(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+        return super.thenAcceptBoth(other, (one, two) -> runWatched(() -> action.accept(one, two)));
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBothAsync(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action) {
+        return thenAcceptBothAsync(other, action, defaultExecutor());
+    }
+
+    @Override
+    public <U> CompletableFuture<Void> thenAcceptBothAsync(
+            CompletionStage<? extends U> other, BiConsumer<? super T, ? super U> action, Executor executor) {
+        return super.thenAcceptBothAsync(other, (one, two) -> runWatched(() -> action.accept(one, two)), executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBoth(CompletionStage<?> other, Runnable action) {
+        return super.runAfterBoth(other, () -> runWatched(action));
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action) {
+        return runAfterBothAsync(other, action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterBothAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+        return super.runAfterBothAsync(other, () -> runWatched(action), executor);
+    }
+
+    @Override
+    public <U> CompletableFuture<U> applyToEither(CompletionStage<? extends T> other, Function<? super T, U> action) {
+        return super.applyToEither(other, value -> watched(() -> action.apply(value)));
+    }
+
+    @Override
+    public <U> CompletableFuture<U> applyToEitherAsync(
+            CompletionStage<? extends T> other, Function<? super T, U> action) {
+        return applyToEitherAsync(other, action, defaultExecutor());
+    }
+
+    @Override
+    public <U> CompletableFuture<U> applyToEitherAsync(
+            CompletionStage<? extends T> other, Function<? super T, U> action, Executor executor) {
+        return super.applyToEitherAsync(other, value -> watched(() -> action.apply(value)), executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptEither(CompletionStage<? extends T> other, Consumer<? super T> action) {
+        return super.acceptEither(other, value -> runWatched(() -> action.accept(value)));
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptEitherAsync(CompletionStage<? extends T> other, Consumer<? super T> action) {
+        return acceptEitherAsync(other, action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<Void> acceptEitherAsync(
+            CompletionStage<? extends T> other, Consumer<? super T> action, Executor executor) {
+        return super.acceptEitherAsync(other, value -> runWatched(() -> action.accept(value)), executor);
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterEither(CompletionStage<?> other, Runnable action) {
+        return super.runAfterEither(other, () -> runWatched(action));
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action) {
+        return runAfterEitherAsync(other, action, defaultExecutor());
+    }
+
+    @Override
+    public CompletableFuture<Void> runAfterEitherAsync(CompletionStage<?> other, Runnable action, Executor executor) {
+        return super.runAfterEitherAsync(other, () -> runWatched(action), executor);
+    }
+
     private static void runWatched(Runnable stage) {
         watched(() -> {
             stage.run();
@@ -249,6 +366,18 @@ final class Outcome<T> extends CompletableFuture<T> {
 
     private Function<Throwable, T> seenByFallback(Function<Throwable, ? extends T> handler) {
         return thrown -> seenBy(() -> handler.apply(thrown));
+    }
+
+    /** A handler whose own stage fails has only passed the failure on. */
+    private Function<Throwable, CompletionStage<T>> seenIfRecovered(
+            Function<Throwable, ? extends CompletionStage<T>> handler) {
+        return thrown -> {
+            CompletionStage<T> recovery = watched(() -> handler.apply(thrown));
+            return recovery.thenApply(value -> {
+                noteSeen();
+                return value;
+            });
+        };
     }
 
     private <U> U seenBy(Supplier<U> handler) {
