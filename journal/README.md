@@ -262,6 +262,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A client waited for ever when another cluster had taken its addresses](new-client-waits-for-a-replaced-cluster.md) |
 | | [Python's `Client.close()` did not wait for what callbacks appended](new-close-drops-callbacks-appends.md) |
 | | [A job that closed its client in an exit handler lost rows with exit 0](new-close-in-an-exit-handler.md) |
+| | [Python's `Client.close()` named only the first of several failed streams](new-close-names-one-stream.md) |
 | | [Nodes that were stopped one just after another left no sign of how long a log was](new-close-stops-forget-positions.md) |
 | | [A Java job whose class loader was closed lost its batches and exited 0](new-closed-class-loader.md) |
 | | [`append -` crashed when standard input was closed](new-closed-standard-input.md) |
@@ -279,6 +280,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [`System.exit` in a Java callback hung for 30 s and lost its status](new-exit-in-a-callback.md) |
 | | [`os._exit(numpy.uint8(0))` raised once `tidewater` was imported](new-exit-status-of-numpy.md) |
 | | [A log that could not be trimmed, and maintenance that always failed, showed as healthy](new-failing-upkeep-looks-healthy.md) |
+| | [A failure that only ended a Python thread lost its rows with exit 0](new-failure-ends-a-thread.md) |
 | | [PyIceberg's `in` missed a file in which a float column was all zeros](new-file-of-zeros.md) |
 | | [A forwarded request with many appends to one stream had no deadline](new-forwarded-appends-have-no-deadline.md) |
 | | [A frozen node's one very large reply left no room for another](new-frozen-peer-holds-a-large-reply.md) |
@@ -366,6 +368,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A burst of checkpoints of sparse, partitioned tables ran a node out of memory](new-sparse-passes-fill-the-heap.md) |
 | | [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](new-split-in-a-heartbeat.md) |
 | | [A split moved sound tables into a bucket that was down](new-split-into-a-lost-bucket.md) |
+| | [A Java stage on `whenReady()`, or of two futures, hid a writer's failure](new-stages-that-hid-a-failure.md) |
 | | [`status TABLE` said `healthy` while that table's merge had stalled](new-stalled-table-is-healthy.md) |
 | | [A starting node refused catalog requests in Tidewater's own form](new-starting-node-catalog-error.md) |
 | | [A stranger with other tokens, at a dead node's address, ended open writers](new-strangers-401-ends-writers.md) |
