@@ -387,6 +387,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A change of owner made an unread table miss its version](new-unread-version-skipped-by-restart.md) |
 | | [`verify` found faults that were none](new-verify-finds-false-faults.md) |
 | | [`verify` read none of a table's data while a history segment was missing](new-verify-stops-at-a-history-segment.md) |
+| | [A wait for the first exception made a job exit 0 without its rows](new-wait-hides-a-failed-stream.md) |
 | | [A node that was paused while taking a child served it after a restore had undone the split](new-woken-node-claims-an-undone-child.md) |
 | | [A paused node that woke after a restore or `accept-loss` had live files deleted](new-woken-node-files-trash.md) |
 | | [A woken node stopped a shard whose split a restore had undone](new-woken-node-knows-an-undone-split.md) |

@@ -90,6 +90,23 @@ def test_a_failure_that_only_a_callback_saw_fails_the_process(table: str, tmp_pa
     assert done.returncode == 1 and "may not be stored" in done.stderr
 
 
+@pytest.mark.parametrize(("look", "status"), [("pass", 1), ("acknowledged.exception()", 0)])
+def test_a_wait_for_the_first_exception_tells_nothing(table: str, tmp_path: Path, look: str, status: int) -> None:
+    script = f"""
+        from concurrent.futures import FIRST_EXCEPTION, Future, wait
+        stream = tidewater.stream(TABLE, "job")
+        tidewater.stream(TABLE, "job")
+        acknowledged = stream.append([dict(id=9)])
+        wait([acknowledged])
+        wait([acknowledged, Future()], return_when=FIRST_EXCEPTION)
+        {look}
+        """
+
+    done = run(script, tmp_path, table)
+
+    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status))
+
+
 @pytest.mark.parametrize(
     ("look", "status"),
     [("pass", 1), ("wrapped.exception()", 0), ("await asyncio.gather(wrapped, return_exceptions=True)", 0)],

@@ -319,7 +319,8 @@ class _Acknowledgement(Future[int]):
             copy := caller.f_locals.get("dest"), asyncio.Future
         ):
             self._outbox.copied_to(copy)
-        else:
+        elif caller.f_globals.get("__name__") != Future.__module__:
+            # A `wait` for the first exception looks too, and keeps what it sees to itself.
             self._outbox.shown(failure)
         return failure
 
