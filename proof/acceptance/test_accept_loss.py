@@ -91,6 +91,29 @@ def lose_a_checkpoint(cluster: FrailCluster, tablet: int) -> None:
     delete(cluster, set(cluster.keys(log)) - kept)
 
 
+def test_a_tablet_that_has_lost_what_its_home_published_is_refused_though_no_heartbeat_shows_it(
+    frail: FrailCluster,
+) -> None:
+    frail.start_nodes(*NO_PACKS, "--sweep-interval", "1000d")
+    away = create(frail, "--tablets", "2")[1]
+    writer = Writer(frail, AWAY)
+    kept, heartbeats = set(frail.keys(f"^shards/{away}/log/")), copy(frail, "nodes/")
+    writer.append("published")
+    frail.run("checkpoint", TABLE)
+    frail.kill_nodes()
+    delete(frail, set(frail.keys(f"^shards/{away}/log/")) - kept)
+    # As if no heartbeat had been due since.
+    for key, heartbeat in heartbeats.items():
+        frail.on_object("PUT", key, heartbeat)
+    before = len(frail.log())
+
+    frail.launch_nodes()
+
+    verdict = re.compile(f"serving shard {away} |take shard {away}: .*accept-loss")
+    wait_until(lambda: verdict.search(frail.log(), before), "a takeover to end")
+    assert f"serving shard {away} " not in frail.log()[before:]
+
+
 def test_a_writer_whose_rows_the_home_lost_is_stopped_and_the_table_can_be_mended(frail: FrailCluster) -> None:
     lose_a_checkpoint(frail, 0)
     assert frail.json("accept-loss", "--yes")["tables_with_holes"] == [TABLE]

@@ -192,7 +192,23 @@ public final class Salvage {
             return read();
         }
         restored |= remains.unsplit().stream().anyMatch(Remnant::awaitsRestore);
-        return remains;
+        return heedOtherShards(remains.unsplit())
+                ? new Remains(store, roots, witness, uploadEpochs, undoneBelow)
+                : remains;
+    }
+
+    /**
+     * Whether a log that seemed whole is behind another shard's tablet, and so had come at least one position further. The
+     * next reading shows whether it has lost that, or has only grown since.
+     */
+    private boolean heedOtherShards(List<Remnant> shards) {
+        Set<ShardId> behind =
+                Mending.behindOthers(shards.stream().map(Remnant::manifest).toList());
+        List<Remnant> cut = shards.stream()
+                .filter(left -> behind.contains(left.shard()) && !left.isShort() && !left.isBarred())
+                .toList();
+        cut.forEach(left -> witness.saw(left.shard().name(), left.manifest().position() + 1));
+        return !cut.isEmpty();
     }
 
     /** Ends with a reading in which every log is barred, so no node can have written since, however long it was paused. */

@@ -135,14 +135,30 @@ public final class Witness {
 
     /** Stores a mark, and deletes the shard's lower ones. */
     public CompletableFuture<Void> keep(String shard, long position) {
+        return settle(mark(shard, position, () -> {}));
+    }
+
+    /** The same, but ends as soon as one copy is stored. */
+    public CompletableFuture<Void> keepOnce(String shard, long position) {
+        CompletableFuture<Void> stored = Futures.pending();
+        Copies.any(mark(shard, position, () -> stored.complete(null))).whenComplete((_, failure) -> {
+            if (failure != null) {
+                stored.completeExceptionally(failure);
+            }
+        });
+        return stored;
+    }
+
+    private List<CompletableFuture<Void>> mark(String shard, long position, Runnable onCopy) {
         saw(shard, position);
-        return settle(foldersOf(shard).stream()
+        return foldersOf(shard).stream()
                 .map(folder -> store.upload(Keys.mark(folder, shard, position), new byte[0])
+                        .thenRun(onCopy)
                         .thenCompose(_ -> store.list(Keys.marksOf(folder, shard)))
                         .thenCompose(keys -> store.delete(keys.stream()
                                 .filter(key -> Keys.numberIn(key) < position)
                                 .toList())))
-                .toList());
+                .toList();
     }
 
     /** The last release knows only the first, which is lost with the shard's folder and down with its first bucket. */

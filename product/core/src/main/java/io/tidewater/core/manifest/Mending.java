@@ -14,6 +14,7 @@ import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Makes a whole cluster's manifests agree again after some have lost the end of their logs. It is the one change to a
@@ -62,6 +63,40 @@ public final class Mending {
     public static boolean lacksRows(Manifest manifest) {
         return manifest.tablets().stream()
                 .anyMatch(tablet -> tablet.generations().lacksRows());
+    }
+
+    /** The shards of a whole cluster that lack something which another's tablet shows that they had logged. Changes nothing. */
+    public static Set<ShardId> behindOthers(List<Manifest> manifests) {
+        var behind = new HashSet<ShardId>();
+        for (Manifest manifest : manifests) {
+            for (Tablet tablet : manifest.tablets()) {
+                TableDefinition table = tablet.definition();
+                if (tablet.isHome() && !tablet.isDropped()) {
+                    for (int index = 1; index < table.tablets(); index++) {
+                        Manifest holder = holderOf(manifests, table, index);
+                        Tablet away = tabletOf(holder, table, index);
+                        long published = tablet.home().published().get(index);
+                        if (away == null
+                                ? published > 0 && !holder.hasTombstone(table.id())
+                                : published > away.generations().mergedThrough()) {
+                            behind.add(holder.shard());
+                        } else if (away == null
+                                ? published > 0
+                                : away.generations().retiredThrough() > published) {
+                            behind.add(manifest.shard());
+                        }
+                    }
+                } else if (tabletOf(holderOf(manifests, table, 0), table, 0) == null) {
+                    behind.add(holderOf(manifests, table, 0).shard());
+                }
+            }
+        }
+        return behind;
+    }
+
+    private static @Nullable Tablet tabletOf(Manifest holder, TableDefinition table, int index) {
+        Tablet named = holder.named(table.name(), index);
+        return named != null && named.definition().id().equals(table.id()) ? named : null;
     }
 
     /** Whether the shard has been mended at some time, which no count of ordinary claims explains. */
@@ -147,8 +182,7 @@ public final class Mending {
     private void matchHomes(Manifest manifest) {
         for (Tablet tablet : List.copyOf(manifest.tablets())) {
             TableDefinition table = tablet.definition();
-            Tablet home = holderOf(table, 0).named(table.name(), 0);
-            if (home == null || !home.definition().id().equals(table.id())) {
+            if (tabletOf(holderOf(table, 0), table, 0) == null) {
                 vanished.add(table.name());
                 manifest.remove(new LogRecord.Remove(table.name(), table.id(), tablet.index(), List.of()));
             } else {
@@ -205,6 +239,10 @@ public final class Mending {
     }
 
     private Manifest holderOf(TableDefinition table, int index) {
+        return holderOf(manifests, table, index);
+    }
+
+    private static Manifest holderOf(List<Manifest> manifests, TableDefinition table, int index) {
         long position = HashSpace.positionOf(table.name(), index);
         return manifests.stream()
                 .filter(manifest -> manifest.shard().contains(position))

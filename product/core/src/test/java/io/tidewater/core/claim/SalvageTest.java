@@ -223,6 +223,39 @@ class SalvageTest {
     }
 
     @Test
+    void aTabletThatLacksAMergeWhichItsHomePublishedHasLostItsEnd() {
+        log(away, new LogRecord.Seal(AWAY));
+        var base = new BaseTable("metadata", null, null, false);
+        var spans = List.of(new LogRecord.Span(1, 1, 1));
+        log(home, new LogRecord.Published(HOME, "metadata", base, spans, null, List.of(), List.of()));
+
+        assertOnlyItsEndIsGivenUp(away);
+
+        assertThat(stored(AWAY).generations().retiredThrough()).isOne();
+        // Or the published file would be swept as an orphan.
+        new StoredCluster(store).forEachManifest(manifest -> {
+            if (manifest.shard().equals(away.shard())) {
+                assertThat(manifest.ledger().epochs()).isEmpty();
+            }
+        });
+    }
+
+    @Test
+    void aHomeThatLacksTheTableOfATabletHasLostItsEnd() {
+        bucket.delete(List.of(Keys.log(home.shard(), home.position())));
+
+        assertThat(salvage(store, false, NOW).plan().losses())
+                .containsExactly(new Salvage.Loss(home.shard().name(), 1, 2));
+    }
+
+    private void assertOnlyItsEndIsGivenUp(Manifest log) {
+        assertThat(salvage(store, false, NOW).plan().losses())
+                .containsExactly(new Salvage.Loss(log.shard().name(), log.position(), log.position() + 1));
+        accept(store);
+        assertThat(salvage(store, true, NOW).plan().isWhole()).isTrue();
+    }
+
+    @Test
     void aLostRecordOfAnAddedBucketIsNamed() {
         var base = new BaseTable("objects/tables/0123456789abcdef-1/1-000-0-v.metadata.json", null, null, false);
         log(home, new LogRecord.Published(HOME, "metadata", base, List.of(), null, List.of(), List.of()));
