@@ -308,6 +308,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A long sweep was reported as stalled](new-long-sweep-looks-stalled.md) |
 | | [A look-up that met a hand-over or a split answered without the merged rows](new-look-up-stale-during-hand-over.md) |
 | | [A look-up of a busy table on a slow store chased ever newer merges](new-look-ups-chase-a-busy-table.md) |
+| | [After a loss that only another shard showed, new rows vanished and a live file was deleted](new-loss-that-only-another-shard-shows.md) |
 | | [`accept-loss` said only that a table "keeps rows", though it lost most of them](new-loss-told-as-kept-rows.md) |
 | | [A bucket that no node could use went unreported](new-lost-bucket-looks-healthy.md) |
 | | [A lost `buckets/N` was not named, and `status TABLE` named another table's file](new-lost-bucket-record-unnamed.md) |
