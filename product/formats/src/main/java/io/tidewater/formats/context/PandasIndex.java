@@ -148,12 +148,15 @@ public final class PandasIndex implements BatchReader {
                 .reader()
                 .with(JsonReadFeature.ALLOW_NON_NUMERIC_NUMBERS)
                 .createParser(metadata)) {
-            while (parser.nextToken() != null && ranges.size() <= Limits.MAX_COLUMNS) {
+            while (parser.nextToken() != null) {
                 JsonStreamContext place = parser.getParsingContext();
                 if (parser.hasToken(JsonToken.START_OBJECT)
                         && place.getNestingDepth() == 3
                         && "index_columns".equals(place.getParent().getParent().getCurrentName())) {
                     readLevel(parser).ifPresent(ranges::add);
+                }
+                if (ranges.size() > Limits.MAX_COLUMNS) {
+                    throw new BadRowException("pandas noted more index levels than a table can have columns");
                 }
             }
             return ranges;
