@@ -267,6 +267,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A Java job whose class loader was closed lost its batches and exited 0](new-closed-class-loader.md) |
 | | [`append -` crashed when standard input was closed](new-closed-standard-input.md) |
 | | [Commands overlooked the heartbeats in other buckets](new-commands-overlook-spare-heartbeats.md) |
+| | [Behind a slow proxy, copies of one log write kept each other from finishing](new-copies-fill-a-slow-link.md) |
 | | [Ctrl-C on a pipeline stored half a line of CSV as a row](new-ctrl-c-stores-half-a-line.md) |
 | | [One damaged object stopped `accept-loss`](new-damage-stops-accept-loss.md) |
 | | [The fix for N31 swells the manifests of very wide tables of decimals](new-decimal-bounds-swell-manifests.md) |

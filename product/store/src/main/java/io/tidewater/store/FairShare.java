@@ -70,6 +70,11 @@ final class FairShare {
         return true;
     }
 
+    /** Whether attempts of this size have timed out for lack of bandwidth, of which a second copy would take half. */
+    boolean isSlowFor(long sizeBytes) {
+        return sizeBytes >= TELLING_BYTES && bytesPerNano < USUAL_BYTES_PER_NANO;
+    }
+
     boolean hasReached(double through) {
         count();
         return bytes >= through;

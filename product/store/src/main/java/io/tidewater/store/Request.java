@@ -187,7 +187,7 @@ final class Request<T> {
             }
         } else if (throttled && purpose != Purpose.DELETE && ++throttles <= THROTTLES_WITHOUT_BACKOFF) {
             awaitTurn();
-        } else if (racing.size() < MOST_RACING - 1) {
+        } else if (racing.size() < (link.isSlowFor(sizeBytes) ? 1 : MOST_RACING - 1)) {
             scheduler.schedule(traffic.backoff(++failures), this::awaitTurn);
         }
     }
@@ -274,7 +274,7 @@ final class Request<T> {
         private void hedge() {
             learnSize();
             // After a pause of this process, the timer can run ahead of an answer that has already come.
-            boolean wanted = !reply.isDone() && racing.size() < MOST_RACING;
+            boolean wanted = !reply.isDone() && racing.size() < MOST_RACING && !link.isSlowFor(sizeBytes);
             Duration waited = Duration.ofNanos(scheduler.nanoTime() - sentNanos);
             Duration left = timeout.minus(waited);
             // While others queue, a hedge takes the place of a first attempt, so only a real stall is worth one.
@@ -325,7 +325,7 @@ final class Request<T> {
         private void goOnSlowly() {
             renewPatience();
             learnSize();
-            if (purpose.hedges() && racing.size() == 1 && hedging.trySpend()) {
+            if (purpose.hedges() && racing.size() == 1 && !link.isSlowFor(sizeBytes) && hedging.trySpend()) {
                 awaitTurn();
             }
         }

@@ -55,6 +55,20 @@ class SharedLinkTest {
         assertThat(store.counts().failures()).isGreaterThanOrEqualTo(UPLOADS);
     }
 
+    @Test
+    void onceAnUploadHasFallenShortItGoesOneCopyAtATime() {
+        network.usually(_ -> Fate.LOST);
+        store.upload("packs/0", new byte[900_000]);
+        passWhileTheStoreTakes(SMALL, 8);
+        long hedges = store.counts().hedges();
+        assertThat(store.counts().failures()).isPositive();
+
+        passWhileTheStoreTakes(SMALL, 20);
+
+        assertThat(store.counts().failures()).isGreaterThan(3);
+        assertThat(store.counts().hedges()).isEqualTo(hedges);
+    }
+
     private CompletableFuture<Void> uploadAll() {
         return CompletableFuture.allOf(IntStream.range(0, UPLOADS)
                 .mapToObj(number -> store.upload("packs/" + number, LARGE))
