@@ -283,3 +283,13 @@ def test_a_description_of_a_data_set_makes_no_iceberg_table(cluster: Cluster) ->
 
     place("project/metadata/snap-1.avro").touch()
     assert "Iceberg table" in refusal(cluster, "project/exports")
+
+
+@pytest.mark.parametrize("suffix", [".tmp", "._COPYING_", "~"])
+def test_a_stray_copy_beside_its_file_is_refused(cluster: Cluster, suffix: str) -> None:
+    save("out/x.parquet", 1)
+    Path(f"out/x.parquet{suffix}").write_bytes(Path("out/x.parquet").read_bytes())
+
+    for arguments in (["out"], ["out/*"], as_a_shell_expands("out/*")):
+        assert f"out/x.parquet{suffix} may be a copy of out/x.parquet" in refusal(cluster, *arguments)
+    assert load(cluster, "out/*.parquet") == load(cluster, f"out/x.parquet{suffix}") == [(1, None)]

@@ -18,6 +18,7 @@ import java.util.Set;
 import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.function.Consumer;
+import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -30,6 +31,11 @@ final class FileList {
 
     /** Where Hadoop and Spark keep the output of attempts that have not been committed. */
     private static final String UNFINISHED = "_temporary";
+
+    /** What copiers, downloaders and editors add to the name of a file for their own copy of it. */
+    private static final Pattern COPY = Pattern.compile(
+            "(.+?)(\\.(_COPYING_|tmp|temp|part|partial|filepart|crdownload|inprogress|bak|orig)|~)",
+            Pattern.CASE_INSENSITIVE);
 
     private static final int MOST_NAMED = 5;
 
@@ -71,7 +77,21 @@ final class FileList {
         if (!list.leftOut.isEmpty()) {
             notes.accept("names that start with . or _ are left out: " + named(List.copyOf(list.leftOut)));
         }
-        return Links.withoutAliases(files);
+        List<Path> distinct = Links.withoutAliases(files);
+        refuseStrayCopies(distinct);
+        return distinct;
+    }
+
+    /** Either may be the newer, so neither is left out. */
+    private static void refuseStrayCopies(List<Path> files) {
+        Set<Path> all = new HashSet<>(files);
+        for (Path file : files) {
+            Matcher copy = COPY.matcher(String.valueOf(file.getFileName()));
+            if (copy.matches() && all.contains(file.resolveSibling(copy.group(1)))) {
+                throw refusal(file + " may be a copy of " + file.resolveSibling(copy.group(1))
+                        + ", whose rows would count twice. Remove one, or give a glob that leaves it out.");
+            }
+        }
     }
 
     /** The folder of a job that has committed nothing yet gives only this to a shell's {@code folder/*}. */
