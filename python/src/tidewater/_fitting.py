@@ -71,7 +71,9 @@ class Fitter:
         if _frames.is_frame_of("polars", rows) and any(map(_frames.is_beyond_arrow, rows.dtypes)):
             if len(rows):
                 self._check_columns(rows.columns, [_sample_of_polars(series) for series in rows])
-            rows = _frames.dicts_of_polars(rows)
+            typed = [series for series in rows if not _frames.is_beyond_arrow(series.dtype)]
+            types = {series.name: series.head(0).to_arrow().type for series in typed}
+            rows = self._with_singles(_frames.dicts_of_polars(rows), types)
         elif _frames.is_series_of_objects(rows):
             # Arrow would guess one type for each key, and force every value into it.
             rows = _frames.objects_of(rows)
@@ -129,7 +131,8 @@ class Fitter:
         table = _frames.sliceable(given)
         if table is None:
             self._check_columns(given.column_names, [_sample_of_arrow(column) for column in given.columns])
-            return self._from_dicts(given.to_pylist(), rejected)
+            types = {field.name: field.type for field in given.schema}
+            return self._from_dicts(self._with_singles(given.to_pylist(), types), rejected)
         parts: list[pa.Table | None] = []
 
         def inexact() -> Iterator[_Piece]:
@@ -174,8 +177,18 @@ class Fitter:
         self._check_columns(
             names, [_sample_of(each) if exact is None else _sample_of_arrow(exact) for exact, each in pairs]
         )
-        rows = zip(*objects, strict=True)
-        return self._from_dicts([dict(zip(names, row, strict=True)) for row in rows], rejected)
+        rows = [dict(zip(names, row, strict=True)) for row in zip(*objects, strict=True)]
+        types = {name: exact.type for name, exact in zip(names, columns, strict=True) if exact is not None}
+        return self._from_dicts(self._with_singles(rows, types), rejected)
+
+    def _with_singles(self, rows: list[dict[str, Any]], given: dict[str, pa.DataType]) -> list[dict[str, Any]]:
+        """Changes rows that were made from columns of these types. Only a decimal tells a float from its double."""
+        with_decimals = {field.name.lower() for field in self.schema if _frames.holds(field.type, pa.types.is_decimal)}
+        for name, arrow in given.items():
+            if name.strip().lower() in with_decimals and _frames.holds(arrow, _frames.is_single):
+                for row in rows:
+                    row[name] = _frames.with_singles(row[name], arrow)
+        return rows
 
     def _from_series(self, name: str, series: Any) -> pa.Array | pa.ChunkedArray | None:
         """None for objects that are not exact. Arrow would guess one type for them all, and force each into it."""

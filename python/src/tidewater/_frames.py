@@ -4,6 +4,7 @@ import json
 from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import date
 from decimal import Decimal
+from functools import partial
 from math import isnan
 from typing import Any
 
@@ -24,6 +25,47 @@ _WHOLE = (str, int, bytes, bytearray, memoryview, pa.Scalar)
 
 # A value may hold itself, which is refused later.
 _DEEPEST = 100
+
+
+class Repeating(dict[Any, Any]):
+    """A copy of a mapping that gives a key twice, as a `MultiDict` may. A node refuses it."""
+
+    def __init__(self, pairs: list[tuple[Any, Any]]) -> None:
+        super().__init__(pairs)
+        self._pairs = pairs
+
+    def items(self) -> Any:
+        return self._pairs
+
+
+class Single(float):
+    """A 32-bit float, which gives a decimal other digits than the same number does as a double."""
+
+
+def with_each_value(mapping: Mapping[Any, Any], change: Callable[[Any, int], Any], depth: int) -> dict[Any, Any]:
+    if type(mapping) is dict:
+        return {key: change(item, depth) for key, item in mapping.items()}
+    pairs = [(key, change(item, depth)) for key, item in mapping.items()]
+    return copy if len(copy := dict(pairs)) == len(pairs) else Repeating(pairs)
+
+
+def with_singles(value: Any, arrow: pa.DataType) -> Any:
+    """Marks the 32-bit floats of a value that had this type before it became Python's objects."""
+    if isinstance(value, float):
+        return Single(value) if is_single(arrow) else value
+    if isinstance(value, dict) and pa.types.is_struct(arrow):
+        return {field.name: with_singles(value.get(field.name), field.type) for field in arrow}
+    if isinstance(value, dict) and pa.types.is_map(arrow):
+        return with_singles(list(value.items()), arrow)
+    if isinstance(value, tuple) and pa.types.is_struct(arrow):
+        return tuple(with_singles(part, field.type) for part, field in zip(value, arrow, strict=True))
+    if isinstance(value, list) and arrow.num_fields == 1 and not pa.types.is_struct(arrow):
+        return [with_singles(item, arrow.field(0).type) for item in value]
+    return value
+
+
+def is_single(arrow: pa.DataType) -> bool:
+    return (arrow.value_type if pa.types.is_dictionary(arrow) else arrow) in (pa.float16(), pa.float32())
 
 
 def is_frame_of(library: str, rows: Any) -> bool:
@@ -76,7 +118,7 @@ def _without_nan(numpy: Any, value: Any, depth: int) -> Any:
     if isinstance(value, Decimal):
         return None if value.is_nan() else value
     if isinstance(value, Mapping):
-        return {key: _without_nan(numpy, item, depth + 1) for key, item in value.items()}
+        return with_each_value(value, partial(_without_nan, numpy), depth + 1)
     if isinstance(value, tuple) and hasattr(value, "_asdict"):
         return _without_nan(numpy, value._asdict(), depth)
     if not isinstance(value, list) and not _may_hold_gaps(numpy, value):

@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from tidewater._optional import if_imported
 
-from ._frames import holds, items_of
+from ._frames import holds, items_of, with_each_value
 
 _Test = Callable[[Any], bool]
 
@@ -127,7 +127,7 @@ def as_it_is_now(value: Any, depth: int = 0) -> Any:
     if isinstance(value, pa.Scalar):
         return value.as_py() if value.type.num_fields else value
     if isinstance(value, Mapping):
-        return {key: as_it_is_now(item, depth + 1) for key, item in value.items()}
+        return with_each_value(value, as_it_is_now, depth + 1)
     if isinstance(value, bytearray | memoryview):
         return bytes(value)
     if isinstance(value, tuple) and hasattr(value, "_asdict"):

@@ -12,7 +12,7 @@ import pyarrow as pa
 
 from tidewater._optional import if_imported
 
-from ._frames import items_of
+from ._frames import Single, items_of
 
 _AS_THEY_ARE = frozenset({str, float, bool, type(None)})
 _LONG = range(-(2**63), 2**63)
@@ -46,11 +46,13 @@ def _tagged(value: Any, depth: int) -> Any:
     if isinstance(value, pa.Scalar):
         return _tagged(value.as_py(), depth + 1)
     if kind is dict or isinstance(value, Mapping):
-        if all(type(key) is str and len(key) < _LONGEST_NAME for key in value):
-            return {
-                key: item if type(item) in _AS_THEY_ARE else _tagged(item, depth + 1) for key, item in value.items()
-            }
-        return ["map", *(_tagged(part, depth + 1) for pair in value.items() for part in pair)]
+        pairs = value.items() if kind is dict else list(value.items())
+        # A MultiDict may give a key twice, which a node refuses in a map.
+        if all(type(key) is str and len(key) < _LONGEST_NAME for key in value) and (
+            kind is dict or len(pairs) == len(set(value))
+        ):
+            return {key: item if type(item) in _AS_THEY_ARE else _tagged(item, depth + 1) for key, item in pairs}
+        return ["map", *(_tagged(part, depth + 1) for pair in pairs for part in pair)]
     if kind is list:
         return ["list", *(_tagged(item, depth + 1) for item in value)]
     return _other(value, depth)
@@ -68,6 +70,8 @@ def _other(value: Any, depth: int) -> Any:
         return ["timestamp" if value.utcoffset() is None else "timestamptz", value.isoformat()]
     if isinstance(value, date):
         return ["date", value.isoformat()]
+    if isinstance(value, Single):
+        return ["float", repr(value)]
     if isinstance(value, str | float):
         return value
     if isinstance(value, int | Decimal):
