@@ -283,6 +283,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A log that could not be trimmed, and maintenance that always failed, showed as healthy](new-failing-upkeep-looks-healthy.md) |
 | | [A failure that only ended a Python thread lost its rows with exit 0](new-failure-ends-a-thread.md) |
 | | [PyIceberg's `in` missed a file in which a float column was all zeros](new-file-of-zeros.md) |
+| | [A 32-bit float's digits in a decimal depended on the columns beside it](new-floats-that-travel-row-by-row.md) |
 | | [A forwarded request with many appends to one stream had no deadline](new-forwarded-appends-have-no-deadline.md) |
 | | [A frozen node's one very large reply left no room for another](new-frozen-peer-holds-a-large-reply.md) |
 | | [Rows from a generator were stored as they stood after its last row](new-generators-read-late.md) |
@@ -317,6 +318,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [Thousands of jobs that added the same column hung the whole shard](new-many-alters-wedge-shard.md) |
 | | [Widenings of many tables at once had no shared bound on memory](new-many-widenings-at-once.md) |
 | | [A node with the wrong certificate or `node` token looked healthy, and gave good tokens a 401](new-misfit-node-looks-healthy.md) |
+| | [Four more filters on which stock readers fail](new-more-filters-that-readers-refuse.md) |
 | | [A node that could send nothing took the sound node out with it](new-mute-peer-outvotes-a-sound-node.md) |
 | | [NaN in a pandas Series of dicts was no longer null](new-nan-in-a-series-of-dicts.md) |
 | | [NaN inside a cell of a pandas frame was not null](new-nan-inside-a-frames-cell.md) |
@@ -351,6 +353,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A Python reader that had raised ended cleanly when it was read on](new-reader-ends-cleanly-after-an-error.md) |
 | | [An append that was refused in a callback lost its rows with exit 0](new-refused-append-only-logged.md) |
 | | [Refusing `routes` could end a node's own feed of routes](new-refused-routes-end-the-feed.md) |
+| | [A `MultiDict` kept only the last value of a repeated key](new-repeated-keys-in-a-mapping.md) |
 | | [Two fixes overlooked that release 0.1 listed required fields in optional structs](new-required-fields-of-release-01.md) |
 | | [Sound shards waited 30 s behind a claim that the store refused](new-rescue-waits-for-a-refused-claim.md) |
 | | [`accept-loss --restored` accepted a torn copy, and dropped whole tables](new-restored-accepts-a-torn-copy.md) |
@@ -374,6 +377,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [`status TABLE` said `healthy` while that table's merge had stalled](new-stalled-table-is-healthy.md) |
 | | [A starting node refused catalog requests in Tidewater's own form](new-starting-node-catalog-error.md) |
 | | [A stranger with other tokens, at a dead node's address, ended open writers](new-strangers-401-ends-writers.md) |
+| | [A folder's stray copies were loaded beside their files](new-stray-copies-in-a-folder.md) |
 | | [`status` said `healthy` while a large batch could not be stored](new-stuck-large-batch-is-healthy.md) |
 | | [The last survivor of many nodes replayed all their rows at once](new-survivor-replays-everything.md) |
 | | [Five ways in which unusual files changed values, with exit 0](new-text-files-change-values.md) |

@@ -181,3 +181,40 @@ def test_polars_filters_on_a_widened_decimal_partition(tw: Client) -> None:
 
     with the_fault():
         assert unless_it_raises(pl.exceptions.ComputeError, lambda: in_polars(receipt, pl.col("d").is_not_null())) == 1
+
+
+CONTAINERS = {"list": (pa.list_(pa.int64()), [1]), "map": (pa.map_(pa.string(), pa.int64()), {"a": 1})}
+
+
+@known("N65: Polars looks for a struct's new list or map in older files, which are never written again for one")
+@pytest.mark.parametrize("name", CONTAINERS)
+def test_polars_filters_on_a_list_or_map_added_to_a_struct(tw: Client, name: str) -> None:
+    table, (kind, value) = f"known.gained_{name}", CONTAINERS[name]
+    store(tw, table, [{"s": {"a": 1}}], {"s": pa.struct({"a": pa.int64()})})
+    tw.add_column(table, "s.b", kind)
+    receipt = store(tw, table, [{"s": {"b": value}}])
+    test = pl.col("s").struct.field("b").is_not_null()
+
+    with the_fault():
+        assert unless_it_raises(pl.exceptions.StructFieldNotFoundError, lambda: in_polars(receipt, test)) == 1
+
+
+@known("K10: PyIceberg cannot project a list or map for a filter")
+@pytest.mark.parametrize("name", CONTAINERS)
+def test_pyiceberg_tests_a_list_or_map_for_null(tw: Client, name: str) -> None:
+    kind, value = CONTAINERS[name]
+    receipt = store(tw, f"known.null_{name}", [{"c": value}, {"c": None}], {"c": kind})
+
+    with the_fault():
+        assert unless_it_raises(ValueError, lambda: in_pyiceberg(receipt, "c is null")) == 1
+
+
+@known("K10: PyIceberg gives a filter's literal the type that an older file has")
+def test_pyiceberg_compares_older_files_with_a_decimal_that_needs_the_new_digits(tw: Client) -> None:
+    before = store(tw, "known.digits", [{"d": Decimal("1.50")}], {"d": pa.decimal128(5, 2)})
+    tw.widen_column("known.digits", "d", "decimal(9,2)")
+    # That snapshot has the older file, however soon maintenance writes it again.
+    receipt = replace(tw.checkpoint("known.digits"), snapshot_id=before.snapshot_id)
+
+    with the_fault():
+        assert unless_it_raises(pa.ArrowInvalid, lambda: in_pyiceberg(receipt, "d < 1234567.50")) == 1

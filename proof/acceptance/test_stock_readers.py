@@ -491,3 +491,20 @@ def test_spark_finds_rows_above_nearly_the_lowest_integer(tw: Client, spark: Spa
     with the_fault():
         assert found
     assert len(found) == 1
+
+
+@known("K10: Spark's optimizer fails on a null among binary values")
+def test_spark_finds_bytes_in_a_list_that_has_a_null(tw: Client, spark: SparkSession) -> None:
+    table = read_with_spark.pinned(spark, store_a_file_each(tw, pa.schema({"b": "binary"}), [[b"\x01"]]))
+    assert len(table.where("b in (x'01', x'01')").collect()) == 1
+
+    try:
+        found = table.where("b in (x'01', x'01', null)").collect()
+    except Exception as failure:
+        if "optimization failed" not in str(failure):
+            raise
+        found = []
+
+    with the_fault():
+        assert found
+    assert len(found) == 1
