@@ -6,10 +6,14 @@
 
 **Cause.** The pass kept its `DecodingMemory` while it waited for uploads, and took it again at each retry. Other sparse passes queued behind it with their workers, and so filled the pool.
 
-**Fix.** Rows that have waited a second for the store move to a second, smaller memory, if that has room. A pass whose last attempt failed starts there. A pass that has waited a second for such memory no longer counts as a worker.
+**Fix.** Rows that have waited a second for the store move to a second memory, if that has room for them. A pass that has waited a second for such memory no longer counts as a worker.
 
 **Rejected.** Failing the pass to free its rows. On a store that is merely slow it would never finish.
 
-**Test.** Three cases of `WorkerPoolTest` fail with the three rules taken out. The simulator's lake makes too few steps to reach the timer in `Pass`, so only the finder's case has run that: the same bursts take 0.1 to 2.2 s.
+**A wrong first version** had two faults, which a new model-run test of it found. The second memory, like the first, took a piece of any size while it was empty, so two large ones ended a node of 256 MiB.
+And passes that had failed started there, so a sound bucket's table that had failed once queued behind a lost bucket's.
 
-**Cost.** Passes may hold a further eighth of `row-memory`, or one piece that is larger. If two such tables begin to fail at once, other sparse tables still wait for the second one's first failure.
+**Test.** Three cases of `WorkerPoolTest` fail with the two rules, or the limit, taken out. The simulator's lake makes too few steps to reach the timer in `Pass`, so only the finder's case has run that: the same bursts take 0.1 to 2.2 s.
+
+**Cost.** Passes may hold a further third of `row-memory`. A piece is about 100 MB at most, so that is one such table on a heap of 2 GiB, and six from 6.5 GiB. Beyond that, and on smaller heaps,
+other sparse tables of its bucket still wait for it. Dense ones do not.

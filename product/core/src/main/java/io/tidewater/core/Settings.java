@@ -17,7 +17,7 @@ import java.util.stream.Stream;
  * @param mergeBytes a tablet's open generation is sealed and queued at this size
  * @param passBytes a pass takes no further generation beyond this size
  * @param overlapCommits whether a worker starts its next pass while the last one uploads and commits
- * @param memoryBytes rows held in memory before they are packed; passes and packing may hold about as much again, the standby half
+ * @param memoryBytes rows held in memory before they are packed; passes and packing may hold 1.3 times that, the standby half
  * @param tabletBacklogBytes a tablet's unmerged rows, past which its appends are told to wait
  * @param backlogBytes a node's unmerged rows, past which only tablets that have none take more
  * @param retention how long a receipt stays readable

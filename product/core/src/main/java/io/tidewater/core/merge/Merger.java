@@ -192,11 +192,6 @@ public final class Merger {
         }
 
         @Override
-        public boolean failedLast() {
-            return failures > 0;
-        }
-
-        @Override
         public int bucket() {
             return bucket;
         }

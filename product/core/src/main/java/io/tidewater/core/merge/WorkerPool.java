@@ -73,10 +73,6 @@ public final class WorkerPool {
             return false;
         }
 
-        default boolean failedLast() {
-            return false;
-        }
-
         /** Whether it rewrites a base table's files. */
         default boolean isMaintenance() {
             return false;
@@ -91,7 +87,6 @@ public final class WorkerPool {
         private final int bucket;
         private final Route route;
         private final int checkpoints;
-        private final boolean failedLast;
         private final List<DecodingMemory.Lease> leases = new ArrayList<>();
         private Due due;
         private Room room;
@@ -104,7 +99,6 @@ public final class WorkerPool {
             this.bucket = job.bucket();
             this.route = job.route();
             this.checkpoints = triggered.remove(job) ? 1 : 0;
-            this.failedLast = job.failedLast();
             this.due = due;
             this.room = room;
             room.count(route, 0, encoding);
@@ -137,15 +131,10 @@ public final class WorkerPool {
             dispatchSoon();
         }
 
-        /**
-         * A job keeps decoded rows while it waits for its bucket, so each bucket's jobs have memory of their own, and so have
-         * those whose last attempt failed.
-         */
+        /** A job keeps decoded rows while it waits for its bucket, so each bucket's jobs have memory of their own. */
         DecodingMemory.Lease leaseDecodingMemory() {
             long sizeBytes = settings.memoryBytes() / (bucket == Job.ANY_BUCKET ? 4 : 8);
-            DecodingMemory.Lease lease = (failedLast
-                            ? heldUp
-                            : decoding.computeIfAbsent(bucket, _ -> new DecodingMemory(sizeBytes)))
+            DecodingMemory.Lease lease = decoding.computeIfAbsent(bucket, _ -> new DecodingMemory(sizeBytes))
                     .lease();
             leases.add(lease);
             return lease;
@@ -153,9 +142,7 @@ public final class WorkerPool {
 
         /** The store has kept it waiting with these rows decoded, so others should not wait for it. */
         void isHeldUpWith(DecodingMemory.Lease lease) {
-            if (!failedLast) {
-                lease.moveTo(heldUp);
-            }
+            lease.moveTo(heldUp);
             dispatchSoon();
         }
 
@@ -232,7 +219,7 @@ public final class WorkerPool {
         this.small = new Room(settings.memoryBytes() / 8 * 3);
         this.large = new Room(settings.memoryBytes() / 4);
         this.maintenance = new Room(2 * Maintainer.roundBytes(settings));
-        this.heldUp = new DecodingMemory(settings.memoryBytes() / 8);
+        this.heldUp = new DecodingMemory(settings.memoryBytes() / 3);
         this.packing = new DecodingMemory(settings.memoryBytes() / 8);
         this.rooms = List.of(small, large, maintenance);
     }

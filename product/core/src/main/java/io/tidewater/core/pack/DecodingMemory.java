@@ -60,7 +60,7 @@ public final class DecodingMemory {
             }
         }
 
-        /** Counts against {@code other} from now on, if that has room. Not while {@link #take} waits. */
+        /** Counts against {@code other} from now on, if that has room for all of it. Not while {@link #take} waits. */
         public void moveTo(DecodingMemory other) {
             synchronized (DecodingMemory.this) {
                 if (bytes == 0 || moved != null || (moved = other.takeIfFree(bytes)) == null) {
@@ -97,11 +97,11 @@ public final class DecodingMemory {
     }
 
     private synchronized @Nullable Lease takeIfFree(long bytes) {
-        var lease = new Lease();
-        lease.bytes = bytes;
-        if (!fits(lease)) {
+        if (heldBytes + bytes > sizeBytes) {
             return null;
         }
+        var lease = new Lease();
+        lease.bytes = bytes;
         heldBytes += bytes;
         return lease;
     }

@@ -160,14 +160,16 @@ class WorkerPoolTest {
     }
 
     @Test
-    void aJobThatFailedLastTimeTakesNoDecodingMemoryFromOthers() {
-        WorkerPool pool = pool(Settings.builder().workers(3).memoryBytes(MEMORY));
-        List<Job> jobs = List.of(new Job(10), new Job(10), new Job(10));
-        jobs.subList(0, 2).forEach(job -> job.failedLast = true);
+    void butNotIfTwoSuchPiecesCouldFillTheHeap() {
+        WorkerPool pool = pool(Settings.builder().workers(2).memoryBytes(MEMORY / 2));
+        List<Job> jobs = List.of(new Job(10), new Job(10));
         jobs.forEach(job -> pool.enqueue(job, now("a")));
         settle();
         jobs.forEach(Job::decode);
-        assertThat(jobs).extracting(job -> job.decoded).containsExactly(true, false, true);
+
+        jobs.getFirst().worker.isHeldUpWith(jobs.getFirst().lease);
+
+        assertThat(jobs).extracting(job -> job.decoded).containsExactly(true, false);
     }
 
     @Test
@@ -316,7 +318,6 @@ class WorkerPoolTest {
         DecodingMemory.Lease lease;
         int bucket = ANY_BUCKET;
         int source = ANY_BUCKET;
-        boolean failedLast;
         boolean decoded;
 
         Job(long bytes) {
@@ -345,12 +346,7 @@ class WorkerPoolTest {
 
         void decode() {
             lease = worker.leaseDecodingMemory();
-            var _ = lease.take(MEMORY, () -> decoded = true, Runnable::run);
-        }
-
-        @Override
-        public boolean failedLast() {
-            return failedLast;
+            var _ = lease.take(MEMORY / 3, () -> decoded = true, Runnable::run);
         }
 
         @Override

@@ -85,7 +85,7 @@ final class ProtocolOptions {
                             "row-memory",
                             Kind.SIZE,
                             "",
-                            "Rows held in memory before they are packed. Passes and packing may hold about as much again, and the standby half as much. Unset, a fifth of the heap, and at least 2 GiB on a heap of 6.5 GiB or more."),
+                            "Rows held in memory before they are packed. Passes and packing may hold 1.3 times as much besides, and the standby half as much. Unset, a fifth of the heap, and at least 2 GiB on a heap of 6.5 GiB or more."),
                     Settings.Builder::memoryBytes),
             tunable(
                     "tablet-backlog",
