@@ -34,4 +34,4 @@ and two of `UndoneChildTest` failed before. `FollowingTest` allowed an heir no r
 If an ancestor has really lost its split and its last snapshot, its children wait for `accept-loss` at their next takeover, as they already did after a restart of every node.
 
 **Left.** A child must change owner while its ancestor's bucket is down. So a woken node that gets no answer from that bucket, if it is not the child's, has only the marks to go by, and those come last.
-It can serve a child of which a snapshot landed after the restore. That has not been tried.
+It can serve a child of which a snapshot landed after the restore. `WokenChildTest` shows it in the simulator, as an expected failure: the child acknowledges a row.
