@@ -256,6 +256,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](new-bar-passes-for-own-object.md) |
 | | [A JSON call full of rows ended a small node](new-base64-rows-end-a-small-node.md) |
 | | [A node that could not read the store blocked takeovers and hung scans, once its peers had restarted](new-blind-node-holds-every-shard.md) |
+| | [A bucket that is added again after a restore can make a sound log look short](new-bucket-added-again-after-a-restore.md) |
 | | [`bucket add` took a prefix inside the cluster's own](new-bucket-inside-a-bucket.md) |
 | | [What a Python callback appended during the exit was not waited for](new-callback-appends-at-the-exit.md) |
 | | [A done-callback that called `result()` made a Python job exit 0 without its rows](new-callback-hides-a-failed-stream.md) |

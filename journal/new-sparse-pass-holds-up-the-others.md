@@ -16,4 +16,4 @@ And passes that had failed started there, so a sound bucket's table that had fai
 **Test.** Three cases of `WorkerPoolTest` fail with the two rules, or the limit, taken out. The simulator's lake makes too few steps to reach the timer in `Pass`, so only the finder's case has run that: the same bursts take 0.1 to 2.2 s.
 
 **Cost.** Passes may hold a further third of `row-memory`. A piece is about 100 MB at most, so that is one such table on a heap of 2 GiB, and six from 6.5 GiB. Beyond that, and on smaller heaps,
-other sparse tables of its bucket still wait for it. Dense ones do not.
+other sparse tables of its bucket still wait for it. Dense ones do not. `WorkerPoolTest` holds that as an expected failure.

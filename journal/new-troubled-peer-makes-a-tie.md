@@ -12,4 +12,4 @@
 
 **Test.** Three of the four cases of `IsolationTest.aPeerWithStoreTroubleStillShowsWhichOfTheOthersIsCutOff` failed before.
 
-**Cost.** A sound node that is cut from two peers which both have store trouble counts itself as the one cut off.
+**Cost.** A sound node that is cut from two peers which both have store trouble counts itself as the one cut off. A later model-run test showed that the build before did so too, 10 s later. `KnownHandicapsTest` holds it as an expected failure.

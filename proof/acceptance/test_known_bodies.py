@@ -18,6 +18,7 @@ def test_a_small_node_outlives_a_batch_that_decodes_to_nearly_the_limit(frail: F
 
     with suppress(ConnectionError):
         assert frail.call_owner([append])[0]["result"] in ("appended", "error")
+        assert frail.nodes_are_alive()
         return
 
     frail.nodes[0].wait(PATIENCE_S)

@@ -3,6 +3,7 @@ package io.tidewater.core.layout;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
@@ -23,6 +24,8 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class ClusterBucketsTest {
     private static final byte[] DATA = {1};
@@ -321,6 +324,16 @@ class ClusterBucketsTest {
 
         assertThatThrownBy(() -> buckets(first).admit("s3://added", List.of()))
                 .hasMessageContaining("it holds " + IN_FIRST);
+    }
+
+    @Test
+    @ExpectedToFail(value = "It looks like one whose record was lost", withExceptions = MultipleFailuresError.class)
+    void norIsOneThatKeptItsFilesThroughARestore() {
+        run(first);
+        buckets(first).admit("s3://added", List.of());
+        added.put("objects/tables/ab-1/file", DATA).join();
+
+        assertSoftly(fault -> fault.assertThatThrownBy(() -> buckets(first).admit("s3://added", List.of())));
     }
 
     private ClusterBuckets buckets(Bucket... given) {

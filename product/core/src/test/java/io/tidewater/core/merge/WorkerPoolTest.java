@@ -1,6 +1,7 @@
 package io.tidewater.core.merge;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.time.Scheduler;
@@ -17,6 +18,8 @@ import java.util.concurrent.Executor;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 class WorkerPoolTest {
     private static final long MEMORY = 64_000;
@@ -170,6 +173,22 @@ class WorkerPoolTest {
         jobs.getFirst().worker.isHeldUpWith(jobs.getFirst().lease);
 
         assertThat(jobs).extracting(job -> job.decoded).containsExactly(true, false);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "A held-up pass cannot put its decoded rows down",
+            withExceptions = MultipleFailuresError.class)
+    void anyNumberOfHeldUpJobsLeaveDecodingMemoryForAnother() {
+        WorkerPool pool = pool(Settings.builder().workers(3).memoryBytes(MEMORY));
+        List<Job> jobs = List.of(new Job(10), new Job(10), new Job(10));
+        jobs.forEach(job -> pool.enqueue(job, now("a")));
+        settle();
+        jobs.forEach(Job::decode);
+
+        jobs.subList(0, 2).forEach(job -> job.worker.isHeldUpWith(job.lease));
+
+        assertSoftly(fault -> fault.assertThat(jobs.getLast().decoded).isTrue());
     }
 
     @Test

@@ -5,9 +5,11 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.core.Counters;
 import io.tidewater.core.Settings;
+import io.tidewater.core.layout.ShardStriping;
 import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.SimulatedStore;
 import java.time.Duration;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -33,6 +35,28 @@ class KnownHandicapsTest {
         assertSoftly(fault -> fault.assertThat(cut.count(Counters.Count.CLAIMS_LOST))
                 .as("shards given up")
                 .isPositive());
+    }
+
+    @Test
+    @ExpectedToFail(value = "The two are the larger side", withExceptions = MultipleFailuresError.class)
+    void aSoundNodeThatIsCutFromTwoWithStoreTroubleKeepsItsShards() {
+        var story = new Story(Story.hasty().shards(6), 1);
+        Machine sound = story.cluster.machines().getFirst();
+        for (Machine peer : story.peersOf(sound)) {
+            story.hold(sentBy(peer)
+                    .and(request -> ShardStriping.INSTANCE.stripeOf(request.key(), SimulatedStore.STRIPES) == 1));
+        }
+        story.pass(30);
+        long lost = sound.count(Counters.Count.CLAIMS_LOST);
+        for (Machine peer : story.peersOf(sound)) {
+            story.cluster.network().cut(peer.address(), sound.address());
+            story.cluster.network().cut(sound.address(), peer.address());
+        }
+        story.pass(60);
+
+        assertSoftly(fault -> fault.assertThat(sound.count(Counters.Count.CLAIMS_LOST))
+                .as("shards given up")
+                .isEqualTo(lost));
     }
 
     @Test
