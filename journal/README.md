@@ -282,7 +282,7 @@ Each says who found it, how it showed, its cause, the fix, its test and its cost
 | | [`System.exit` in a Java callback hung for 30 s and lost its status](new-exit-in-a-callback.md) |
 | | [`os._exit(numpy.uint8(0))` raised once `tidewater` was imported](new-exit-status-of-numpy.md) |
 | | [A log that could not be trimmed, and maintenance that always failed, showed as healthy](new-failing-upkeep-looks-healthy.md) |
-| | [A failure that only ended a Python thread lost its rows with exit 0](new-failure-ends-a-thread.md) |
+| | [A failure that only ends a Python thread loses its rows with exit 0 (open)](new-failure-ends-a-thread.md) |
 | | [PyIceberg's `in` missed a file in which a float column was all zeros](new-file-of-zeros.md) |
 | | [A 32-bit float's digits in a decimal depended on the columns beside it](new-floats-that-travel-row-by-row.md) |
 | | [A forwarded request with many appends to one stream had no deadline](new-forwarded-appends-have-no-deadline.md) |

@@ -25,5 +25,5 @@ Each test failed before its fix. Looking for a finalizer on the stack was reject
 A third test found errors that were wrapped in other ways: by `raise ... from` outside the `except` clause, in an `ExceptionGroup`, and as suppressed by a Java `try`. Those are now followed too.
 Two cases of `test_so_does_a_failure_of_the_stream` and the "suppressed" case of `ThrowingHooksTest` failed before.
 
-**Limits.** An error that ends an asyncio task counts as heard, [unlike a thread's](new-failure-ends-a-thread.md). So does one that a finalizer first looked at with `exception()`.
+**Limits.** An error that [ends a Python thread](new-failure-ends-a-thread.md) or an asyncio task counts as heard, since the job may start that work again. So does one that a finalizer first looked at with `exception()`.
 A job that replaces `sys.unraisablehook` without calling the earlier one is not covered. Nor is a Java hook with an exception handler of its own that closes on another thread.

@@ -106,29 +106,40 @@ async def in_task():
 
 
 @pytest.mark.parametrize(
-    ("end", "status"),
+    "end",
     [
-        ("in_thread(work)", 1),
-        ("in_thread(work); in_thread(stream.flush)", 1),
-        ("in_thread(work, lambda: in_thread(stream.flush))", 1),
-        ("in_thread(work); reopen()", 0),
-        ("in_thread(work, reopen)", 0),
-        ("in_thread(work); handle()", 0),
-        ("in_thread(work, handle)", 0),
-        ("in_thread(work, stream.abandon)", 0),
-        ("usual = threading.excepthook; threading.excepthook = lambda ended: usual(ended); in_thread(work)", 0),
-        ("in_thread(rival.append, [dict(id='bad')]); rival.append([dict(id=1)]).result(); rival.abandon()", 0),
+        "in_thread(work); reopen()",
+        "in_thread(work, reopen)",
+        "in_thread(work); handle()",
+        "in_thread(work, handle)",
+        "in_thread(work, stream.abandon)",
+        "usual = threading.excepthook; threading.excepthook = lambda ended: usual(ended); in_thread(work)",
+        "in_thread(rival.append, [dict(id='bad')]); rival.append([dict(id=1)]).result(); rival.abandon()",
+        # A watchdog has replaced the worker, which wakes later.
+        "rival.cursor; rival.append([dict(id=9)]).result(); in_thread(work)",
+        # A thread goes on appending after its client has closed.
+        "with tidewater.connect() as tw: late = tw.stream(TABLE, 'late')\nin_thread(late.append, [dict(id=1)])",
+        # The worker hands its error over before it dies.
+        "errors = []; in_thread(work, lambda: errors.append(sys.exception())); assert errors[0].code",
     ],
 )
-def test_and_one_that_only_ends_a_thread(table: str, tmp_path: Path, end: str, status: int) -> None:
+def test_but_a_job_may_outlive_a_thread_that_failed(table: str, tmp_path: Path, end: str) -> None:
     done = run(THREADS + end, tmp_path, table)
 
-    assert (done.returncode, "may not be stored" in done.stderr) == (status, bool(status)), done.stderr
+    assert (done.returncode, "may not be stored" in done.stderr) == (0, False), done.stderr
 
 
-@known("An error in a task's or a pool's future counts as heard, and so does a refusal that ends a thread")
+@known("An error that ends a thread, or lies in a task's or a pool's future, counts as heard")
 @pytest.mark.parametrize(
-    "end", ["asyncio.run(in_task())", "ThreadPoolExecutor().submit(work)", "in_thread(rival.append, [dict(id='bad')])"]
+    "end",
+    [
+        "in_thread(work)",
+        "in_thread(work); in_thread(stream.flush)",
+        "in_thread(work, lambda: in_thread(stream.flush))",
+        "asyncio.run(in_task())",
+        "ThreadPoolExecutor().submit(work)",
+        "in_thread(rival.append, [dict(id='bad')])",
+    ],
 )
 def test_and_the_error_of_work_that_nobody_waits_for(table: str, tmp_path: Path, end: str) -> None:
     done = run(THREADS + end, tmp_path, table)

@@ -88,22 +88,6 @@ def _watch_finalizers() -> None:
     sys.unraisablehook = note
 
 
-def _watch_threads() -> None:
-    """Python only prints what ends a thread. A job that has a hook of its own does hear of it."""
-    usual = threading.excepthook
-
-    def note(ended: threading.ExceptHookArgs) -> None:
-        if threading.excepthook is note and ended.exc_type is not SystemExit:
-            for error in errors_in(ended.exc_value, besides=None):
-                if isinstance(error, TidewaterError):
-                    # The job may watch its threads, and start the work again.
-                    Outbox.only_logged(error, unless_reopened=True)
-        usual(ended)
-
-    if usual is threading.__excepthook__:
-        threading.excepthook = note
-
-
 def _store_or_fail() -> None:
     global _ending, _flushing
     _flushing = _ending = True
@@ -194,7 +178,6 @@ _import_thread_pools()
 _wrap_exit()
 _wrap_exec()
 _watch_finalizers()
-_watch_threads()
 atexit.register(_ExitHandler())
 
 if hasattr(os, "register_at_fork"):

@@ -12,7 +12,7 @@ from queue import Empty, SimpleQueue
 from threading import get_ident, main_thread
 from traceback import walk_tb
 from typing import Any, ClassVar, Protocol
-from weakref import WeakKeyDictionary, WeakValueDictionary, ref
+from weakref import WeakKeyDictionary, ref
 
 from ._errors import ErrorCode, TidewaterError, errors_in
 from ._pipeline import Pipeline
@@ -65,7 +65,6 @@ class Outbox:
     # A place is here until its batch's callbacks have run, and an outbox until the job has heard of its failure.
     _owed: ClassVar[dict[object, "Outbox"]] = {}
     _told_by: ClassVar[WeakKeyDictionary[TidewaterError, ref["Outbox"]]] = WeakKeyDictionary()
-    _failed: ClassVar[WeakValueDictionary[int, "Outbox"]] = WeakValueDictionary()
 
     def __init__(self, pipeline: Pipeline, loop: Loop, buffer_bytes: int) -> None:
         self.loop = loop
@@ -79,13 +78,11 @@ class Outbox:
         self._stored_offset = self._settled.offset
         self._waiters: deque[SimpleQueue[None]] = deque()
         self._failure: TidewaterError | None = None
-        self._excused = self._reopened = self._excused_if_reopened = False
-        # How often the failure has been raised to the job, less the times when Python only logged it.
-        self._hearings = 0
+        self._told = self._interrupted = False
         self._copies: list[asyncio.Future[Any]] = []
-        for failed in Outbox._failed.valuerefs():
-            if (earlier := failed()) is not None and earlier.name == self.name:
-                earlier._reopened = True
+        for earlier in Outbox.unsettled():
+            if earlier._interrupted and earlier.name == self.name:
+                earlier.told()
 
     @classmethod
     def unsettled(cls) -> list["Outbox"]:
@@ -199,7 +196,6 @@ class Outbox:
     def fail(self, cause: TidewaterError) -> None:
         """Takes no more batches, and sees to it that the job hears why."""
         self._failure = self._failure or cause
-        Outbox._failed[id(self)] = self
         if not self._told:
             Outbox._owed[self] = self
 
@@ -209,34 +205,30 @@ class Outbox:
 
     def interrupt(self) -> None:
         """Ctrl-C says nothing of rows. A job that catches it must hear of any that it cost, or open the stream anew."""
-        self._excused_if_reopened = True
+        self._interrupted = True
         self._stop("the stream was interrupted before the batch was acknowledged")
 
     def told(self) -> None:
         """The job knows that batches have failed, and what it does then is its own affair."""
-        self._excused = True
+        self._told = True
         Outbox._owed.pop(self, None)
-
-    @property
-    def _told(self) -> bool:
-        return self._excused or self._hearings > 0
 
     def shown(self, error: TidewaterError) -> TidewaterError:
         """The failure is about to be raised as `error`. If that is in an exit handler, Python may only log it."""
         if get_ident() in _threads_in_callbacks:
             return error
-        if self._told or get_ident() != main_thread().ident or main_thread().is_alive():
-            self._hearings += 1
-            Outbox._owed.pop(self, None)
+        if self._told:
+            Outbox._told_by.pop(error, None)
+        elif get_ident() != main_thread().ident or main_thread().is_alive():
+            self.told()
             Outbox._told_by[error] = ref(self)
         return error
 
     @classmethod
-    def only_logged(cls, error: TidewaterError, *, unless_reopened: bool = False) -> None:
-        """If the job was told of a failure by this error alone, it has not heard after all."""
-        if (told := cls._told_by.get(error)) is not None and (outbox := told()) is not None and outbox._hearings:
-            outbox._excused_if_reopened |= unless_reopened
-            outbox._hearings -= 1
+    def only_logged(cls, error: TidewaterError) -> None:
+        """If the job was told of a failure by this error, it has not heard after all."""
+        if (told := cls._told_by.pop(error, None)) is not None and (outbox := told()) is not None:
+            outbox._told = False
             outbox.fail(error)
 
     def copied_to(self, copy: asyncio.Future[Any]) -> None:
@@ -244,8 +236,6 @@ class Outbox:
         self._copies.append(copy)
 
     def _is_known(self) -> bool:
-        if self._reopened and self._excused_if_reopened:
-            self.told()
         # This is the mark by which asyncio itself reports an exception that was never retrieved.
         if any(copy.done() and not copy.cancelled() and not copy._log_traceback for copy in self._copies):
             self.told()
