@@ -15,6 +15,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -73,7 +74,7 @@ class RefusedStagesTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"waits for room", "retries", "passes it on"})
+    @ValueSource(strings = {"retries", "passes it on"})
     void andAFailureIfTheJobOnly(String does) {
         answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
         CompletableFuture<Long> failed = writer.append(ROW);
@@ -81,7 +82,6 @@ class RefusedStagesTest {
 
         settle(
                 switch (does) {
-                    case "waits for room" -> writer.async().whenReady().thenRun(() -> writer.append(ROW));
                     case "retries" -> failed.exceptionallyCompose(thrown -> writer.append(ROW));
                     default -> failed.exceptionallyCompose(CompletableFuture::failedFuture);
                 });
@@ -98,6 +98,44 @@ class RefusedStagesTest {
 
         assertThatThrownBy(stage::join).hasMessageContaining("fenced");
         assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"translates", "translates in a stage", "loops"})
+    void norIfItWaitsForRoomAnd(String does) {
+        answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        settle(writer.append(ROW));
+        Supplier<CompletableFuture<Void>> paced =
+                () -> writer.async().whenReady().thenRun(() -> writer.append(ROW));
+        var own = new IllegalStateException("fenced");
+
+        CompletableFuture<Void> job = switch (does) {
+            case "translates" ->
+                paced.get().exceptionally(thrown -> {
+                    throw own;
+                });
+            case "loops" -> CompletableFuture.completedFuture(0).thenCompose(before -> paced.get());
+            default -> paced.get().exceptionallyCompose(thrown -> CompletableFuture.failedFuture(own));
+        };
+
+        assertThatThrownBy(job::join).hasMessageContaining("fenced");
+        assertThatCode(client::close).doesNotThrowAnyException();
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"joins", "handles", "ignores"})
+    void aBatchThatWaitedForRoomFailsLikeAnyOther(String does) {
+        var stage = writer.async().whenReady().thenCompose(room -> writer.append(ROW));
+        answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        settle(stage);
+
+        switch (does) {
+            case "joins" -> assertThatThrownBy(stage::join).hasMessageContaining("fenced");
+            case "handles" -> settle(stage.exceptionally(thrown -> 0L));
+            default -> writer.async().whenReady().join();
+        }
+
+        assertThat(catchThrowable(client::close) != null).isEqualTo(does.equals("ignores"));
     }
 
     @Test
@@ -162,6 +200,21 @@ class RefusedStagesTest {
         Throwable reported = catchThrowable(client::close);
         assertSoftly(softly -> softly.assertThat(reported).isNotNull());
         assertThat(reported).hasMessageContaining("may not be stored");
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "a job may get the error through a future of its own, as a loop that waits for room does",
+            withExceptions = MultipleFailuresError.class)
+    void aFailureInTheStageThatWaitedForRoomIsReportedToo() {
+        answer.complete(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced"));
+        settle(writer.append(ROW));
+
+        settle(writer.async().whenReady().thenRun(() -> writer.append(ROW)));
+
+        Throwable reported = catchThrowable(client::close);
+        assertSoftly(softly -> softly.assertThat(reported).isNotNull());
+        assertThat(reported).hasMessageContainingAll("may not be stored", "fenced");
     }
 
     /** This wait does not count as a look at the failure. */

@@ -46,6 +46,21 @@ final class Outcome<T> extends CompletableFuture<T> {
         return copy;
     }
 
+    /**
+     * A copy of a future that never fails, whose stages give outcomes. Those first stages are not watched, since a loop
+     * that paces itself gets their errors through a future of its own.
+     */
+    static CompletableFuture<Void> leadingTo(CompletableFuture<Void> source, Runnable onFailureSeen) {
+        var copy = new CompletableFuture<Void>() {
+            @Override
+            public <U> CompletableFuture<U> newIncompleteFuture() {
+                return new Outcome<>(onFailureSeen);
+            }
+        };
+        source.thenAccept(copy::complete);
+        return copy;
+    }
+
     @Override
     public <U> CompletableFuture<U> newIncompleteFuture() {
         var stage = new Outcome<U>(onFailureSeen);

@@ -153,17 +153,12 @@ public final class StreamWriter {
     /** Completes when the buffer has room, or when the writer has ended. */
     public synchronized CompletableFuture<Void> whenReady() {
         if (ended != null || bufferedBytes < options.bufferBytes()) {
-            return watched(CompletableFuture.completedFuture(null));
+            return Outcome.leadingTo(CompletableFuture.completedFuture(null), this::noteFailureSeen);
         }
         if (room == null) {
             room = new CompletableFuture<>();
         }
-        return watched(room);
-    }
-
-    /** A stage that waits for room goes on to append, and may be refused. Room itself tells of no failure. */
-    private static CompletableFuture<Void> watched(CompletableFuture<Void> room) {
-        return Outcome.of(room, () -> {});
+        return Outcome.leadingTo(room, this::noteFailureSeen);
     }
 
     /** Gives the next offset once every batch queued so far is durable. */
