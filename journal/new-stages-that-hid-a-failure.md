@@ -7,7 +7,8 @@ So did an append in `thenCombine` or `exceptionallyCompose`. In the other direct
 
 **Cause.** What `append` throws counts as seen unless it escapes from a stage that the client watches. It watched none of these, and `whenReady()` gave a plain future.
 
-**Fix.** Every kind of stage on a batch's future is watched. `exceptionallyCompose` counts as seeing a failure once the stage that it returns has succeeded.
+**Fix.** Every kind of stage on a batch's future is watched. `exceptionallyCompose` counts as seeing a failure once the stage that it returns has succeeded, or if its handler calls `System.exit`.
+That last case was missed at first and gave status 1, which `aHandlerThatExitsHasSeenItsFailure` showed.
 
 **Undone.** The stage on `whenReady()` was watched too, and a second independent test found what that broke. `close()` threw in jobs that had caught the error through a loop's own future, or as an exception of their own.
 A recursive loop overflowed its stack after about 810 batches, not 1,450. That stage is unwatched again.

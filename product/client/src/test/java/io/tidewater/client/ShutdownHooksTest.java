@@ -86,7 +86,7 @@ class ShutdownHooksTest {
     }
 
     @ParameterizedTest
-    @ValueSource(strings = {"whenComplete", "handle", "exceptionally"})
+    @ValueSource(strings = {"whenComplete", "handle", "exceptionally", "exceptionallyCompose"})
     void aHandlerThatExitsHasSeenItsFailure(String handler) throws Exception {
         assertThat(run(ExitingJob.class, handler))
                 .doesNotContain("may not be stored")
@@ -411,6 +411,8 @@ class ShutdownHooksTest {
             switch (arguments[0]) {
                 case "whenComplete" -> first.whenComplete((offset, thrown) -> exit());
                 case "handle" -> first.handle((offset, thrown) -> exit());
+                case "exceptionallyCompose" ->
+                    first.exceptionallyCompose(thrown -> CompletableFuture.completedFuture(exit()));
                 default -> first.exceptionally(thrown -> exit());
             }
             if (arguments[0].equals("anotherWriter")) {

@@ -387,7 +387,7 @@ final class Outcome<T> extends CompletableFuture<T> {
     private Function<Throwable, CompletionStage<T>> seenIfRecovered(
             Function<Throwable, ? extends CompletionStage<T>> handler) {
         return thrown -> {
-            CompletionStage<T> recovery = watched(() -> handler.apply(thrown));
+            CompletionStage<T> recovery = handling(() -> handler.apply(thrown));
             return recovery.thenApply(value -> {
                 noteSeen();
                 return value;
@@ -396,12 +396,16 @@ final class Outcome<T> extends CompletableFuture<T> {
     }
 
     private <U> U seenBy(Supplier<U> handler) {
+        U handled = handling(handler);
+        noteSeen();
+        return handled;
+    }
+
+    private <U> U handling(Supplier<U> handler) {
         Deque<Outcome<?>> handling = HANDLING.get();
         handling.push(this);
         try {
-            U handled = watched(handler);
-            noteSeen();
-            return handled;
+            return watched(handler);
         } finally {
             handling.pop();
         }
