@@ -7,6 +7,7 @@ import io.tidewater.core.layout.Copies;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.Origin;
 import io.tidewater.core.layout.ShardId;
+import io.tidewater.store.Due;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -135,34 +136,28 @@ public final class Witness {
 
     /** Stores a mark, and deletes the shard's lower ones. */
     public CompletableFuture<Void> keep(String shard, long position) {
-        return settle(mark(shard, position, () -> {}));
-    }
-
-    /** The same, but ends as soon as one copy is stored. */
-    public CompletableFuture<Void> keepOnce(String shard, long position) {
-        CompletableFuture<Void> stored = Futures.pending();
-        Copies.any(mark(shard, position, () -> stored.complete(null))).whenComplete((_, failure) -> {
-            if (failure != null) {
-                stored.completeExceptionally(failure);
-            }
-        });
-        return stored;
-    }
-
-    private List<CompletableFuture<Void>> mark(String shard, long position, Runnable onCopy) {
         saw(shard, position);
-        return foldersOf(shard).stream()
+        return settle(foldersOf(shard).stream()
                 .map(folder -> store.upload(Keys.mark(folder, shard, position), new byte[0])
-                        .thenRun(onCopy)
-                        .thenCompose(_ -> store.list(Keys.marksOf(folder, shard)))
-                        .thenCompose(keys -> store.delete(keys.stream()
-                                .filter(key -> Keys.numberIn(key) < position)
-                                .toList())))
-                .toList();
+                        .thenCompose(_ -> deleteLower(folder, shard, position)))
+                .toList());
+    }
+
+    /** The same in one of the {@link #foldersOf} the shard, for work that waits. It ends before the lower ones are deleted. */
+    public CompletableFuture<Void> keepIn(String folder, String shard, long position, Due due) {
+        return store.upload(Keys.mark(folder, shard, position), new byte[0], due)
+                .thenRun(() -> deleteLower(folder, shard, position));
+    }
+
+    private CompletableFuture<Void> deleteLower(String folder, String shard, long position) {
+        return store.list(Keys.marksOf(folder, shard))
+                .thenCompose(keys -> store.delete(keys.stream()
+                        .filter(key -> Keys.numberIn(key) < position)
+                        .toList()));
     }
 
     /** The last release knows only the first, which is lost with the shard's folder and down with its first bucket. */
-    private List<String> foldersOf(String shard) {
+    public List<String> foldersOf(String shard) {
         return Stream.concat(
                         Stream.of(Keys.marksOfRoot(shard)),
                         IntStream.range(

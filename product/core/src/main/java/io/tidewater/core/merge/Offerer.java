@@ -6,7 +6,6 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.Environment;
-import io.tidewater.core.claim.Witness;
 import io.tidewater.core.log.Tenure;
 import io.tidewater.core.manifest.Tablet;
 import io.tidewater.core.record.LogRecord;
@@ -20,14 +19,12 @@ final class Offerer {
     private final Tenure tenure;
     private final Waiters waiters;
     private final Set<Tablet> offering = new HashSet<>();
-    private final Witness witness;
-    private CompletableFuture<Void> marking = Futures.done();
-    private long marked;
+    private final OfferMarks marks;
 
     Offerer(Tenure tenure, Waiters waiters) {
         this.tenure = tenure;
         this.waiters = waiters;
-        this.witness = new Witness(tenure.env().store());
+        this.marks = new OfferMarks(tenure);
     }
 
     void offerMerged(Tablet tablet) {
@@ -46,7 +43,7 @@ final class Offerer {
             return;
         }
         long through = merges.getLast().to();
-        mark(tenure.manifest().position())
+        marks.keep(tenure.dueNow(tablet.ref().table()))
                 .thenCompose(_ -> offer(tablet.definition(), merges))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
@@ -60,22 +57,6 @@ final class Offerer {
                             .thenRun(() -> waiters.changed(tablet));
                     offerAfter(tablet, through, 0);
                 });
-    }
-
-    /**
-     * A log that lost a published merge would give its generation to new rows, which no reader would see, and sweep its
-     * files. With the mark it is refused instead. Offers that come together share one.
-     */
-    private CompletableFuture<Void> mark(long position) {
-        if (position <= marked) {
-            return Futures.done();
-        }
-        if (marking.isDone()) {
-            long now = tenure.manifest().position();
-            marking = tenure.resume(witness.keepOnce(tenure.manifest().shard().name(), now))
-                    .thenRun(() -> marked = now);
-        }
-        return marking.thenCompose(_ -> mark(position));
     }
 
     /** A list's upload is never committed, so it is swept like any orphan once the offer has ended. */
