@@ -49,4 +49,5 @@ Independent model-run tests and readings of the code left these suspicions. This
 | A slow clock gives a `readable_until` in the past | Real, fixed | [K13](k13-wrong-clocks-shorten-receipts.md) |
 | `bucket add` takes a prefix inside the cluster's | Real, fixed | [Nested buckets](new-bucket-inside-a-bucket.md) |
 | Dropping tables of 0.1.0 leaves files behind | Did not reproduce. A real 0.1.0 node made seven tables: empty, unmerged, altered, of two tablets, of 130 commits, and one that it dropped just before it was killed. After the upgrade and the other six drops, nothing was left under `objects/`. A damaged table's older files do stay, by rule R12 | `Intents.withFolders` |
+| A writer that outlives a restore which undid a schema change gets `bad_rows` or `bad_request`, not `stream_fenced` | Real, and left. The rows are refused either way | |
 | `verify` and the simulator's auditor ignore log position 0 | True, and no replay reads it. Both now require a trial's zeros there | `DamageTest.positionZeroMayHoldOnlyATrial`, `AuditorTest` |

@@ -11,6 +11,9 @@
 
 **Rejected.** Marking every shard that the run had ever served, as the finder proposed, or every shard that any node lets go of. A node that wakes after a restore drops its shards too, and its marks would then shut sound logs.
 
+**A wrong first version** gave its growing list of marks to `Futures.all`, which joined one that was added later, and so blocked its thread. It showed as a run of 1,000 new seeds that never ended, which we took
+for a crowded machine for a quarter of an hour. `Futures.all` now copies its list, and `FuturesTest` failed before that.
+
 **Test.** `LostLogTest.soDoStopsThatFollowEachOtherClosely` failed for four of its ten gaps.
 
 **Cost.** A planned stop makes up to nine more requests for each shard that it hands over.

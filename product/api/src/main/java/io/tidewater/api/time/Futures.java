@@ -16,8 +16,10 @@ public final class Futures {
 
     /** The values in order, once every future has ended. */
     public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
-        return allOf(futures.toArray(CompletableFuture[]::new))
-                .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
+        // A future that the caller added later would be joined before it had ended, which blocks a loop for ever.
+        List<CompletableFuture<T>> given = List.copyOf(futures);
+        return allOf(given.toArray(CompletableFuture[]::new))
+                .thenApply(done -> given.stream().map(CompletableFuture::join).toList());
     }
 
     /** Blocks, so it is not for a loop. A failure is thrown with the code that it had. */
