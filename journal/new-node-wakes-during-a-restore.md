@@ -33,5 +33,21 @@ and two of `UndoneChildTest` failed before. `FollowingTest` allowed an heir no r
 **Cost.** Each takeover makes one more listing and one small read, beside a listing that it made anyway. A child's also makes three requests in a row for each ancestor.
 If an ancestor has really lost its split and its last snapshot, its children wait for `accept-loss` at their next takeover, as they already did after a restart of every node.
 
-**Left.** A child must change owner while its ancestor's bucket is down. So a woken node that gets no answer from that bucket, if it is not the child's, has only the marks to go by, and those come last.
-It can serve a child of which a snapshot landed after the restore. `WokenChildTest` shows it in the simulator, as an expected failure: the child acknowledges a row.
+## Without the ancestor's bucket
+
+A child must be able to change owner while its ancestor's bucket is down, so the fix above passed over an ancestor in another bucket that did not answer. A reading suggested that a woken node could then serve a child
+of which a snapshot landed after the restore. In the simulator it did, and acknowledged a row. It was not tried on real processes.
+
+**Fix.** The ancestor is passed over only if the store, read after the claim, shows that the child has been served before. Otherwise the node waits for the ancestor. Two things must be there:
+
+- The child's first claim, which no trim deletes.
+- A mark of the child, or a position since that claim which is no claim. The last release keeps its marks in the root's bucket, so its children go by the second.
+
+**Rejected.** A mark or a record alone. A woken owner can have both on their way, with a later snapshot. An earlier claim alone is no better, since a node that never won can store one.
+
+**Tests.** Two cases of `WokenChildTest` failed before, each with a bucket that hangs and one that fails. Two new cases of `SpareEvidenceTest` hold that either kind of evidence lets a child change owner.
+
+**Cost.** A child that has never been served waits for its ancestors' buckets. So does one of the last release that has logged only claims, until this release has served it. A takeover that passes over an ancestor makes one more small read.
+
+**Left.** Two paused nodes can still put the evidence back between them: one sends the child's first claim again, and its successor a later snapshot and a mark. `WokenChildTest` puts those objects in the store itself, and is
+expected to fail. The child's bucket then looks as it does after an ordinary trim, so only waiting for the ancestor would close this, and no child could change owner during that outage.

@@ -227,7 +227,7 @@ public final class Takeover {
      */
     private CompletableFuture<Outcome> confirm(Replay.Result claimed) {
         CompletableFuture<Boolean> founded = replay.isFounded(claimed);
-        CompletableFuture<Void> ancestry = readAncestry(claimed.manifest().position());
+        CompletableFuture<Void> ancestry = readAncestry(claimed.manifest());
         return unlessOvertaken(
                 claimed,
                 () -> env.loop()
@@ -248,17 +248,20 @@ public final class Takeover {
     }
 
     /**
-     * Fails unless each ancestor's own log shows its split, as none does from the moment that a restore has undone it. The
-     * marks, which come only at the end of {@code accept-loss}, speak for an ancestor whose bucket is down.
+     * Fails unless each ancestor's own log shows its split, as none does from the moment that a restore has undone it. An
+     * ancestor whose bucket is down is passed over if the shard has been served before.
      */
-    private CompletableFuture<Void> readAncestry(long position) {
+    private CompletableFuture<Void> readAncestry(Manifest claimed) {
+        long position = claimed.position();
         List<ShardId> ancestors = replay.ancestorsOf(shard);
         if (ancestors.isEmpty()) {
             return Futures.done();
         }
-        CompletableFuture<Void> read = witness.readMarks(shard);
+        CompletableFuture<Boolean> marked = witness.findMark(shard);
+        CompletableFuture<Void> read = marked.thenRun(() -> {});
+        List<Long> claims = claimed.fences();
         for (ShardId ancestor : ancestors) {
-            CompletableFuture<Long> end = endOf(ancestor);
+            CompletableFuture<Long> end = endOf(ancestor, () -> wasServed(claims, marked));
             // The failure of the furthest ancestor comes first, since it explains those of the others.
             CompletableFuture<Void> nearer = read;
             read = end.thenCompose(at -> {
@@ -271,12 +274,29 @@ public final class Takeover {
         return read;
     }
 
-    /** Gives 0 if the ancestor lies in another bucket, and that does not answer. */
-    private CompletableFuture<Long> endOf(ShardId ancestor) {
-        CompletableFuture<Optional<Long>> split = replay.findSplit(ancestor);
+    /**
+     * Whether the store shows that the shard was served before the last of its claims, which a restore that undid it would
+     * hide. A node that wakes can store claims again if it had not yet won, and a mark or records if it had, but not both.
+     */
+    private CompletableFuture<Boolean> wasServed(List<Long> claims, CompletableFuture<Boolean> marked) {
+        if (claims.size() < 2) {
+            return Futures.completed(false);
+        }
+        boolean hasRecords = claims.getLast() - claims.getFirst() >= claims.size();
+        return env.store()
+                .peek(Keys.log(shard, claims.getFirst()), 0, 1)
+                .thenCombine(marked, (first, hasMark) -> first.isPresent() && (hasRecords || hasMark));
+    }
+
+    /** Gives 0 if the ancestor lies in another bucket, which does not answer, and can be done without. */
+    private CompletableFuture<Long> endOf(ShardId ancestor, Supplier<CompletableFuture<Boolean>> dispensable) {
+        CompletableFuture<Optional<Long>> asked = replay.findSplit(ancestor);
+        CompletableFuture<Optional<Long>> split = asked;
         var buckets = env.store().buckets();
         if (!buckets.numberOf(Keys.logOf(ancestor)).equals(buckets.numberOf(Keys.logOf(shard)))) {
-            split = witness.unlessDown(split, Optional.of(0L));
+            split = witness.unlessDown(asked.thenApply(_ -> true), false)
+                    .thenCompose(answered -> answered ? Futures.completed(false) : dispensable.get())
+                    .thenCompose(passOver -> passOver ? Futures.completed(Optional.of(0L)) : asked);
         }
         return split.thenCompose(found -> found.map(Futures::completed).orElseGet(() -> replay.requireSplit(ancestor)));
     }

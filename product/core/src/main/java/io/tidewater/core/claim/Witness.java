@@ -17,6 +17,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -75,17 +76,28 @@ public final class Witness {
 
     /** Takes in the marks of the shard and its relatives. The shard's own bucket is waited for, since it is needed anyway. */
     public CompletableFuture<Void> readMarks(ShardId shard) {
+        return findMark(shard).thenRun(() -> {});
+    }
+
+    /** The same, and gives whether this reading found one of the shard's own. */
+    CompletableFuture<Boolean> findMark(ShardId shard) {
+        var found = new AtomicBoolean();
         Optional<Integer> own = store.buckets().numberOf(Keys.logOf(shard));
         var needed = new ArrayList<CompletableFuture<Void>>();
         var all = new ArrayList<CompletableFuture<Void>>();
         for (String folder : foldersOf(shard.name())) {
-            CompletableFuture<Void> read = store.list(folder).thenAccept(keys -> keys.forEach(this::sawMark));
+            CompletableFuture<Void> read = store.list(folder).thenAccept(keys -> {
+                keys.forEach(this::sawMark);
+                if (keys.stream().map(Keys::shardOfMark).anyMatch(shard.name()::equals)) {
+                    found.set(true);
+                }
+            });
             all.add(read);
             if (store.buckets().numberOf(folder).equals(own)) {
                 needed.add(read);
             }
         }
-        return Futures.all(needed).thenCompose(_ -> settle(all));
+        return Futures.all(needed).thenCompose(_ -> settle(all)).thenApply(_ -> found.get());
     }
 
     private synchronized void sawMark(String key) {

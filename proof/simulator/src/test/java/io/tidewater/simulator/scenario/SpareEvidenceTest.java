@@ -11,11 +11,14 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
 import io.tidewater.core.layout.ShardStriping;
+import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.SimulatedStore.Cut;
+import io.tidewater.simulator.world.StoreRequest;
 import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
@@ -63,6 +66,39 @@ class SpareEvidenceTest {
     @EnumSource(names = {"VANISHES", "FAILS"})
     void aSplitShardChangesOwnerWhileItsParentsBucketIsDown(Fate fate) {
         TableName table = createInUpperChildOf("001");
+        cut(1, fate);
+        story.cluster.ownerOf(table, 0).orElseThrow().kill();
+
+        assertTakesARowWithin(table, 5);
+    }
+
+    /** The last release keeps its marks only in the parent's bucket. */
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void soDoesOneThatHasNoSpareMark(Fate fate) {
+        story.hold(request -> request.puts() && request.key().startsWith(Keys.spareMarksOfRoot(0, "001")));
+        TableName table = createInUpperChildOf("001");
+        cut(1, fate);
+        story.cluster.ownerOf(table, 0).orElseThrow().kill();
+
+        assertTakesARowWithin(table, 5);
+    }
+
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void soDoesOneThatHasLoggedOnlyClaims(Fate fate) {
+        TableName table = createIn("001b");
+        Predicate<StoreRequest> logged = story.logging(LogRecord.class)
+                .and(story.logging(LogRecord.Claim.class).negate());
+        var records = story.hold(logged.and(request -> request.key().startsWith(Keys.SHARDS + "001b/")));
+        story.await(story.client
+                .router()
+                .call(new Call.SplitShard(ShardId.parse("001", 2).start(), "001")));
+        story.pass(1);
+        records.stopMatching();
+        Manifest child = story.cluster.auditors().history().manifestOf(table, 0);
+        assertThat(child.fences())
+                .hasSize((int) (child.position() - child.fences().getFirst() + 1));
         cut(1, fate);
         story.cluster.ownerOf(table, 0).orElseThrow().kill();
 

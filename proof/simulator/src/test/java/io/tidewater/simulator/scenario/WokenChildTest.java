@@ -7,9 +7,10 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.layout.Keys;
 import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.manifest.Manifest;
+import io.tidewater.core.manifest.Snapshot;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
-import io.tidewater.simulator.world.Rule;
 import io.tidewater.simulator.world.SimulatedStore.Cut;
 import io.tidewater.store.Bucket;
 import java.util.List;
@@ -18,6 +19,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
@@ -37,6 +40,7 @@ class WokenChildTest {
 
     private final Story story = new Story(Story.hasty().shards(2), 1);
     private final Machine node = story.cluster.machines().getFirst();
+    private final Bucket bucket = story.cluster.store().direct();
     private Map<String, byte[]> backup = Map.of();
 
     @BeforeEach
@@ -47,50 +51,79 @@ class WokenChildTest {
         backup = Map.copyOf(story.cluster.store().objects());
     }
 
-    @Test
-    @ExpectedToFail(
-            value = "an ancestor that does not answer is passed over",
-            withExceptions = MultipleFailuresError.class)
-    void aChildWhoseFirstSnapshotLandsAfterTheRestoreTakesNoRow() {
-        var snapshot = holdSnapshots();
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void aChildWhoseFirstSnapshotLandsAfterTheRestoreTakesNoRow(Fate fate) {
+        var snapshot = story.hold(request -> request.puts() && request.key().startsWith(Keys.snapshotsOf(CHILD)));
         split();
+        story.untilHit(snapshot);
 
-        assertTakesNoRowAfterPauseAt(snapshot, Fate.FAILS);
+        pauseAndRestore();
+        snapshot.lift();
+
+        assertTakesNoRowOnWaking(fate);
     }
 
-    private Rule<?, ?> holdSnapshots() {
-        return story.hold(request -> request.puts() && request.key().startsWith(Keys.snapshotsOf(CHILD)));
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void norDoesOneWhoseOwnerStoresALaterSnapshotAndAMark(Fate fate) {
+        serveChild();
+
+        pauseAndRestore();
+        landOwnersLastUploads();
+
+        assertTakesNoRowOnWaking(fate);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value =
+                    "a second woken node sends the child's first claim again, and the child looks as if it had not been undone",
+            withExceptions = MultipleFailuresError.class)
+    void norDoesOneWhoseFirstClaimLandsAgainToo() {
+        serveChild();
+        String first = Keys.log(CHILD, child().fences().getFirst());
+        byte[] claim = story.cluster.store().objects().get(first);
+
+        pauseAndRestore();
+        landOwnersLastUploads();
+        bucket.put(first, claim);
+
+        assertTakesNoRowOnWaking(Fate.FAILS);
+    }
+
+    private Manifest child() {
+        return story.cluster.auditors().history().manifestOf(TABLE, 0);
+    }
+
+    private void serveChild() {
+        story.await(split());
+        story.await(story.client.open(TABLE, "undone"));
+        story.pass(5);
+    }
+
+    private void landOwnersLastUploads() {
+        Snapshot late = child().snapshot();
+        bucket.put(late.key(), late.encode());
+        bucket.put(Keys.mark(Keys.spareMarksOfRoot(0, CHILD.name()), CHILD.name(), late.position()), new byte[0]);
     }
 
     private CompletableFuture<?> split() {
         return story.client.router().call(new Call.SplitShard(PARENT.start(), PARENT.name()));
     }
 
-    private CompletableFuture<?> write() {
-        var client = story.newClient();
-        return client.open(TABLE, client.host().name()).thenCompose(writer -> writer.append(1));
-    }
-
-    private void putBack() {
+    private void pauseAndRestore() {
+        node.pause();
         story.pass(1);
-        Bucket bucket = story.cluster.store().direct();
         bucket.delete(List.copyOf(story.cluster.store().objects().keySet()));
         backup.forEach(bucket::put);
     }
 
-    private void assertTakesNoRowAfterPauseAt(Rule<?, ?> snapshot, Fate fate) {
-        story.untilHit(snapshot);
-        node.pause();
-        putBack();
-        wakeAndAssertTakesNoRow(snapshot, fate);
-    }
-
-    private void wakeAndAssertTakesNoRow(Rule<?, ?> snapshot, Fate fate) {
+    private void assertTakesNoRowOnWaking(Fate fate) {
         story.cluster.store().cutBucket(PARENTS_BUCKET, Cut.EVERYTHING, story.cluster.addresses(), fate);
-        snapshot.lift();
         node.wake();
         story.pass(10);
-        var written = write();
+        var written = story.newClient().open(TABLE, "job").thenCompose(writer -> writer.append(1));
         story.pass(120);
 
         assertSoftly(fault ->
