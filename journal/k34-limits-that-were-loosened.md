@@ -133,6 +133,14 @@ A model that wrote none of them read the changes since. None had loosened a test
 That reading also found two stories that were never closed, so that their final checks did not run: one in `SharedFateTest`, and the small one in `BurstTest`. Both pass them now.
 The burst of 2,000 checkpoints is still left open. Its final checks take minutes, probably because they look for garbage twice a second through an hour of retention. Run once with a look each minute, they passed.
 
+Another model read the changes that came with the fixes for woken nodes, and ran the mutation.
+
+| test | change | verdict |
+| --- | --- | --- |
+| `FollowingTest` | An heir reads the object before its claim once | As strict as the protocol allows. Earlier objects and snapshots are still never read, and an heir that had not followed to the end would read that one twice |
+| `WokenEmptierTest` | Shared helpers, and two new cases | Stricter: the old cases keep their steps, order, times and assertion |
+| `R04-serve-without-a-second-look` | It also removes the check of what a claim was built on | Sound, since that check alone stops the named test's claim. But it hid that the tests had become **weaker:** with only the look for a snapshot after the claim removed, `FencingTest` and 600 seeds passed. That look is still needed while a trim is partly done. `claimThatLandsInAPartlyTrimmedLogIsNotServed` now fails without it |
+
 **Expected failures that expected too much.** The acceptance tests' harness fails by `assert`, so a node that never started passed for the known fault. Those tests now expect only `KnownFault`, which one marked
 assertion raises (`known.py`). Where a node or a reply gives the cause, that assertion looks for its words.
 The Python client's two expect only `pytest.fail`. The Java ones expect only `MultipleFailuresError`, which their one soft assertion raises, so a promise that the simulator finds broken on the way fails them.

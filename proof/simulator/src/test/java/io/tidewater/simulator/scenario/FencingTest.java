@@ -19,6 +19,7 @@ import io.tidewater.simulator.world.World;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
@@ -209,6 +210,16 @@ class FencingTest {
 
     @Test
     void claimThatLandsInATrimmedHoleIsNotServed() {
+        landAClaimInATrimmedHole(false);
+    }
+
+    /** Deletions have no order, so all that the claim was built on may still be there. Only the snapshot tells. */
+    @Test
+    void claimThatLandsInAPartlyTrimmedLogIsNotServed() {
+        landAClaimInATrimmedHole(true);
+    }
+
+    private void landAClaimInATrimmedHole(boolean trimIsPartial) {
         story.write(5);
         Machine old = story.owner();
         var slowClaim = story.hold(story.logging(LogRecord.Claim.class));
@@ -216,6 +227,8 @@ class FencingTest {
         story.untilHit(slowClaim);
         story.cluster.machines().forEach(Machine::pause);
         slowClaim.stopMatching();
+        var foundation = new TreeMap<>(story.cluster.store().objects());
+        foundation.keySet().removeIf(key -> !trimIsPartial || !key.startsWith(Keys.SHARDS) || Keys.isMark(key));
         // News of how far the log has come would stop the claimant too, and safety must not rest on that.
         story.estrange(old);
         old.wake();
@@ -229,6 +242,7 @@ class FencingTest {
                 .objects()
                 .containsKey(Keys.log(story.manifest().shard(), end)));
 
+        foundation.forEach(story.cluster.store().direct()::put);
         slowClaim.lift();
         story.pass(1);
         story.cluster.machines().forEach(Machine::wake);
