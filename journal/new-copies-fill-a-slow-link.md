@@ -13,4 +13,5 @@
 **Test.** `SharedLinkTest.onceAnUploadHasFallenShortItGoesOneCopyAtATime` failed before. The finder's case now ends after 55 s, and 500 KB at 80 KB a second after 77 s.
 That is still nine times what the link needs, or more: the first copies are sent before anything shows that it is slow, and the object is then read back.
 
-**Cost.** After such a timeout, large requests go unhedged until one is answered quickly.
+**Cost.** After such a timeout, large requests go unhedged until one is answered quickly. Dead connections look the same as a slow link: a model-run test of this fix left six uploads
+of 4 MB unanswered in a row, and the append took 153 s where it had taken 27 s. We kept the fix, since that ends, and the first case had not.

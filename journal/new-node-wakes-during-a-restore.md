@@ -38,16 +38,19 @@ If an ancestor has really lost its split and its last snapshot, its children wai
 A child must be able to change owner while its ancestor's bucket is down, so the fix above passed over an ancestor in another bucket that did not answer. A reading suggested that a woken node could then serve a child
 of which a snapshot landed after the restore. In the simulator it did, and acknowledged a row. It was not tried on real processes.
 
-**Fix.** The ancestor is passed over only if the store, read after the claim, shows that the child has been served before. Otherwise the node waits for the ancestor. Two things must be there:
+**Fix.** The parent is passed over only if the store, read after the claim, shows that the child has been served before. Otherwise the node waits for the parent. Two things must be there:
 
 - The child's first claim, which no trim deletes.
 - A mark of the child, or a position since that claim which is no claim. The last release keeps its marks in the root's bucket, so its children go by the second.
 
 **Rejected.** A mark or a record alone. A woken owner can have both on their way, with a later snapshot. An earlier claim alone is no better, since a node that never won can store one.
 
+**A wrong first version** asked that of every ancestor. A model-run test of it split a shard while its parent's bucket was down, and neither child was served until that returned. A restore that undoes an earlier split
+takes the later parent's log too, so that log is enough. `SpareEvidenceTest.aNewChildIsServedWhileItsGrandparentsLogIsOutOfReach` failed before this.
+
 **Tests.** Two cases of `WokenChildTest` failed before, each with a bucket that hangs and one that fails. Two new cases of `SpareEvidenceTest` hold that either kind of evidence lets a child change owner.
 
-**Cost.** A child that has never been served waits for its ancestors' buckets. So does one of the last release that has logged only claims, until this release has served it. A takeover that passes over an ancestor makes one more small read.
+**Cost.** A child that has never been served waits for its parent's bucket. So does one of the last release that has logged only claims, until this release has served it. A takeover that passes over an ancestor makes one more small read.
 
 **Left.** Two paused nodes can still put the evidence back between them: one sends the child's first claim again, and its successor a later snapshot and a mark. `WokenChildTest` puts those objects in the store itself, and is
 expected to fail. The child's bucket then looks as it does after an ordinary trim, so only waiting for the ancestor would close this, and no child could change owner during that outage.

@@ -249,7 +249,8 @@ public final class Takeover {
 
     /**
      * Fails unless each ancestor's own log shows its split, as none does from the moment that a restore has undone it. An
-     * ancestor whose bucket is down is passed over if the shard has been served before.
+     * ancestor whose bucket is down is passed over, but the parent only if the shard has been served before. A restore that
+     * undid an earlier split took the parent's log too.
      */
     private CompletableFuture<Void> readAncestry(Manifest claimed) {
         long position = claimed.position();
@@ -261,7 +262,9 @@ public final class Takeover {
         CompletableFuture<Void> read = marked.thenRun(() -> {});
         List<Long> claims = claimed.fences();
         for (ShardId ancestor : ancestors) {
-            CompletableFuture<Long> end = endOf(ancestor, () -> wasServed(claims, marked));
+            CompletableFuture<Long> end = endOf(
+                    ancestor,
+                    () -> ancestor.equals(ancestors.getFirst()) ? wasServed(claims, marked) : Futures.completed(true));
             // The failure of the furthest ancestor comes first, since it explains those of the others.
             CompletableFuture<Void> nearer = read;
             read = end.thenCompose(at -> {

@@ -105,6 +105,25 @@ class SpareEvidenceTest {
         assertTakesARowWithin(table, 5);
     }
 
+    /** Only the grandparent's log is silent, since with two buckets an outage would hold up the split itself. */
+    @ParameterizedTest
+    @EnumSource(names = {"VANISHES", "FAILS"})
+    void aNewChildIsServedWhileItsGrandparentsLogIsOutOfReach(Fate fate) {
+        createInUpperChildOf("001");
+        TableName table = createIn("001ba");
+        ShardId grandparent = ShardId.parse("001", 2);
+        story.when(
+                request -> request.key().startsWith(Keys.logOf(grandparent))
+                        || request.key().startsWith(Keys.snapshotsOf(grandparent)),
+                fate);
+
+        story.await(story.client
+                .router()
+                .call(new Call.SplitShard(ShardId.parse("001b", 2).start(), "001b")));
+
+        assertTakesARowWithin(table, 5);
+    }
+
     @ParameterizedTest
     @EnumSource(names = {"VANISHES", "FAILS"})
     void nodesThatHaveNotHeardOfASplitFindTheChildWithoutItsParentsBucket(Fate fate) {
