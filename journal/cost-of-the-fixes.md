@@ -41,3 +41,22 @@ The same method, on another such VM, with 5fdd109c. Every run passed its checks.
 
 **The steady bill is 81% higher** than the release's, and appends take 4 ms more. The medians of the other waits and of CPU lie within the release's range, though the worst checkpoints of all six runs were
 with the fixes. This load adds no column and meets no fault, so it does not measure the rewriting of older files, nor the changes to takeovers.
+
+## With all of them
+
+The same method, with 0a96f8c3, after which only one condition in a takeover changed. Every run passed its checks. The host kept each run's cores waiting for 2 to 13 s in all.
+
+| | released | with the fixes |
+| --- | --- | --- |
+| checkpoint p50, ms | 2,064, 1,356, 1,308 | 1,742, 1,511, 1,225 |
+| checkpoint p99 | 2,282, 1,924, 1,944 | 2,703, 2,386, 1,888 |
+| the hot table's checkpoint | 2,585, 1,927, 1,768 | 2,552, 2,433, 1,803 |
+| append p50 | 149, 147, 146 | 153, 152, 149 |
+| append p99 | 729, 330, 323 | 436, 393, 367 |
+| nodes' cores before the burst | 3.59, 3.31, 3.32 | 3.68, 3.91, 3.42 |
+| PUTs | 17,112, 17,330, 17,381 | 24,159, 24,022, 23,996 |
+| GETs | 7,031, 7,167, 7,256 | 17,525, 17,546, 17,694 |
+| dollars an hour before the burst | 3.87, 3.87, 3.86 | 7.03, 7.00, 6.95 |
+
+**The median checkpoint p99 is 23% longer, the nodes use 11% more CPU, and the steady bill is 81% higher.** The ranges of the first two overlap, and the earlier comparisons showed less, so three runs cannot say how much of that
+is the fixes'. In the first released run the stand-in store's cores were full for half of the burst. Only the hot table has several tablets, and so waits for [the mark before an offer](new-loss-that-only-another-shard-shows.md).
