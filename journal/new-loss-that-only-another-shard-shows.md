@@ -22,4 +22,4 @@ and up to 1,000 marks landing together when a hung bucket returned. A mark is no
 **Cost.** A checkpoint of a table with several tablets waits for one more write. Each mark takes a write, a listing and a deletion in two or three folders, and a shard's offers that come together share one. This was not measured.
 
 **Left.** A home stores no mark for a version. If it loses one that nothing else shows, it is served, and the table's scans and checkpoints fail until `accept-loss` is run.
-A shard that loses only the making of an empty tablet is not counted as short, so `verify` goes on naming that table, which cannot be used.
+A shard that loses only the making of an empty tablet is not counted as short, so `verify` goes on naming that table, which cannot be used. `SalvageTest` has that as an expected failure.

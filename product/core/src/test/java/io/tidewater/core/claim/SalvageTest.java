@@ -4,6 +4,7 @@ import static io.tidewater.api.time.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.rows.BatchCodec;
@@ -46,6 +47,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
 
 /** A table has a tablet in each of two shards, and the one away from its home holds a row. */
 class SalvageTest {
@@ -246,6 +249,21 @@ class SalvageTest {
 
         assertThat(salvage(store, false, NOW).plan().losses())
                 .containsExactly(new Salvage.Loss(home.shard().name(), 1, 2));
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "Only a published merge shows a missing tablet",
+            withExceptions = MultipleFailuresError.class)
+    void soHasAShardThatLacksATabletWhichItsHomeKnowsToBeMade() {
+        log(home, new LogRecord.Installed(HOME, 1));
+        for (long position = 2; position <= away.position(); position++) {
+            bucket.delete(List.of(Keys.log(away.shard(), position)));
+        }
+
+        List<Salvage.Loss> losses = salvage(store, false, NOW).plan().losses();
+
+        assertSoftly(fault -> fault.assertThat(losses).isNotEmpty());
     }
 
     private void assertOnlyItsEndIsGivenUp(Manifest log) {
