@@ -1,6 +1,6 @@
 package io.tidewater.bench;
 
-import static io.tidewater.bench.report.Words.counted;
+import static io.tidewater.api.text.Words.counted;
 
 import io.tidewater.bench.history.Sample;
 import io.tidewater.bench.plan.Plan;

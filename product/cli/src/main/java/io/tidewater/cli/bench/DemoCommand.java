@@ -2,10 +2,10 @@ package io.tidewater.cli.bench;
 
 import static java.util.Objects.requireNonNull;
 
+import io.tidewater.api.text.Words;
 import io.tidewater.bench.Bench;
 import io.tidewater.bench.BenchOptions;
 import io.tidewater.bench.report.Report;
-import io.tidewater.bench.report.Words;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.terminal.Terminal;

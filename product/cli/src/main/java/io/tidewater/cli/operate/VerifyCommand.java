@@ -1,6 +1,6 @@
 package io.tidewater.cli.operate;
 
-import static io.tidewater.bench.report.Words.counted;
+import static io.tidewater.api.text.Words.counted;
 import static io.tidewater.cli.terminal.Units.number;
 
 import io.tidewater.cli.command.Action;

@@ -5,7 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.bench.report.Words;
+import io.tidewater.api.text.Words;
 import io.tidewater.cli.command.ClientAction;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.Session;

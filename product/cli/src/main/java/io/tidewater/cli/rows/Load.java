@@ -4,7 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.bench.report.Words;
+import io.tidewater.api.text.Words;
 import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.client.stream.StreamWriter;

@@ -1,6 +1,6 @@
 package io.tidewater.cli.serve;
 
-import io.tidewater.bench.report.Words;
+import io.tidewater.api.text.Words;
 import io.tidewater.blob.Profile;
 import io.tidewater.cli.command.Action;
 import io.tidewater.cli.command.Exit;

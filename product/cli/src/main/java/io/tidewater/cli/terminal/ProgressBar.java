@@ -1,6 +1,6 @@
 package io.tidewater.cli.terminal;
 
-import io.tidewater.bench.report.Words;
+import io.tidewater.api.text.Words;
 import java.time.Duration;
 
 /** Shows a person how many rows are done, a few times a second. */

@@ -1,8 +1,8 @@
 package io.tidewater.formats.arrow;
 
-import io.tidewater.formats.JoinedFiles;
-import io.tidewater.formats.Spool;
 import io.tidewater.formats.batch.Budget;
+import io.tidewater.formats.file.JoinedFiles;
+import io.tidewater.formats.file.Spool;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,5 +1,6 @@
 package io.tidewater.bench.report;
 
+import io.tidewater.api.text.Words;
 import io.tidewater.bench.history.Latencies.Summary;
 import io.tidewater.bench.history.Sample.StoreRequests;
 import java.util.ArrayList;

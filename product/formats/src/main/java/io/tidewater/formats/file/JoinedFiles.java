@@ -1,4 +1,4 @@
-package io.tidewater.formats;
+package io.tidewater.formats.file;
 
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.LittleEndian;

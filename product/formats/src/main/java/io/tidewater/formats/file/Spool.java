@@ -1,4 +1,4 @@
-package io.tidewater.formats;
+package io.tidewater.formats.file;
 
 import java.io.IOException;
 import java.io.InputStream;

@@ -1,4 +1,4 @@
-package io.tidewater.bench.report;
+package io.tidewater.api.text;
 
 import java.util.Locale;
 
