@@ -10,16 +10,17 @@
   <!-- Each module depends only on modules above it. -->
   <modules>
     <module>product/api</module>
+    <module>product/protocol</module>
     <module>product/client</module>
     <module>product/formats</module>
     <module>product/store</module>
     <module>product/core</module>
     <module>product/lake</module>
+    <module>product/repair</module>
     <module>product/server</module>
     <module>product/blob</module>
     <module>proof/simulator</module>
     <module>product/cluster</module>
-    <module>product/verify</module>
     <module>proof/bench</module>
     <module>product/cli</module>
     <module>proof/scenarios</module>

@@ -23,7 +23,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-verify</artifactId>
+      <artifactId>tidewater-repair</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

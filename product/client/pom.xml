@@ -8,7 +8,7 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>tidewater-client</artifactId>
-  <description>Streams, the checkpoint loop, routing and retries</description>
+  <description>The Java client: connections, streams, checkpoints and scans</description>
 
   <properties>
     <maven.compiler.release>17</maven.compiler.release>
@@ -17,7 +17,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-api</artifactId>
+      <artifactId>tidewater-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -13,7 +13,7 @@
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-client</artifactId>
+      <artifactId>tidewater-protocol</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -13,6 +13,11 @@
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
       <artifactId>tidewater-formats</artifactId>
       <version>${project.version}</version>
     </dependency>

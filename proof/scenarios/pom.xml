@@ -19,7 +19,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-verify</artifactId>
+      <artifactId>tidewater-repair</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

@@ -13,7 +13,12 @@
   <dependencies>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-core</artifactId>
+      <artifactId>tidewater-client</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-repair</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

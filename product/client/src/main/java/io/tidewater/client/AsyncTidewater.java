@@ -1,10 +1,10 @@
 package io.tidewater.client;
 
 import io.tidewater.client.checkpoint.Checkpoints;
-import io.tidewater.client.routing.Router;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
+import io.tidewater.protocol.routing.Router;
 
 /**
  * A client's operations as futures, each of which can be cancelled. They complete on a thread that many clients share,

@@ -6,15 +6,15 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.error.ErrorCode;
-import io.tidewater.api.frame.Frame;
-import io.tidewater.api.frame.FrameCodec;
-import io.tidewater.api.frame.FrameReader;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.Tidewater;
+import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.FrameCodec;
+import io.tidewater.protocol.frame.FrameReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.net.URI;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.client.Tidewater;
-import io.tidewater.core.connection.Budget;
+import io.tidewater.core.runtime.Budget;
 import io.tidewater.server.access.Gate;
 import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Dispatch;

@@ -2,7 +2,7 @@ package io.tidewater.cli.command;
 
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.cli.terminal.Terminal;
-import io.tidewater.core.layout.ClusterBuckets;
+import io.tidewater.core.control.buckets.ClusterBuckets;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.s3.S3Store;

@@ -9,9 +9,9 @@ import io.tidewater.cli.command.Consent;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.StoreFlags;
 import io.tidewater.cli.terminal.Terminal;
-import io.tidewater.core.claim.Salvage;
 import io.tidewater.core.port.Lake;
 import io.tidewater.lake.IcebergLake;
+import io.tidewater.repair.loss.Repair;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -51,16 +51,16 @@ public final class AcceptLossCommand extends Action {
         return store.read(terminal, objects -> {
             try {
                 Lake lake = IcebergLake.forOneReading(objects);
-                return run(new Salvage(objects, lake::keysOf, restored, System.currentTimeMillis()), terminal);
+                return run(new Repair(objects, lake::keysOf, restored, System.currentTimeMillis()), terminal);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
         });
     }
 
-    private Exit run(Salvage salvage, Terminal terminal) throws IOException {
+    private Exit run(Repair salvage, Terminal terminal) throws IOException {
         List<NodeStatus> heartbeats = salvage.heartbeats();
-        Salvage.Plan plan = salvage.plan();
+        Repair.Plan plan = salvage.plan();
         List<String> deeds = deedsOf(plan);
         // Shards that are shut must be able to open, whatever else is damaged.
         if (!plan.unreadable().isEmpty()
@@ -98,7 +98,7 @@ public final class AcceptLossCommand extends Action {
     }
 
     /** This only spares the operator a surprise. A node that it overlooks is fenced like any other. */
-    private static void refuseRunningNodes(Salvage salvage, List<NodeStatus> heartbeats, Terminal terminal) {
+    private static void refuseRunningNodes(Repair salvage, List<NodeStatus> heartbeats, Terminal terminal) {
         if (!heartbeats.isEmpty()) {
             terminal.note("Looking for running nodes.");
             LockSupport.parkNanos(STILLNESS.toNanos());
@@ -109,7 +109,7 @@ public final class AcceptLossCommand extends Action {
         }
     }
 
-    private List<String> deedsOf(Salvage.Plan plan) {
+    private List<String> deedsOf(Repair.Plan plan) {
         var deeds = new ArrayList<String>();
         if (!plan.losses().isEmpty()) {
             deeds.add(plan.losses().stream()
@@ -128,7 +128,7 @@ public final class AcceptLossCommand extends Action {
         return deeds;
     }
 
-    private static String gapsIn(Salvage.Plan plan) {
+    private static String gapsIn(Repair.Plan plan) {
         return Stream.of(
                         plan.losses().stream()
                                 .map(loss -> "Shard " + loss.shard() + " lacks positions " + (loss.kept() + 1) + " to "
@@ -140,7 +140,7 @@ public final class AcceptLossCommand extends Action {
                 .collect(Collectors.joining());
     }
 
-    private static String effectsOf(Salvage.Plan plan) {
+    private static String effectsOf(Repair.Plan plan) {
         var text = new StringBuilder();
         for (TableName table : plan.tables()) {
             text.append("\n  ").append(table).append(' ').append(fateOf(table, plan));
@@ -151,7 +151,7 @@ public final class AcceptLossCommand extends Action {
         return text.append(unreadable(plan)).toString();
     }
 
-    private static String fateOf(TableName table, Salvage.Plan plan) {
+    private static String fateOf(TableName table, Repair.Plan plan) {
         if (plan.vanished().contains(table)) {
             return "is gone, with all its rows.";
         }
@@ -168,13 +168,13 @@ public final class AcceptLossCommand extends Action {
         return fate.toString();
     }
 
-    private static String unreadable(Salvage.Plan plan) {
+    private static String unreadable(Repair.Plan plan) {
         return plan.unreadable().entrySet().stream()
                 .map(lack -> "\n  " + lack.getKey() + " cannot be read: object " + lack.getValue() + " is missing.")
                 .collect(Collectors.joining());
     }
 
-    private static Map<String, Object> fieldsOf(Salvage.Plan plan, String name, Object outcome) {
+    private static Map<String, Object> fieldsOf(Repair.Plan plan, String name, Object outcome) {
         return new TreeMap<>(Map.of(
                 name,
                 outcome,

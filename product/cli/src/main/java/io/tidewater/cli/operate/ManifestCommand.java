@@ -9,7 +9,7 @@ import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.command.StoreFlags;
 import io.tidewater.cli.terminal.Terminal;
-import io.tidewater.core.claim.StoredCluster;
+import io.tidewater.repair.loss.StoredCluster;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;

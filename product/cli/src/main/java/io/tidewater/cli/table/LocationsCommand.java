@@ -6,7 +6,7 @@ import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.StoreFlags;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.TextTable;
-import io.tidewater.core.claim.StoredCluster;
+import io.tidewater.repair.loss.StoredCluster;
 import java.util.ArrayList;
 import java.util.List;
 import picocli.CommandLine.Command;

@@ -5,8 +5,8 @@ import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Backoff;
-import io.tidewater.client.routing.Operation;
+import io.tidewater.protocol.routing.Backoff;
+import io.tidewater.protocol.routing.Operation;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 

@@ -1,9 +1,9 @@
 package io.tidewater.client.link;
 
-import io.tidewater.api.frame.Frame;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.protocol.frame.Frame;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.Iterator;

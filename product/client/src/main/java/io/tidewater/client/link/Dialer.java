@@ -1,8 +1,8 @@
 package io.tidewater.client.link;
 
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.frame.Frame;
-import io.tidewater.api.frame.Pipe;
+import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.Pipe;
 import java.time.Duration;
 
 /** Opens connections: real sockets, or the simulator's. */

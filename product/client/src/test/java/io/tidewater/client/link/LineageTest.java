@@ -4,14 +4,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.frame.Frame;
-import io.tidewater.api.frame.Pipe;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.fake.FakeClock;
-import io.tidewater.client.routing.Router;
-import io.tidewater.client.routing.RouterOptions;
 import io.tidewater.client.routing.Transport;
+import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.Pipe;
+import io.tidewater.protocol.routing.Router;
+import io.tidewater.protocol.routing.RouterOptions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

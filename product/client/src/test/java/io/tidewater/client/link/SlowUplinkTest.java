@@ -2,14 +2,14 @@ package io.tidewater.client.link;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.api.frame.Frame;
-import io.tidewater.api.frame.Pipe;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.fake.FakeClock;
 import io.tidewater.client.fake.FakeNodes;
+import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.Pipe;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;

@@ -16,7 +16,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.fake.FakeClock;
 import io.tidewater.client.fake.FakeNodes;
-import io.tidewater.client.routing.Router;
+import io.tidewater.protocol.routing.Router;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

@@ -7,7 +7,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.fake.FakeClock;
-import io.tidewater.client.routing.Caller;
+import io.tidewater.protocol.routing.Caller;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;

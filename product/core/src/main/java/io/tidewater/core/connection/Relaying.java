@@ -2,10 +2,10 @@ package io.tidewater.core.connection;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.frame.Frame;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
+import io.tidewater.protocol.frame.Frame;
 import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;

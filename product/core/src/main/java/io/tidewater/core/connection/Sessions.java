@@ -1,10 +1,11 @@
 package io.tidewater.core.connection;
 
 import io.tidewater.api.cluster.Route;
-import io.tidewater.api.frame.Frame;
-import io.tidewater.api.frame.Pipe;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.runtime.Budget;
+import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.Pipe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;

@@ -2,9 +2,10 @@ package io.tidewater.core.connection;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.frame.Frame;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.runtime.Budget;
+import io.tidewater.protocol.frame.Frame;
 import java.util.Arrays;
 import org.jspecify.annotations.Nullable;
 

@@ -5,13 +5,13 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Environment;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.record.LogObject;
-import io.tidewater.core.record.LogRecord;
-import io.tidewater.core.record.TabletRef;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.shard.state.Manifest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -48,7 +48,7 @@ public final class ShardLog {
     private final Manifest manifest;
     private final Environment env;
     private final Counters counters;
-    private final Continuity continuity;
+    private final RollbackDetector rollbackDetector;
     private final Duration retention;
     private final Supplier<Duration> gather;
     private final Deque<Entry> waiting = new ArrayDeque<>();
@@ -70,7 +70,7 @@ public final class ShardLog {
         this.manifest = manifest;
         this.env = env;
         this.counters = counters;
-        this.continuity = new Continuity(env, manifest);
+        this.rollbackDetector = new RollbackDetector(env, manifest);
         this.retention = retention;
         this.readableUntilMillis = manifest.writtenAtMillis() + retention.toMillis();
         this.promisedUntilMillis = readableUntilMillis;
@@ -274,13 +274,14 @@ public final class ShardLog {
         // shard up because its reads fail must still be able to write it.
         var created = object.holdsClaim()
                 ? env.store().create(Keys.log(manifest.shard(), object.position()), bytes)
-                : continuity.create(object.position(), bytes);
+                : rollbackDetector.create(object.position(), bytes);
         created.handleAsync(
                         (rival, failure) -> {
                             if (isClosed()) {
                                 return null;
                             }
-                            if (failure != null && TidewaterException.from(failure) instanceof Continuity.Broken lost) {
+                            if (failure != null
+                                    && TidewaterException.from(failure) instanceof RollbackDetector.Broken lost) {
                                 close(String.valueOf(lost.getMessage()));
                             } else if (failure != null) {
                                 LOG.warn(

@@ -1,12 +1,12 @@
 package io.tidewater.core.log;
 
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Environment;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.manifest.Snapshot;
-import io.tidewater.core.record.LogObject;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.shard.state.Snapshot;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Set;
@@ -87,7 +87,7 @@ public final class Trimmer {
                         env.chores())
                 .thenCompose(own -> own.isPresent()
                         ? Futures.done()
-                        : Continuity.requireTrimmed(
+                        : RollbackDetector.requireTrimmed(
                                 env.store(), snapshot.shard(), snapshot.position(), snapshot.position()));
     }
 

@@ -2,10 +2,10 @@ package io.tidewater.core.node;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.core.cluster.Directory;
-import io.tidewater.core.cluster.Membership;
-import io.tidewater.core.cluster.Placement;
-import io.tidewater.core.cluster.Timing;
+import io.tidewater.core.control.Directory;
+import io.tidewater.core.control.Membership;
+import io.tidewater.core.control.Placement;
+import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.Shard;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
@@ -46,7 +46,7 @@ final class Balancer {
     }
 
     /** Gives true if there is a change to make that must wait, and should be looked at again at the next tick. */
-    boolean rebalance(Survey survey, boolean full) {
+    boolean rebalance(ClusterView survey, boolean full) {
         long now = loop.nanoTime();
         if (survey.self().pool().triggered() == 0) {
             unhurriedNanos = now;
@@ -76,7 +76,7 @@ final class Balancer {
         return directory.allServed() && splitOne(survey);
     }
 
-    private boolean splitOne(Survey survey) {
+    private boolean splitOne(ClusterView survey) {
         List<Shard> wanted = survey.placement().splits(shardsPerNode).stream()
                 .filter(split -> split.owner().equals(survey.self().address()))
                 .flatMap(split ->
@@ -92,7 +92,7 @@ final class Balancer {
     }
 
     /** Hands every shard over. Gives true once none is left, or no node is left to take one. */
-    boolean evacuate(Survey survey) {
+    boolean evacuate(ClusterView survey) {
         List<NodeStatus> takers = survey.placement().able().stream()
                 .filter(peer -> membership.reaches(peer.address()))
                 .toList();

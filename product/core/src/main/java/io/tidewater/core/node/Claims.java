@@ -8,19 +8,19 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Stalls;
-import io.tidewater.core.claim.Replay;
-import io.tidewater.core.claim.ReplayMemory;
-import io.tidewater.core.claim.Takeover;
-import io.tidewater.core.cluster.Membership;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.layout.ShardMap;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Snapshot;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.control.Membership;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.Replay;
+import io.tidewater.core.log.ReplayMemory;
+import io.tidewater.core.log.Takeover;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.NodeResources;
 import io.tidewater.core.shard.Shard;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Snapshot;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -213,11 +213,11 @@ final class Claims {
         var takeover = new Takeover(
                 node.env(),
                 replay,
-                membership.witness(),
+                membership.highWater(),
                 id,
                 mine,
                 servedEpochs.getOrDefault(id, 0L),
-                new Rivals(mine, id, membership, timeout));
+                new ClaimPolicy(mine, id, membership, timeout));
         replayMemory.begin(id);
         start.run(takeover).whenComplete((outcome, failure) -> {
             replayMemory.end(id);
@@ -266,7 +266,7 @@ final class Claims {
 
     private void closed(ShardId id, Shard shard) {
         Manifest manifest = shard.manifest();
-        membership.witness().saw(id.name(), manifest.position());
+        membership.highWater().saw(id.name(), manifest.position());
         if (manifest.isSplit()) {
             LOG.info("split shard {}", id);
             Snapshot parent = manifest.snapshot();

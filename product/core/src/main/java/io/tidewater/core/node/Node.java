@@ -6,33 +6,33 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Caller;
-import io.tidewater.client.routing.Router;
-import io.tidewater.client.routing.RouterOptions;
 import io.tidewater.client.routing.Transport;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Environment;
-import io.tidewater.core.Settings;
-import io.tidewater.core.Stalls;
-import io.tidewater.core.cluster.Membership;
-import io.tidewater.core.cluster.PeerTransport;
-import io.tidewater.core.cluster.Timing;
-import io.tidewater.core.cluster.Trials;
 import io.tidewater.core.connection.Relaying;
 import io.tidewater.core.connection.RouteFeed;
-import io.tidewater.core.layout.ClusterFile;
-import io.tidewater.core.layout.ShardMap;
-import io.tidewater.core.layout.SpareRecords;
-import io.tidewater.core.merge.WorkerPool;
-import io.tidewater.core.pack.GenerationReader;
-import io.tidewater.core.pack.ReadAhead;
-import io.tidewater.core.record.LogRecord;
-import io.tidewater.core.shard.Backlog;
+import io.tidewater.core.control.Membership;
+import io.tidewater.core.control.PeerTransport;
+import io.tidewater.core.control.Trials;
+import io.tidewater.core.control.buckets.SpareRecords;
+import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.runtime.Stalls;
+import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.NodeResources;
 import io.tidewater.core.shard.Request;
-import io.tidewater.core.shard.RowChecker;
-import io.tidewater.core.shard.SlowLane;
 import io.tidewater.core.shard.StateBudget;
+import io.tidewater.core.shard.ingest.Backlog;
+import io.tidewater.core.shard.ingest.DecodeQueue;
+import io.tidewater.core.shard.ingest.RowChecker;
+import io.tidewater.core.shard.pack.GenerationReader;
+import io.tidewater.core.shard.pack.ReadAhead;
+import io.tidewater.protocol.routing.Caller;
+import io.tidewater.protocol.routing.Router;
+import io.tidewater.protocol.routing.RouterOptions;
 import java.util.List;
 import java.util.Objects;
 import java.util.UUID;
@@ -58,7 +58,7 @@ public final class Node {
     private final Relaying relaying;
     private final Trials trials;
     private final NodeResources resources;
-    private @Nullable Steward steward;
+    private @Nullable NodeController controller;
     private boolean started;
 
     /** @param address the base URL at which clients and other nodes reach this one */
@@ -70,7 +70,7 @@ public final class Node {
         this.checker = new RowChecker(env.decoder());
         this.membership =
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
-        env.transport().admitBy(membership.trust());
+        env.transport().admitBy(membership.handshake());
         this.peers = new PeerTransport(address, env, membership, this::handle);
         this.router = new Router(
                 List.of(address), peers, env.loop(), RouterOptions.defaults().straightToOwners());
@@ -93,7 +93,7 @@ public final class Node {
                 reader,
                 new ReadAhead(reader, env.cache(), env.loop(), settings.memoryBytes() / 16),
                 checker,
-                new SlowLane(env.loop(), settings.memoryBytes() / 4),
+                new DecodeQueue(env.loop(), settings.memoryBytes() / 4),
                 new Backlog(settings),
                 new StateBudget(settings),
                 new Stalls(env.loop()),
@@ -112,16 +112,17 @@ public final class Node {
                             var claim = new LogRecord.Claim(
                                     address, new UUID(random.nextLong(), random.nextLong()).toString());
 
-                            steward = new Steward(claim, resources, new ShardMap(cluster.roots()), membership, peers);
+                            controller = new NodeController(
+                                    claim, resources, new ShardMap(cluster.roots()), membership, peers);
                             return membership.join(cluster);
                         },
                         env.loop())
                 .thenAcceptAsync(
                         restarts -> {
                             started = true;
-                            steward().start(restarts);
+                            controller().start(restarts);
                             routes.follow(
-                                    this::awaitRoutes, steward().directory().routes());
+                                    this::awaitRoutes, controller().directory().routes());
                         },
                         env.loop());
     }
@@ -164,7 +165,7 @@ public final class Node {
 
     /** Throws unless the call may be taken from a connection that another node has opened, from that address. */
     public void checkPeer(String sender, Call<?> call) {
-        membership.trust().check(sender, call);
+        membership.handshake().check(sender, call);
     }
 
     /** After {@link #start}: what names this run of the process. */
@@ -176,14 +177,14 @@ public final class Node {
     public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
         inbox.runSoon(() -> {
             if (started) {
-                steward().reception().waits(stream, bytes, letIn);
+                controller().shardRouter().waits(stream, bytes, letIn);
             }
         });
     }
 
     /** After {@link #start}: completes once the shards that the node's last run died with are served, or after 12 s. */
     public CompletableFuture<Void> recovered() {
-        return steward().recovered();
+        return controller().recovered();
     }
 
     /** Names a queue that peers' pings pass through, so that the node can tell being swamped from being cut off. */
@@ -211,7 +212,7 @@ public final class Node {
     /** Hands the node's shards to others and leaves the cluster, for a planned stop. */
     public CompletableFuture<Void> drain() {
         return Futures.done()
-                .thenComposeAsync(_ -> started ? steward().drain() : Futures.done(), env.loop())
+                .thenComposeAsync(_ -> started ? controller().drain() : Futures.done(), env.loop())
                 .thenCompose(_ -> membership.leave());
     }
 
@@ -237,9 +238,9 @@ public final class Node {
         }
         membership.called(call);
         switch (call) {
-            case Call.Routed<?> routed -> steward().reception().accept(new Request(routed, checked, reply));
-            case Call.GetRoutes routes -> steward().answer(routes, reply);
-            case Call.GetStatus _ -> reply.complete(steward().clusterStatus());
+            case Call.Routed<?> routed -> controller().shardRouter().accept(new Request(routed, checked, reply));
+            case Call.GetRoutes routes -> controller().answer(routes, reply);
+            case Call.GetStatus _ -> reply.complete(controller().clusterStatus());
             case Call.ConvertRows _ ->
                 throw new TidewaterException(
                         ErrorCode.BAD_REQUEST, "rows are converted by the node that receives them");
@@ -248,17 +249,17 @@ public final class Node {
             case Call.TryRequest like -> report(trials.run(like), reply);
             case Call.Introduce peer ->
                 membership
-                        .trust()
+                        .handshake()
                         .answer(peer)
                         .whenComplete((known, failure) ->
                                 reply.complete(failure == null ? known : Reply.Failure.of(failure)));
             case Call.Ping ping -> {
-                membership.trust().check(ping.sender());
+                membership.handshake().check(ping.sender());
                 membership.pingedBy(ping.sender());
                 reply.complete(new Reply.Pong(status()));
             }
             case Call.AdoptShard adopt -> {
-                steward().adopt(adopt.shard());
+                controller().adopt(adopt.shard());
                 reply.complete(new Reply.Pong(status()));
             }
         }
@@ -267,7 +268,7 @@ public final class Node {
     /** A client may be refused the routes, but this node's own feed would end for good. */
     private CompletableFuture<Reply> awaitRoutes(Call.GetRoutes call) {
         CompletableFuture<Reply> reply = Futures.pending();
-        inbox.runNow(() -> steward().directory().answer(call, reply));
+        inbox.runNow(() -> controller().directory().answer(call, reply));
         return reply;
     }
 
@@ -291,16 +292,16 @@ public final class Node {
     }
 
     private NodeStatus status() {
-        return steward().status();
+        return controller().status();
     }
 
     private void peersChanged() {
         if (started) {
-            steward().peersChanged();
+            controller().peersChanged();
         }
     }
 
-    private Steward steward() {
-        return Objects.requireNonNull(steward, "the node has not started");
+    private NodeController controller() {
+        return Objects.requireNonNull(controller, "the node has not started");
     }
 }

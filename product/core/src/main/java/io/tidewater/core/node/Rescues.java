@@ -1,9 +1,9 @@
 package io.tidewater.core.node;
 
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.core.cluster.Timing;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.runtime.Timing;
 import io.tidewater.store.ObjectStore;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,19 +1,19 @@
 package io.tidewater.core.node;
 
 import io.tidewater.api.cluster.NodeStatus;
-import io.tidewater.core.Environment;
-import io.tidewater.core.claim.EarlyReplay;
-import io.tidewater.core.claim.Replay;
-import io.tidewater.core.cluster.Directory;
-import io.tidewater.core.cluster.Heirs;
-import io.tidewater.core.cluster.Membership;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.layout.ShardMap;
-import io.tidewater.core.manifest.Holdings;
-import io.tidewater.core.pack.CacheSweeper;
-import io.tidewater.core.pack.PackMirror;
+import io.tidewater.core.control.Directory;
+import io.tidewater.core.control.Heirs;
+import io.tidewater.core.control.Membership;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.log.LogFollower;
+import io.tidewater.core.log.Replay;
+import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.NodeResources;
 import io.tidewater.core.shard.Shard;
+import io.tidewater.core.shard.pack.CacheSweeper;
+import io.tidewater.core.shard.pack.PackMirror;
+import io.tidewater.core.shard.state.PackReferences;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,9 +54,9 @@ final class Standby {
         Long lateNanos;
 
         @Nullable
-        EarlyReplay start;
+        LogFollower start;
 
-        List<Holdings.Pack> packs = List.of();
+        List<PackReferences.Pack> packs = List.of();
 
         Watch(String owner, long now) {
             this.owner = owner;
@@ -147,7 +147,7 @@ final class Standby {
         sweeper.sweep(Stream.concat(
                         watches.values().stream().flatMap(watch -> watch.packs.stream()),
                         served.stream().flatMap(shard -> shard.manifest().holdings().packs().stream()))
-                .map(Holdings.Pack::key)
+                .map(PackReferences.Pack::key)
                 .collect(Collectors.toSet()));
     }
 
@@ -156,7 +156,7 @@ final class Standby {
             return;
         }
         if (watch.start == null) {
-            watch.start = new EarlyReplay(replay, shard);
+            watch.start = new LogFollower(replay, shard);
         }
         if (!watch.start.hasBegun() && now - calmAtNanos < 0) {
             // A replay from the start costs as much as a takeover, and clients are waiting for these cores.
@@ -186,7 +186,7 @@ final class Standby {
     /** Replays the shard for a takeover, from as far as this node has read. */
     CompletableFuture<Replay.Result> replay(ShardId shard) {
         Watch watch = watches.get(shard);
-        EarlyReplay start = watch == null ? null : watch.start;
+        LogFollower start = watch == null ? null : watch.start;
         if (watch == null || start == null) {
             return replay.load(shard);
         }

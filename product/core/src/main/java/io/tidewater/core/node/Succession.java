@@ -2,11 +2,11 @@ package io.tidewater.core.node;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.core.cluster.Directory;
-import io.tidewater.core.cluster.Membership;
-import io.tidewater.core.cluster.Timing;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.layout.ShardMap;
+import io.tidewater.core.control.Directory;
+import io.tidewater.core.control.Membership;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.Shard;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
@@ -84,7 +84,7 @@ final class Succession {
     }
 
     /** If the node whose turn it is does not act, the others step in one after another, the steady first. */
-    void takeOrphans(Survey survey) {
+    void takeOrphans(ClusterView survey) {
         String address = survey.self().address();
         int rank = survey.placement().able().stream()
                 .sorted(Comparator.comparing(node -> !node.steady()))

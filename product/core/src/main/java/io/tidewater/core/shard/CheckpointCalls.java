@@ -8,17 +8,17 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Reply.Progress;
-import io.tidewater.core.Counters;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog.Pace;
-import io.tidewater.core.log.Tenure;
-import io.tidewater.core.manifest.Generations;
-import io.tidewater.core.manifest.Tablet;
-import io.tidewater.core.manifest.Views;
-import io.tidewater.core.merge.MergeList;
-import io.tidewater.core.merge.Merger;
-import io.tidewater.core.merge.Publisher;
-import io.tidewater.core.merge.Waiters;
-import io.tidewater.core.record.TabletRef;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.merge.MergeList;
+import io.tidewater.core.shard.merge.Merger;
+import io.tidewater.core.shard.state.Generations;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.shard.state.Views;
+import io.tidewater.core.table.PublishWaiters;
+import io.tidewater.core.table.Publisher;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -29,25 +29,25 @@ import org.jspecify.annotations.Nullable;
 /** The steps of a checkpoint, and reading a tablet. Nothing here outlives the request that it serves (rule R10). */
 final class CheckpointCalls {
 
-    private final Tenure tenure;
+    private final ShardContext context;
     private final Lookup lookup;
     private final Views views;
     private final Merger merger;
     private final Publisher publisher;
-    private final Waiters waiters;
-    private final Lacks lacks;
+    private final PublishWaiters waiters;
+    private final Scrubber lacks;
     private final BooleanSupplier oldPeers;
 
     CheckpointCalls(
-            Tenure tenure,
+            ShardContext context,
             Lookup lookup,
             Views views,
             Merger merger,
             Publisher publisher,
-            Waiters waiters,
-            Lacks lacks,
+            PublishWaiters waiters,
+            Scrubber lacks,
             BooleanSupplier oldPeers) {
-        this.tenure = tenure;
+        this.context = context;
         this.lookup = lookup;
         this.views = views;
         this.merger = merger;
@@ -59,10 +59,10 @@ final class CheckpointCalls {
 
     /** A seal is logged even when there seems nothing to seal, since only the log can say so (rule R6). */
     CompletableFuture<Reply> seal(Call.Seal call) {
-        tenure.counters().increment(Counters.Count.SEALS);
+        context.counters().increment(Counters.Count.SEALS);
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        CompletableFuture<Reply> logged = tenure.log().sealFirst(ref, () -> {
-            Tablet known = tenure.manifest().find(ref);
+        CompletableFuture<Reply> logged = context.log().sealFirst(ref, () -> {
+            Tablet known = context.manifest().find(ref);
             if (call.trigger() && known != null) {
                 merger.triggerAheadOfSeal(known);
             }
@@ -84,7 +84,7 @@ final class CheckpointCalls {
                                 tablet.isHome() ? views.receipt(tablet) : null,
                                 // A node of the last release refuses a ticket that has one.
                                 tablet.isHome() && !oldPeers.getAsBoolean()
-                                        ? tenure.manifest().origin()
+                                        ? context.manifest().origin()
                                         : null);
                     });
         });
@@ -101,7 +101,7 @@ final class CheckpointCalls {
     /** @param abandoned completes, on any thread, if the caller goes away */
     CompletableFuture<Reply> watch(Call.Watch call, CompletableFuture<?> abandoned) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        long proof = tenure.log().nextUnsent();
+        long proof = context.log().nextUnsent();
         return lookup.expected(ref, tablet -> isCurrent(tablet, call) && wasSealed(tablet, generationsOf(tablet, call)))
                 .thenCompose(tablet -> {
                     if (!isCurrent(tablet, call)) {
@@ -127,18 +127,18 @@ final class CheckpointCalls {
                     }
                     publisher.want(tablet, own);
                     CompletableFuture<Void> woken = waiters.until(tablet, () -> isPublished(tablet, generations));
-                    Scheduler.Timer expiry = tenure.env()
+                    Scheduler.Timer expiry = context.env()
                             .loop()
                             .schedule(Duration.ofMillis(call.waitMillis()), () -> woken.complete(null));
                     abandoned.whenCompleteAsync(
-                            (_, _) -> woken.cancel(false), tenure.env().loop());
+                            (_, _) -> woken.cancel(false), context.env().loop());
                     return woken.whenComplete((_, _) -> expiry.cancel()).thenCompose(_ -> {
                         // A receipt says how long it stays readable, and an expired watch may be waiting at a stale
                         // owner.
-                        boolean proven = tenure.manifest().position() >= proof && isPublished(tablet, generations);
+                        boolean proven = context.manifest().position() >= proof && isPublished(tablet, generations);
                         return proven
                                 ? Futures.done()
-                                : tenure.log().barrier(isPublished(tablet, generations) ? Pace.NOW : Pace.GATHER);
+                                : context.log().barrier(isPublished(tablet, generations) ? Pace.NOW : Pace.GATHER);
                     });
                 })
                 .thenApply(_ -> {
@@ -154,7 +154,8 @@ final class CheckpointCalls {
     CompletableFuture<Reply> offer(Call.Offer call) {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         return lookup.expected(ref, _ -> true)
-                .thenCompose(home -> MergeList.fetch(tenure, call).thenCompose(merges -> publisher.offer(home, merges)))
+                .thenCompose(
+                        home -> MergeList.fetch(context, call).thenCompose(merges -> publisher.offer(home, merges)))
                 .thenApply(_ -> {
                     lookup.existing(ref);
                     return new Reply.Done();
@@ -168,7 +169,7 @@ final class CheckpointCalls {
                         call.withRows(),
                         call.withoutSchemas(),
                         stateOf(tablet),
-                        tenure.stalls().oldestOf(call.table()).orElse(null)));
+                        context.stalls().oldestOf(call.table()).orElse(null)));
     }
 
     /** A shard's status tells of one tablet's trouble only. */
@@ -189,7 +190,7 @@ final class CheckpointCalls {
     private boolean isCurrent(Tablet tablet, Call.Watch call) {
         String origin = call.origin();
         return tablet.numbering().includes(call.generations())
-                && (origin == null || !tablet.isHome() || tenure.manifest().descendsFrom(origin));
+                && (origin == null || !tablet.isHome() || context.manifest().descendsFrom(origin));
     }
 
     private static List<Long> generationsOf(Tablet tablet, Call.Watch call) {

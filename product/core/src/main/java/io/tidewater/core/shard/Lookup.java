@@ -1,21 +1,21 @@
 package io.tidewater.core.shard;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog;
-import io.tidewater.core.log.Tenure;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Tablet;
-import io.tidewater.core.record.TabletRef;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 
 /** Finds tablets for requests, so that no answer about "now" rests on a stale owner's state (rule R6). */
 final class Lookup {
-    private final Tenure tenure;
-    private final Intents intents;
+    private final ShardContext context;
+    private final DefinitionPropagator intents;
 
-    Lookup(Tenure tenure, Intents intents) {
-        this.tenure = tenure;
+    Lookup(ShardContext context, DefinitionPropagator intents) {
+        this.context = context;
         this.intents = intents;
     }
 
@@ -24,7 +24,7 @@ final class Lookup {
      * have its definition, so that a caller never meets a tablet that knows less than the home has told it.
      */
     CompletableFuture<Tablet> confirmed(TabletRef ref) {
-        return tenure.log().barrier(ShardLog.Pace.NOW).thenCompose(_ -> {
+        return context.log().barrier(ShardLog.Pace.NOW).thenCompose(_ -> {
             Tablet tablet = existing(ref);
             return tablet.hasIntent()
                     ? intents.finish(tablet).thenCompose(_ -> confirmed(ref))
@@ -34,13 +34,13 @@ final class Lookup {
 
     /** The tablet at once if it is known to be as the caller expects, and otherwise {@link #confirmed}. */
     CompletableFuture<Tablet> expected(TabletRef ref, Predicate<Tablet> expectation) {
-        Tablet tablet = tenure.manifest().find(ref);
+        Tablet tablet = context.manifest().find(ref);
         return tablet != null && expectation.test(tablet) ? Futures.completed(tablet) : confirmed(ref);
     }
 
     /** For use once a position has counted for the request. */
     Tablet existing(TabletRef ref) {
-        Tablet tablet = tenure.manifest().find(ref);
+        Tablet tablet = context.manifest().find(ref);
         if (tablet == null) {
             throw Manifest.noSuchTable(ref).toException();
         }

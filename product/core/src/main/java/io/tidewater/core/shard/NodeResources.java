@@ -1,13 +1,16 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.client.routing.Caller;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Environment;
-import io.tidewater.core.Settings;
-import io.tidewater.core.Stalls;
-import io.tidewater.core.merge.WorkerPool;
-import io.tidewater.core.pack.GenerationReader;
-import io.tidewater.core.pack.ReadAhead;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.runtime.Stalls;
+import io.tidewater.core.runtime.WorkerPool;
+import io.tidewater.core.shard.ingest.Backlog;
+import io.tidewater.core.shard.ingest.DecodeQueue;
+import io.tidewater.core.shard.ingest.RowChecker;
+import io.tidewater.core.shard.pack.GenerationReader;
+import io.tidewater.core.shard.pack.ReadAhead;
+import io.tidewater.protocol.routing.Caller;
 import java.util.function.BooleanSupplier;
 
 /** What all of a node's shards share. */
@@ -20,7 +23,7 @@ public record NodeResources(
         GenerationReader reader,
         ReadAhead readAhead,
         RowChecker checker,
-        SlowLane slowLane,
+        DecodeQueue decodeQueue,
         Backlog backlog,
         StateBudget stateBudget,
         Stalls stalls,

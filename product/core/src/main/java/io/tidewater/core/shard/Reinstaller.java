@@ -6,12 +6,12 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog.Pace;
-import io.tidewater.core.log.Tenure;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Tablet;
-import io.tidewater.core.record.LogRecord;
-import io.tidewater.core.record.TabletRef;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
@@ -24,15 +24,15 @@ import org.jspecify.annotations.Nullable;
  * so only a table's home can say whether that table is the one that was dropped.
  */
 final class Reinstaller {
-    private final Tenure tenure;
+    private final ShardContext context;
     private final Manifest manifest;
     private final BooleanSupplier oldPeers;
     private final Map<TabletRef, CompletableFuture<Boolean>> asking = new HashMap<>();
 
-    Reinstaller(Tenure tenure, BooleanSupplier oldPeers) {
+    Reinstaller(ShardContext context, BooleanSupplier oldPeers) {
         this.oldPeers = oldPeers;
-        this.tenure = tenure;
-        this.manifest = tenure.manifest();
+        this.context = context;
+        this.manifest = context.manifest();
     }
 
     /** Serves the call, once its tablet has been brought level with its home if it may be behind. */
@@ -56,7 +56,7 @@ final class Reinstaller {
         if (mayBeHeldBack(ref, schemaId)) {
             level(ref).whenComplete((_, failure) -> {
                 if (failure != null) {
-                    tenure.report("installing a tablet of " + ref.table(), failure);
+                    context.report("installing a tablet of " + ref.table(), failure);
                 }
             });
         } else if (manifest.find(ref) == null) {
@@ -92,7 +92,7 @@ final class Reinstaller {
         }
         CompletableFuture<Boolean> done = Futures.pending();
         asking.put(ref, done);
-        tenure.call(new Call.ReadTablet(ref.table(), ref.tableId(), 0, false))
+        context.call(new Call.ReadTablet(ref.table(), ref.tableId(), 0, false))
                 .thenCompose(home -> asking.remove(ref, done) ? reinstall(ref, home) : Futures.completed(false))
                 .whenComplete((changed, failure) -> {
                     asking.remove(ref, done);
@@ -120,7 +120,7 @@ final class Reinstaller {
         }
         TableDefinition news =
                 table.withSchemas(table.schemas().subList(first, table.schemas().size()));
-        return tenure.log()
+        return context.log()
                 .commit(new LogRecord.Reinstall(news, ref.index(), first), Pace.NOW)
                 .thenApply(_ -> true);
     }

@@ -2,7 +2,7 @@ package io.tidewater.core.shard;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.record.LogRecord;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 

@@ -6,25 +6,27 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Environment;
-import io.tidewater.core.cluster.Timing;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardId;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog;
-import io.tidewater.core.log.Tenure;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Views;
-import io.tidewater.core.merge.Merger;
-import io.tidewater.core.merge.Patrol;
-import io.tidewater.core.merge.Publisher;
-import io.tidewater.core.merge.Waiters;
-import io.tidewater.core.pack.Packer;
-import io.tidewater.core.record.LogRecord;
-import io.tidewater.core.record.TabletRef;
-import io.tidewater.core.sweep.EstateSettler;
-import io.tidewater.core.sweep.OrphanSweeper;
-import io.tidewater.core.sweep.TrashCollector;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.deletion.AncestorCleaner;
+import io.tidewater.core.shard.deletion.OrphanSweeper;
+import io.tidewater.core.shard.deletion.TrashCollector;
+import io.tidewater.core.shard.ingest.OfferedLoad;
+import io.tidewater.core.shard.ingest.WaitingAppends;
+import io.tidewater.core.shard.merge.MergeTrigger;
+import io.tidewater.core.shard.merge.Merger;
+import io.tidewater.core.shard.pack.Packer;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Views;
+import io.tidewater.core.table.PublishWaiters;
+import io.tidewater.core.table.Publisher;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
@@ -35,13 +37,13 @@ import org.jspecify.annotations.Nullable;
 
 /** A shard that this node serves: the parts that work on it, wired together, and which of them takes each call. */
 public final class Shard {
-    private final Tenure tenure;
+    private final ShardContext context;
     private final OfferedLoad load;
     private final WaitingAppends waiting;
     private final Merger merger;
-    private final Patrol patrol;
+    private final MergeTrigger mergeTrigger;
     private final Packer packer;
-    private final Lacks lacks;
+    private final Scrubber lacks;
     private final Reinstaller reinstaller;
     private final TableCalls tables;
     private final StreamCalls streams;
@@ -50,45 +52,45 @@ public final class Shard {
 
     /** Starts serving a manifest whose last claim names this node. */
     public Shard(Manifest manifest, long snapshotPosition, NodeResources node, Supplier<Duration> gather) {
-        tenure = new Tenure(
+        context = new ShardContext(
                 manifest, node.env(), node.settings(), node.counters(), node.caller(), node.stalls(), gather);
         load = new OfferedLoad(node.env().loop());
         waiting = new WaitingAppends(node.env().loop(), load);
-        node.stateBudget().include(tenure);
-        node.backlog().include(tenure);
+        node.stateBudget().include(context);
+        node.backlog().include(context);
         node.checker().include(manifest);
-        tenure.log().onClose(() -> node.checker().exclude(manifest));
+        context.log().onClose(() -> node.checker().exclude(manifest));
 
-        var waiters = new Waiters(tenure.log());
-        var publisher = new Publisher(tenure, waiters);
-        merger = new Merger(tenure, node.pool(), node.readAhead(), waiters, publisher);
-        patrol = new Patrol(tenure, node.pool(), merger, publisher);
-        packer = new Packer(tenure, node.pool(), snapshotPosition, node.backlog()::memoryIsShort);
+        var waiters = new PublishWaiters(context.log());
+        var publisher = new Publisher(context, waiters);
+        merger = new Merger(context, node.pool(), node.readAhead(), waiters, publisher);
+        mergeTrigger = new MergeTrigger(context, node.pool(), merger, publisher);
+        packer = new Packer(context, node.pool(), snapshotPosition, node.backlog()::memoryIsShort);
         packer.start();
-        new TrashCollector(tenure).start();
-        new OrphanSweeper(tenure).start();
-        tenure.repeat(tenure.settings().sweepInterval(), tenure::lookForSuccessor);
-        new EstateSettler(tenure).start();
-        new Arrears(tenure, merger, waiting).start();
-        lacks = new Lacks(tenure);
+        new TrashCollector(context).start();
+        new OrphanSweeper(context).start();
+        context.repeat(context.settings().sweepInterval(), context::lookForSuccessor);
+        new AncestorCleaner(context).start();
+        new StallMonitor(context, merger, waiting).start();
+        lacks = new Scrubber(context);
         lacks.start();
 
-        var tombstones = new Tombstones(tenure);
-        var intents = new Intents(tenure, tombstones);
-        var lookup = new Lookup(tenure, intents);
-        var views = new Views(manifest, node.env().store(), tenure.log()::readableUntilMillis);
-        reinstaller = new Reinstaller(tenure, node.oldPeers());
-        tables = new TableCalls(tenure, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
-        streams = new StreamCalls(tenure, lookup, node, patrol, load);
-        checkpoints = new CheckpointCalls(tenure, lookup, views, merger, publisher, waiters, lacks, node.oldPeers());
+        var tombstones = new Tombstones(context);
+        var intents = new DefinitionPropagator(context, tombstones);
+        var lookup = new Lookup(context, intents);
+        var views = new Views(manifest, node.env().store(), context.log()::readableUntilMillis);
+        reinstaller = new Reinstaller(context, node.oldPeers());
+        tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
+        streams = new StreamCalls(context, lookup, node, mergeTrigger, load);
+        checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks, node.oldPeers());
     }
 
     public ShardLog log() {
-        return tenure.log();
+        return context.log();
     }
 
     public Manifest manifest() {
-        return tenure.manifest();
+        return context.manifest();
     }
 
     /** A refusal may come as a failed future, or be thrown. */
@@ -126,14 +128,14 @@ public final class Shard {
             splitting = probeUpperChildsBucket()
                     .thenRun(packer::requireFewRows)
                     .thenCompose(_ -> log().end(new LogRecord.Split()))
-                    .thenRun(() -> tenure.counters().increment(Counters.Count.SPLITS));
+                    .thenRun(() -> context.counters().increment(Counters.Count.SPLITS));
         }
         return splitting;
     }
 
     /** A split cannot be undone, so it must not move tables that work into a bucket that is down. */
     private CompletableFuture<Void> probeUpperChildsBucket() {
-        Environment env = tenure.env();
+        Environment env = context.env();
         ShardId shard = manifest().shard();
         Optional<Integer> bucket =
                 env.store().buckets().numberOf(Keys.logOf(shard.children().getLast()));
@@ -142,7 +144,7 @@ public final class Shard {
         }
         return env.loop()
                 .cancelAfter(
-                        new Timing(tenure.settings().failureTimeout()).storeTimeout(),
+                        new Timing(context.settings().failureTimeout()).storeTimeout(),
                         env.store().probe(bucket.orElseThrow()))
                 .handleAsync(
                         (_, failure) -> {
@@ -190,7 +192,7 @@ public final class Shard {
                 load.load(),
                 load.rowsPerSecond(),
                 manifest.holdings().unmergedBytes(),
-                patrol.oldestUnmergedMillis(),
+                mergeTrigger.oldestUnmergedMillis(),
                 problem());
     }
 

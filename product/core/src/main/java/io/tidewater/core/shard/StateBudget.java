@@ -1,11 +1,11 @@
 package io.tidewater.core.shard;
 
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.Settings;
+import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog;
-import io.tidewater.core.log.Tenure;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Manifest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -31,19 +31,19 @@ public final class StateBudget {
         budgetBytes = Math.max(LEAST_BYTES, settings.memoryBytes() / SHARE_OF_ROW_MEMORY);
     }
 
-    void include(Tenure tenure) {
-        manifests.add(tenure.manifest());
-        tenure.log().onClose(() -> manifests.remove(tenure.manifest()));
-        tenure.repeat(INTERVAL, () -> ration(tenure));
+    void include(ShardContext context) {
+        manifests.add(context.manifest());
+        context.log().onClose(() -> manifests.remove(context.manifest()));
+        context.repeat(INTERVAL, () -> ration(context));
     }
 
-    private CompletableFuture<Void> ration(Tenure tenure) {
+    private CompletableFuture<Void> ration(ShardContext context) {
         long left =
                 budgetBytes - manifests.stream().mapToLong(Manifest::stateBytes).sum();
         boolean ample = left > budgetBytes / 2;
         long bytes = ample ? Long.MAX_VALUE : Long.highestOneBit(Math.max(0, left) / RATIONS_IN_WHAT_IS_LEFT);
-        return bytes == tenure.manifest().rationBytes()
+        return bytes == context.manifest().rationBytes()
                 ? Futures.done()
-                : tenure.log().commit(new LogRecord.Ration(ample ? null : bytes), ShardLog.Pace.NOW);
+                : context.log().commit(new LogRecord.Ration(ample ? null : bytes), ShardLog.Pace.NOW);
     }
 }

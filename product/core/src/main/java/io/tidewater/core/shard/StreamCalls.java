@@ -5,14 +5,19 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.Counters;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog.Pace;
-import io.tidewater.core.log.Tenure;
-import io.tidewater.core.manifest.Tablet;
-import io.tidewater.core.manifest.Tokens;
-import io.tidewater.core.merge.Patrol;
-import io.tidewater.core.record.LogRecord;
-import io.tidewater.core.record.TabletRef;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.ingest.Backlog;
+import io.tidewater.core.shard.ingest.DecodeQueue;
+import io.tidewater.core.shard.ingest.LargeBatches;
+import io.tidewater.core.shard.ingest.OfferedLoad;
+import io.tidewater.core.shard.ingest.RowChecker;
+import io.tidewater.core.shard.merge.MergeTrigger;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.shard.state.WriterTokens;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -26,12 +31,12 @@ final class StreamCalls {
     /** Longer than a client waits between tries, so that the status does not flicker while one is being refused. */
     private static final Duration REFUSAL_LINGERS = Duration.ofSeconds(5);
 
-    private final Tenure tenure;
+    private final ShardContext context;
     private final Lookup lookup;
     private final RowChecker checker;
-    private final SlowLane slowLane;
+    private final DecodeQueue decodeQueue;
     private final Backlog backlog;
-    private final Patrol patrol;
+    private final MergeTrigger mergeTrigger;
     private final LargeBatches batches;
     private final OfferedLoad load;
 
@@ -44,23 +49,23 @@ final class StreamCalls {
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
 
-    StreamCalls(Tenure tenure, Lookup lookup, NodeResources node, Patrol patrol, OfferedLoad load) {
-        this.tenure = tenure;
+    StreamCalls(ShardContext context, Lookup lookup, NodeResources node, MergeTrigger mergeTrigger, OfferedLoad load) {
+        this.context = context;
         this.lookup = lookup;
         this.checker = node.checker();
-        this.slowLane = node.slowLane();
+        this.decodeQueue = node.decodeQueue();
         this.backlog = node.backlog();
-        this.patrol = patrol;
-        this.batches = new LargeBatches(tenure, backlog, node.pool());
+        this.mergeTrigger = mergeTrigger;
+        this.batches = new LargeBatches(context, backlog, node.pool());
         this.load = load;
-        this.opens = new Opens(tenure, lookup);
-        this.rowsCounted = tenure.manifest().rowsAdded();
+        this.opens = new Opens(context, lookup);
+        this.rowsCounted = context.manifest().rowsAdded();
         this.oldPeers = node.oldPeers();
     }
 
     CompletableFuture<Reply> open(Call.OpenStream call) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        Optional<Tablet> known = Optional.ofNullable(tenure.manifest().find(ref));
+        Optional<Tablet> known = Optional.ofNullable(context.manifest().find(ref));
         known.ifPresent(checker::remember);
         if (known.flatMap(tablet -> whyStopped(tablet, call)).isEmpty()) {
             return logOpen(ref, call);
@@ -79,7 +84,7 @@ final class StreamCalls {
         return opens.submit(ref, call)
                 .thenApply(outcome ->
                         outcome instanceof Reply.Opened opened && opened.held() == null && !oldPeers.getAsBoolean()
-                                ? new Reply.Opened(Tokens.shown(opened.stream(), call.writer()))
+                                ? new Reply.Opened(WriterTokens.shown(opened.stream(), call.writer()))
                                 : outcome);
     }
 
@@ -93,9 +98,9 @@ final class StreamCalls {
 
     CompletableFuture<Reply> delete(Call.DeleteStream call) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        Tablet tablet = tenure.manifest().find(ref);
+        Tablet tablet = context.manifest().find(ref);
         long token = tablet == null ? call.token() : tablet.streams().counterOf(call.stream(), call.token());
-        return tenure.log().submit(new LogRecord.Delete(ref, call.stream(), token), Pace.NOW);
+        return context.log().submit(new LogRecord.Delete(ref, call.stream(), token), Pace.NOW);
     }
 
     /** @param checked the record, if the rows were checked before the call reached the loop */
@@ -105,33 +110,33 @@ final class StreamCalls {
                         RowChecker.refOf(call),
                         tablet -> call.schemaId() <= tablet.definition().schemaId())
                 .thenCompose(tablet -> {
-                    String refusal = backlog.refusalFor(tenure, tablet, patrol);
+                    String refusal = backlog.refusalFor(context, tablet, mergeTrigger);
                     if (refusal != null) {
                         return Futures.completed(refuse(refusal));
                     }
                     // A batch stays behind its stream's earlier ones, wherever they are.
                     LogRecord.Append record = checked != null ? checked : checker.checkOnLoop(call, tablet);
-                    return record == null || slowLane.holdsStreamOf(call)
+                    return record == null || decodeQueue.holdsStreamOf(call)
                             ? appendSlowly(call, tablet)
                             : log(record, tablet);
                 });
     }
 
     private CompletableFuture<Reply> appendSlowly(Call.Append call, Tablet tablet) {
-        if (!slowLane.hasRoomFor(call)) {
+        if (!decodeQueue.hasRoomFor(call)) {
             return Futures.completed(refuse("batches that are large or grow much when decoded are waiting their turn"));
         }
         List<Schema> schemas = tablet.definition().schemas();
-        return slowLane.awaitTurn(call).thenCompose(_ -> {
+        return decodeQueue.awaitTurn(call).thenCompose(_ -> {
             // What was decoded since this batch arrived may have filled the memory.
-            String refusal = backlog.refusalFor(tenure, tablet, patrol);
+            String refusal = backlog.refusalFor(context, tablet, mergeTrigger);
             if (refusal != null) {
-                slowLane.endTurnSoon();
+                decodeQueue.endTurnSoon();
                 return Futures.completed(refuse(refusal));
             }
-            return tenure.env()
+            return context.env()
                     .offload(() -> checker.checkInFull(call, schemas))
-                    .whenComplete((_, _) -> slowLane.endTurnSoon())
+                    .whenComplete((_, _) -> decodeQueue.endTurnSoon())
                     .thenCompose(record -> log(record, tablet));
         });
     }
@@ -149,9 +154,9 @@ final class StreamCalls {
                 sent.batch());
         return batches.submit(record, tablet).thenApply(outcome -> {
             if (outcome instanceof Reply.Appended) {
-                tenure.counters().increment(Counters.Count.APPENDS);
+                context.counters().increment(Counters.Count.APPENDS);
                 countNewRows();
-                patrol.checkSize(tablet);
+                mergeTrigger.checkSize(tablet);
             }
             return outcome;
         });
@@ -159,16 +164,16 @@ final class StreamCalls {
 
     /** A repeat gets the same reply as a new batch, so only the manifest knows what was stored. */
     private void countNewRows() {
-        int added = Math.toIntExact(tenure.manifest().rowsAdded() - rowsCounted);
+        int added = Math.toIntExact(context.manifest().rowsAdded() - rowsCounted);
         rowsCounted += added;
-        tenure.counters().add(Counters.Count.ROWS, added);
+        context.counters().add(Counters.Count.ROWS, added);
         load.stored(added);
     }
 
     /** Why appends are being told to wait, if any are. */
     Optional<String> refusal() {
-        boolean recent = tenure.env().loop().nanoTime() - refusedAtNanos < REFUSAL_LINGERS.toNanos();
-        return Optional.ofNullable(backlog.stallOf(tenure))
+        boolean recent = context.env().loop().nanoTime() - refusedAtNanos < REFUSAL_LINGERS.toNanos();
+        return Optional.ofNullable(backlog.stallOf(context))
                 .or(() -> Optional.ofNullable(recent ? lastRefusal : null))
                 .map("appends are told to wait, because "::concat);
     }
@@ -177,11 +182,11 @@ final class StreamCalls {
     private Reply refuse(String why) {
         if (!provingClaim) {
             provingClaim = true;
-            tenure.log().barrier(Pace.GATHER).whenComplete((_, _) -> provingClaim = false);
+            context.log().barrier(Pace.GATHER).whenComplete((_, _) -> provingClaim = false);
         }
         lastRefusal = why;
-        refusedAtNanos = tenure.env().loop().nanoTime();
-        tenure.counters().increment(Counters.Count.APPENDS_REFUSED);
+        refusedAtNanos = context.env().loop().nanoTime();
+        context.counters().increment(Counters.Count.APPENDS_REFUSED);
         return Reply.Failure.of(ErrorCode.BUSY, why);
     }
 }

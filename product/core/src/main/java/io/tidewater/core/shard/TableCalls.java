@@ -8,18 +8,18 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.Environment;
-import io.tidewater.core.cluster.Timing;
-import io.tidewater.core.layout.TableFolders;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog.Pace;
-import io.tidewater.core.log.Tenure;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Tablet;
-import io.tidewater.core.manifest.Views;
-import io.tidewater.core.merge.Publisher;
-import io.tidewater.core.merge.Waiters;
-import io.tidewater.core.record.LogRecord;
-import io.tidewater.core.record.TabletRef;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.shard.state.Views;
+import io.tidewater.core.table.PublishWaiters;
+import io.tidewater.core.table.Publisher;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
 import java.util.List;
@@ -29,27 +29,27 @@ import java.util.concurrent.CompletableFuture;
 
 /** Creating, describing, altering, dropping and listing tables. */
 final class TableCalls {
-    private final Tenure tenure;
+    private final ShardContext context;
     private final Manifest manifest;
     private final Lookup lookup;
-    private final Intents intents;
+    private final DefinitionPropagator intents;
     private final Tombstones tombstones;
     private final Views views;
     private final Publisher publisher;
-    private final Waiters waiters;
+    private final PublishWaiters waiters;
     private final Reinstaller reinstaller;
 
     TableCalls(
-            Tenure tenure,
+            ShardContext context,
             Lookup lookup,
-            Intents intents,
+            DefinitionPropagator intents,
             Tombstones tombstones,
             Views views,
             Publisher publisher,
-            Waiters waiters,
+            PublishWaiters waiters,
             Reinstaller reinstaller) {
-        this.tenure = tenure;
-        this.manifest = tenure.manifest();
+        this.context = context;
+        this.manifest = context.manifest();
         this.lookup = lookup;
         this.intents = intents;
         this.tombstones = tombstones;
@@ -68,7 +68,7 @@ final class TableCalls {
                 call.partitionBy());
         CompletableFuture<Void> logged = manifest.named(call.table(), 0) == null
                 ? logCreation(placed(definition))
-                : tenure.log().barrier(Pace.NOW);
+                : context.log().barrier(Pace.NOW);
         return logged.thenCompose(_ -> {
             Tablet home = manifest.named(call.table(), 0);
             if (home == null || home.isDropped()) {
@@ -84,8 +84,8 @@ final class TableCalls {
 
     /** A creation that meets a lost bucket is sent again, and by then the bucket is known to be silent. */
     private TableDefinition placed(TableDefinition table) {
-        ObjectStore store = tenure.env().store();
-        Duration patience = new Timing(tenure.settings().failureTimeout()).storeTimeout();
+        ObjectStore store = context.env().store();
+        Duration patience = new Timing(context.settings().failureTimeout()).storeTimeout();
         List<Duration> silences = store.silences();
         return TableFolders.place(
                 table, store.buckets(), bucket -> silences.get(bucket).compareTo(patience) < 0);
@@ -93,12 +93,13 @@ final class TableCalls {
 
     private CompletableFuture<Void> logCreation(TableDefinition definition) {
         requireRoom(definition.name(), List.of());
-        Environment env = tenure.env();
-        return tenure.uploads()
+        Environment env = context.env();
+        return context.uploads()
                 .withLot(
                         definition,
-                        lot -> tenure.resume(env.lake().create(definition, lot.keyPrefix(), tenure.commitTimeMillis()))
-                                .thenCompose(version -> tenure.log()
+                        lot -> context.resume(
+                                        env.lake().create(definition, lot.keyPrefix(), context.commitTimeMillis()))
+                                .thenCompose(version -> context.log()
                                         .commit(
                                                 new LogRecord.Creating(
                                                         TableFolders.of(definition)
@@ -106,8 +107,8 @@ final class TableCalls {
                                                         lot.number()),
                                                 Pace.NOW)
                                         .thenApply(_ -> version))
-                                .thenCompose(version -> tenure.upload(
-                                                version.uploads(), tenure.dueNow(definition.name()))
+                                .thenCompose(version -> context.upload(
+                                                version.uploads(), context.dueNow(definition.name()))
                                         .thenCompose(_ -> tombstones.commit(
                                                 new LogRecord.Create(definition, version.base(), lot.number())))))
                 .thenRun(() -> Optional.ofNullable(manifest.named(definition.name(), 0))
@@ -166,7 +167,7 @@ final class TableCalls {
     }
 
     CompletableFuture<Reply> drop(Call.DropTable call) {
-        return tenure.log()
+        return context.log()
                 .submit(new LogRecord.Drop(new TabletRef(call.table(), call.tableId(), 0)), Pace.NOW)
                 .thenCompose(outcome -> {
                     Tablet home = manifest.named(call.table(), 0);
@@ -179,7 +180,7 @@ final class TableCalls {
     }
 
     CompletableFuture<Reply> install(Call.InstallTablet call) {
-        return tenure.log()
+        return context.log()
                 .commit(new LogRecord.Install(call.definition(), call.tablet(), call.firstSchemaId()), Pace.NOW)
                 .thenApply(_ -> reinstaller.afterInstall(call));
     }
@@ -197,7 +198,7 @@ final class TableCalls {
         String namespace = call.namespace();
         String containing = call.containing() == null ? "" : call.containing().toLowerCase(Locale.ROOT);
         TableName after = call.after();
-        return tenure.log()
+        return context.log()
                 .barrier(Pace.NOW)
                 .thenApply(_ -> new Reply.Tables(
                         manifest.tablets().stream()

@@ -1,11 +1,11 @@
 package io.tidewater.core.shard;
 
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.layout.Keys;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog.Pace;
-import io.tidewater.core.log.Tenure;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Manifest;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -17,14 +17,14 @@ import java.util.concurrent.CompletableFuture;
  * before a removal can push it out. Runs on the loop.
  */
 final class Tombstones {
-    private final Tenure tenure;
+    private final ShardContext context;
     private final Manifest manifest;
     private final Map<String, CompletableFuture<Void>> stored = new HashMap<>();
     private int removing;
 
-    Tombstones(Tenure tenure) {
-        this.tenure = tenure;
-        this.manifest = tenure.manifest();
+    Tombstones(ShardContext context) {
+        this.context = context;
+        this.manifest = context.manifest();
     }
 
     /** Each removal that is under way may push out one, in any order. */
@@ -38,7 +38,7 @@ final class Tombstones {
                 .map(id -> stored.computeIfAbsent(id, this::store))
                 .toList();
         return Futures.all(oldest)
-                .thenCompose(_ -> tenure.log().commit(remove, Pace.NOW))
+                .thenCompose(_ -> context.log().commit(remove, Pace.NOW))
                 .whenComplete((_, _) -> removing--);
     }
 
@@ -49,21 +49,21 @@ final class Tombstones {
             return Futures.failed(Manifest.wasDropped(create.definition()).toException());
         }
         if (manifest.tombstones().size() < Manifest.MOST_TOMBSTONES) {
-            return tenure.log().commit(create, Pace.NOW);
+            return context.log().commit(create, Pace.NOW);
         }
         String newest = manifest.tombstones().getLast();
-        return tenure.resume(tenure.env().store().find(Keys.tombstone(manifest.shard(), id)))
+        return context.resume(context.env().store().find(Keys.tombstone(manifest.shard(), id)))
                 .thenCompose(found -> {
                     if (found.isPresent()) {
                         throw Manifest.wasDropped(create.definition()).toException();
                     }
                     // Otherwise its tombstone may have come and gone during the read.
-                    return manifest.hasTombstone(newest) ? tenure.log().commit(create, Pace.NOW) : commit(create);
+                    return manifest.hasTombstone(newest) ? context.log().commit(create, Pace.NOW) : commit(create);
                 });
     }
 
     private CompletableFuture<Void> store(String id) {
-        return tenure.resume(tenure.env().store().upload(Keys.tombstone(manifest.shard(), id), new byte[0]))
+        return context.resume(context.env().store().upload(Keys.tombstone(manifest.shard(), id), new byte[0]))
                 .thenRun(() -> {});
     }
 }

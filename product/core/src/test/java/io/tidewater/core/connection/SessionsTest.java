@@ -3,13 +3,14 @@ package io.tidewater.core.connection;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.Route;
-import io.tidewater.api.frame.Frame;
-import io.tidewater.api.frame.Pipe;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.core.runtime.Budget;
+import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.Pipe;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

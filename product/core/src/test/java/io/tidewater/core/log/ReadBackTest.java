@@ -5,15 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.time.ThreadScheduler;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Environment;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Mending;
-import io.tidewater.core.manifest.Snapshot;
-import io.tidewater.core.record.LogObject;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Reconciler;
+import io.tidewater.core.shard.state.Snapshot;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
@@ -55,7 +55,7 @@ class ReadBackTest {
     @ValueSource(ints = {0, 1, 5})
     void aBarInThePlaceOfItsLastObjectStopsTheOwner(int writes) {
         write(writes);
-        putClaim(manifest.position(), Mending.LEAP, "accept-loss");
+        putClaim(manifest.position(), Reconciler.LEAP, "accept-loss");
 
         assertThatThrownBy(() -> write(1)).hasMessageContaining("no longer owns");
     }

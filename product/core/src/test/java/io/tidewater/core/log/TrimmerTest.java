@@ -4,15 +4,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.time.ThreadScheduler;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Environment;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.manifest.Estate;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Snapshot;
-import io.tidewater.core.record.LogObject;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.shard.state.InheritedPacks;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Snapshot;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.RetryingStore;
@@ -35,7 +35,7 @@ class TrimmerTest {
         String kept = Keys.log(SHARD, 900_100);
         List.of(stray, Keys.snapshot(SHARD, 900_000), Keys.log(SHARD, 900_000), Keys.log(SHARD, 900_099), kept)
                 .forEach(key -> bucket.put(key, new byte[0]));
-        Snapshot snapshot = Snapshot.marker(new Estate(SHARD, 900_099, List.of(), List.of()));
+        Snapshot snapshot = Snapshot.marker(new InheritedPacks(SHARD, 900_099, List.of(), List.of()));
 
         try (var loop = new ThreadScheduler("test", Throwable::printStackTrace)) {
             var store = new RetryingStore(slowFromTheStart(), loop);

@@ -11,19 +11,19 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Caller;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Environment;
-import io.tidewater.core.Settings;
-import io.tidewater.core.Stalls;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.log.Tenure;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Snapshot;
-import io.tidewater.core.manifest.Views;
-import io.tidewater.core.record.LogObject;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.runtime.Stalls;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Snapshot;
+import io.tidewater.core.shard.state.Views;
+import io.tidewater.protocol.routing.Caller;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
@@ -53,13 +53,13 @@ class ReinstallerTest {
         log(0, new LogRecord.Remove(TableName.parse("web.other"), TABLE.id(), 1, List.of()));
         log(1, new LogRecord.Claim("http://node", "run"));
         var env = new Environment(loop, loop, loop, loop, 1, store, null, null, null, null);
-        var tenure = new Tenure(
+        var context = new ShardContext(
                 manifest, env, Settings.defaults(), new Counters(), home(), new Stalls(loop), () -> Duration.ZERO);
 
-        assertThatThrownBy(() -> use(new Reinstaller(tenure, () -> true))).hasMessageContaining("upgrade");
+        assertThatThrownBy(() -> use(new Reinstaller(context, () -> true))).hasMessageContaining("upgrade");
         assertThat(bucket.objects()).hasSize(3);
 
-        use(new Reinstaller(tenure, () -> false));
+        use(new Reinstaller(context, () -> false));
         assertThat(manifest.named(NAME, 1)).isNotNull();
     }
 

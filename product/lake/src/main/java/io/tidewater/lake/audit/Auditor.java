@@ -2,7 +2,7 @@ package io.tidewater.lake.audit;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.Iterators;
+import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.history.Segment;
 import io.tidewater.lake.history.SegmentRef;
 import io.tidewater.lake.iceberg.Manifest;

@@ -1,6 +1,6 @@
 package io.tidewater.lake.iceberg;
 
-import io.tidewater.core.Iterators;
+import io.tidewater.core.runtime.Iterators;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

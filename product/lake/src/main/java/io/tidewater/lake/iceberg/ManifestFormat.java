@@ -3,7 +3,7 @@ package io.tidewater.lake.iceberg;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 
-import io.tidewater.core.Iterators;
+import io.tidewater.core.runtime.Iterators;
 import java.util.Iterator;
 import java.util.Map;
 import org.apache.iceberg.DataFile;

@@ -2,8 +2,8 @@ package io.tidewater.lake.iceberg;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
-import io.tidewater.core.Iterators;
 import io.tidewater.core.port.Lake.Upload;
+import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.iceberg.ManifestEntry.Status;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;

@@ -2,9 +2,9 @@ package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.Iterators;
-import io.tidewater.core.connection.Budget;
 import io.tidewater.core.port.Lake.Sink;
+import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.iceberg.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileSchemas;
 import io.tidewater.lake.iceberg.Manifest;

@@ -2,7 +2,7 @@ package io.tidewater.lake.object;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.layout.Checksums;
+import io.tidewater.core.format.Checksums;
 import io.tidewater.core.port.Lake.Upload;
 import java.util.HexFormat;
 

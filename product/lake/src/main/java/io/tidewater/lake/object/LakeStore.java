@@ -3,7 +3,7 @@ package io.tidewater.lake.object;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.layout.Keys;
+import io.tidewater.core.format.Keys;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;

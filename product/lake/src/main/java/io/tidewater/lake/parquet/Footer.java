@@ -1,7 +1,7 @@
 package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.LittleEndian;
-import io.tidewater.core.layout.Checksums;
+import io.tidewater.core.format.Checksums;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.OutputStream;

@@ -3,7 +3,7 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.core.Iterators;
+import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.parquet.ParquetReader.Origin;
 import java.io.BufferedInputStream;
 import java.io.Closeable;

@@ -4,7 +4,7 @@ import io.airlift.compress.lz4.Lz4Decompressor;
 import io.airlift.compress.lz4.Lz4HadoopStreams;
 import io.airlift.compress.snappy.SnappyDecompressor;
 import io.tidewater.api.Limits;
-import io.tidewater.core.layout.Zstandard;
+import io.tidewater.core.format.Zstandard;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;

@@ -5,7 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.core.Iterators;
+import io.tidewater.core.runtime.Iterators;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

@@ -3,7 +3,7 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.core.Iterators;
+import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.parquet.ParquetReader.Origin;
 import io.tidewater.lake.parquet.StoredField.Primitive;
 import java.io.IOException;

@@ -2,10 +2,10 @@ package io.tidewater.server.calls;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Caller;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.node.Node;
 import io.tidewater.formats.RowConverter;
+import io.tidewater.protocol.routing.Caller;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.metrics.Latencies;
 import java.util.concurrent.CompletableFuture;

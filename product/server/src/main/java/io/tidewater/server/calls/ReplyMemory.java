@@ -11,7 +11,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.connection.Budget;
+import io.tidewater.core.runtime.Budget;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.access.Role;
 import io.tidewater.server.http.Exchange;

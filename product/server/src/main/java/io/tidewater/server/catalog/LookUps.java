@@ -9,7 +9,7 @@ import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.connection.Budget;
+import io.tidewater.core.runtime.Budget;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.server.calls.ReplyMemory;
 import io.tidewater.server.http.Answer;

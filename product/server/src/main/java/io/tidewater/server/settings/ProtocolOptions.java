@@ -1,6 +1,6 @@
 package io.tidewater.server.settings;
 
-import io.tidewater.core.Settings;
+import io.tidewater.core.runtime.Settings;
 import java.util.List;
 import java.util.function.BiFunction;
 import java.util.function.Function;

@@ -2,7 +2,7 @@ package io.tidewater.server.settings;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.Settings;
+import io.tidewater.core.runtime.Settings;
 import java.io.IOException;
 import java.io.StringReader;
 import java.nio.file.Files;

@@ -2,10 +2,10 @@ package io.tidewater.server.tables;
 
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.client.checkpoint.Checkpoints;
-import io.tidewater.client.routing.Caller;
-import io.tidewater.client.routing.Ids;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
+import io.tidewater.protocol.routing.Caller;
+import io.tidewater.protocol.routing.Ids;
 import io.tidewater.server.calls.Gateway;
 import io.tidewater.server.http.Exchange;
 

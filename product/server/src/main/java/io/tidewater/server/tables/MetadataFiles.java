@@ -2,7 +2,7 @@ package io.tidewater.server.tables;
 
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
-import io.tidewater.core.connection.Budget;
+import io.tidewater.core.runtime.Budget;
 import io.tidewater.server.calls.SharedLookUps;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;

@@ -10,7 +10,7 @@ import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.routing.Caller;
+import io.tidewater.protocol.routing.Caller;
 import io.tidewater.server.calls.CallRules;
 import io.tidewater.server.calls.LargeReplies;
 import io.tidewater.server.calls.StrictReader;

@@ -3,7 +3,7 @@ package io.tidewater.server.settings;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.core.Settings;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.server.settings.ServerSettings.Effective;
 import io.tidewater.server.settings.ServerSettings.Source;
 import java.io.IOException;

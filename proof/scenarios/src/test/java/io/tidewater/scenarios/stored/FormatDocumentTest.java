@@ -10,15 +10,15 @@ import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Wire;
-import io.tidewater.core.cluster.Heartbeat;
-import io.tidewater.core.layout.AddedBucket;
-import io.tidewater.core.layout.ClusterFile;
-import io.tidewater.core.layout.Identity;
-import io.tidewater.core.layout.Trash;
-import io.tidewater.core.manifest.Snapshot;
-import io.tidewater.core.merge.MergeList;
-import io.tidewater.core.record.LogObject;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.AddedBucket;
+import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.Heartbeat;
+import io.tidewater.core.format.Identity;
+import io.tidewater.core.format.TrashList;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.shard.merge.MergeList;
+import io.tidewater.core.shard.state.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -60,7 +60,7 @@ class FormatDocumentTest {
                         LogObject.class,
                         MergeList.class,
                         Snapshot.class,
-                        Trash.class)
+                        TrashList.class)
                 .forEach(root -> nameOf(Wire.CBOR.constructType(root)));
 
         List<String> documented = Pattern.compile("(?s)```cddl\n(.*?)```")

@@ -26,8 +26,8 @@ import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
 import io.tidewater.cluster.Member;
-import io.tidewater.core.claim.StoredCluster;
-import io.tidewater.core.manifest.Estate;
+import io.tidewater.core.shard.state.InheritedPacks;
+import io.tidewater.repair.loss.StoredCluster;
 import io.tidewater.scenarios.rig.Rig;
 import io.tidewater.scenarios.rig.StoreGate;
 import java.nio.file.Path;
@@ -128,7 +128,7 @@ final class SampleWriter implements AutoCloseable {
     private void settleASplit() {
         String parent = splitHomeOf(COMPACTED);
         until("the split is settled", () -> {
-            var estates = new ArrayList<Estate>();
+            var estates = new ArrayList<InheritedPacks>();
             new StoredCluster(rig.store()).forEachManifest(manifest -> estates.addAll(manifest.estates()));
             return estates.stream().noneMatch(estate -> estate.ancestor().name().equals(parent));
         });

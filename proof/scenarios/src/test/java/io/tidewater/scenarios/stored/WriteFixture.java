@@ -3,7 +3,7 @@ package io.tidewater.scenarios.stored;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.cluster.Directories;
-import io.tidewater.core.layout.Envelope;
+import io.tidewater.core.format.Envelope;
 import io.tidewater.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;

@@ -1,8 +1,8 @@
 package io.tidewater.simulator.check;
 
 import io.tidewater.api.checkpoint.Receipt;
-import io.tidewater.core.Settings;
-import io.tidewater.core.layout.Keys;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;

@@ -4,7 +4,7 @@ import static io.tidewater.simulator.check.Batch.MOST_ROWS;
 import static io.tidewater.simulator.check.Batch.NEVER;
 
 import io.tidewater.api.table.StreamState;
-import io.tidewater.core.manifest.Tokens;
+import io.tidewater.core.shard.state.WriterTokens;
 import io.tidewater.simulator.world.World;
 import java.util.ArrayList;
 import java.util.BitSet;
@@ -109,7 +109,7 @@ public final class Ledger {
         }
         List<Batch> earlier = batchesOf(session.tableId).stream()
                 .filter(batch -> batch.session.precedes(session))
-                .sorted(Comparator.comparingLong(batch -> Tokens.counterIn(batch.session.opened.token())))
+                .sorted(Comparator.comparingLong(batch -> WriterTokens.counterIn(batch.session.opened.token())))
                 .toList();
         long rows = 0;
         var cursors = new ArrayList<@Nullable String>();

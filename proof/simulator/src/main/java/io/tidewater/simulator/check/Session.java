@@ -1,7 +1,7 @@
 package io.tidewater.simulator.check;
 
 import io.tidewater.api.table.StreamState;
-import io.tidewater.core.manifest.Tokens;
+import io.tidewater.core.shard.state.WriterTokens;
 import org.jspecify.annotations.Nullable;
 
 /** One writer's use of a stream, under one token. */
@@ -19,7 +19,7 @@ public final class Session {
 
     boolean precedes(Session other) {
         return opened.name().equals(other.opened.name())
-                && Tokens.counterIn(opened.token()) < Tokens.counterIn(other.opened.token());
+                && WriterTokens.counterIn(opened.token()) < WriterTokens.counterIn(other.opened.token());
     }
 
     @Override

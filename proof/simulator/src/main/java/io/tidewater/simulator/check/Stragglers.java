@@ -1,9 +1,9 @@
 package io.tidewater.simulator.check;
 
-import io.tidewater.core.Settings;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.Origin;
-import io.tidewater.core.layout.TableFolders;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.UploadKey;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
@@ -52,7 +52,7 @@ final class Stragglers implements SimulatedStore.Observer {
     @Override
     public void stored(StoreRequest request) {
         String key = request.key();
-        Origin origin = Origin.of(key).orElse(null);
+        UploadKey origin = UploadKey.of(key).orElse(null);
         if (origin == null) {
             return;
         }

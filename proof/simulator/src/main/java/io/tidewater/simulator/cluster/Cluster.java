@@ -2,9 +2,9 @@ package io.tidewater.simulator.cluster;
 
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.Settings;
 import io.tidewater.core.connection.Sessions;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;

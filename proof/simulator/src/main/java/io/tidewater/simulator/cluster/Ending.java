@@ -1,7 +1,7 @@
 package io.tidewater.simulator.cluster;
 
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.world.World;
 import java.time.Duration;

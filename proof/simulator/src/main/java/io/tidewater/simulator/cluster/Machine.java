@@ -2,11 +2,11 @@ package io.tidewater.simulator.cluster;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.client.routing.Caller;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Environment;
 import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.node.Node;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.protocol.routing.Caller;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Disk;
 import io.tidewater.simulator.world.Host;

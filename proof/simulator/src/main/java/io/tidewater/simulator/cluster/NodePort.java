@@ -1,13 +1,13 @@
 package io.tidewater.simulator.cluster;
 
-import io.tidewater.api.frame.Pipe;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.connection.Budget;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.connection.Session;
 import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.node.Node;
+import io.tidewater.core.runtime.Budget;
+import io.tidewater.protocol.frame.Pipe;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.Network;
 import java.util.concurrent.CompletableFuture;

@@ -1,10 +1,10 @@
 package io.tidewater.simulator.run;
 
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardStriping;
-import io.tidewater.core.layout.TableFolders;
-import io.tidewater.core.manifest.Tablet;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardStriping;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Ending;

@@ -1,10 +1,10 @@
 package io.tidewater.simulator.run;
 
 import io.tidewater.api.wire.Call;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Machine;

@@ -1,6 +1,6 @@
 package io.tidewater.simulator.run;
 
-import io.tidewater.core.Settings;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Cluster;
 import io.tidewater.simulator.cluster.Ending;

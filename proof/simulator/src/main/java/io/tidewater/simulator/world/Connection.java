@@ -2,13 +2,13 @@ package io.tidewater.simulator.world;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.frame.Frame;
-import io.tidewater.api.frame.FrameCodec;
-import io.tidewater.api.frame.FrameReader;
-import io.tidewater.api.frame.Pipe;
 import io.tidewater.client.link.Dialer;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.connection.Session;
+import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.FrameCodec;
+import io.tidewater.protocol.frame.FrameReader;
+import io.tidewater.protocol.frame.Pipe;
 import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;

@@ -1,8 +1,6 @@
 package io.tidewater.simulator.world;
 
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.frame.Frame;
-import io.tidewater.api.frame.Pipe;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.link.Dialer;
@@ -10,6 +8,8 @@ import io.tidewater.client.link.Links;
 import io.tidewater.client.routing.Admission;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.connection.Session;
+import io.tidewater.protocol.frame.Frame;
+import io.tidewater.protocol.frame.Pipe;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.HashSet;

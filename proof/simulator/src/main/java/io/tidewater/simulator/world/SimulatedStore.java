@@ -1,8 +1,8 @@
 package io.tidewater.simulator.world;
 
-import io.tidewater.core.layout.AddedBucket;
-import io.tidewater.core.layout.Envelope;
-import io.tidewater.core.layout.ShardStriping;
+import io.tidewater.core.format.AddedBucket;
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.ShardStriping;
 import io.tidewater.simulator.world.StoreRequest.Verb;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.Buckets;

@@ -2,7 +2,7 @@ package io.tidewater.simulator.run;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Counters;
+import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.world.Fate;
 import java.util.ArrayList;
 import java.util.Arrays;

@@ -2,7 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import io.tidewater.core.layout.Keys;
+import io.tidewater.core.format.Keys;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.store.Bucket;
 import org.junit.jupiter.api.Test;

@@ -3,12 +3,12 @@ package io.tidewater.simulator.scenario;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.Counters.Count;
-import io.tidewater.core.cluster.Heartbeat;
-import io.tidewater.core.layout.Envelope;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardStriping;
-import io.tidewater.core.layout.TableFolders;
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Heartbeat;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardStriping;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.SimulatedStore;

@@ -2,8 +2,8 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Counters;
-import io.tidewater.core.Settings;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Machine;
 import java.util.List;
 import java.util.stream.IntStream;

@@ -6,11 +6,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.Counters.Count;
-import io.tidewater.core.layout.Envelope;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.layout.Trash;
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.TrashList;
+import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
@@ -67,7 +67,7 @@ class DeletionTest {
                         .direct()
                         .put(
                                 Keys.trash(slow.manifest().shard(), 0, 0, list),
-                                Envelope.TRASH.write(new Trash(List.of())));
+                                Envelope.TRASH.write(new TrashList(List.of())));
             }
 
             slow.pass(25);

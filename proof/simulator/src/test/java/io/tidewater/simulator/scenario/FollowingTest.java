@@ -2,8 +2,8 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Counters.Count;
-import io.tidewater.core.layout.Keys;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;

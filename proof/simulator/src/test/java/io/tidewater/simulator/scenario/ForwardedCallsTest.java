@@ -4,7 +4,7 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.wire.Call;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;

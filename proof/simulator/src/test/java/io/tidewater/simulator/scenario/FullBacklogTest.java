@@ -4,9 +4,9 @@ import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardStriping;
-import io.tidewater.core.layout.TableFolders;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardStriping;
+import io.tidewater.core.format.TableFolders;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;

@@ -6,8 +6,8 @@ import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.cluster.Timing;
-import io.tidewater.core.manifest.Tokens;
+import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.shard.state.WriterTokens;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junitpioneer.jupiter.ExpectedToFail;
@@ -28,10 +28,10 @@ class GoingBackTest {
         }
         var timing = new Timing(story.cluster.settings().failureTimeout());
 
-        story.world.runFor(timing.oblivion().multipliedBy(2));
+        story.world.runFor(timing.deadNodeExpiry().multipliedBy(2));
         assertThat(getsABareToken("meanwhile")).isTrue();
 
-        story.world.runFor(timing.oblivion().multipliedBy(3));
+        story.world.runFor(timing.deadNodeExpiry().multipliedBy(3));
         assertThat(getsABareToken("after")).isFalse();
     }
 
@@ -50,6 +50,6 @@ class GoingBackTest {
         var open = new Call.OpenStream(ORDERS, story.tablet(0).definition().id(), 0, stream, "writer", 0, null);
         long token = ((Reply.Opened) story.await(story.ask(story.owner(), open)))
                 .stream().token();
-        return Tokens.counterIn(token) == token;
+        return WriterTokens.counterIn(token) == token;
     }
 }

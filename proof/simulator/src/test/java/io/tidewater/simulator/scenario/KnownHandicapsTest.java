@@ -3,10 +3,10 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
-import io.tidewater.core.Counters;
-import io.tidewater.core.Settings;
-import io.tidewater.core.layout.ShardStriping;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.ShardStriping;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.SimulatedStore;

@@ -3,8 +3,8 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Counters.Count;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import java.time.Duration;

@@ -2,8 +2,8 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.layout.Filing;
-import io.tidewater.core.layout.Keys;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.TrashKey;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.StoreRequest.Verb;
 import org.junit.jupiter.api.AutoClose;
@@ -28,9 +28,9 @@ class LateTrashListTest {
         story.pass(90);
         var lists = story.hold(request -> request.puts()
                 && request.key().startsWith(trash)
-                && Filing.permittedBy(request.key()).isEmpty());
+                && TrashKey.permittedBy(request.key()).isEmpty());
         var drops = story.hold(request -> request.verb() == Verb.DELETE
-                && Filing.permittedBy(request.key()).isPresent());
+                && TrashKey.permittedBy(request.key()).isPresent());
         story.cluster.machines().forEach(Machine::wake);
         story.until(() -> lists.hits() > 0 && drops.hits() > 0);
 

@@ -11,7 +11,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.checkpoint.CheckpointListener;
-import io.tidewater.core.layout.Keys;
+import io.tidewater.core.format.Keys;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.Rows;
 import java.time.Duration;

@@ -2,7 +2,7 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.layout.ShardStriping;
+import io.tidewater.core.format.ShardStriping;
 import io.tidewater.simulator.world.SimulatedStore;
 import java.time.Duration;
 import java.util.HashSet;

@@ -6,9 +6,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.layout.TableFolders;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;

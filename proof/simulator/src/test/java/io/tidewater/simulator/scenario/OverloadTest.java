@@ -4,8 +4,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Settings;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Rule;

@@ -6,7 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.Counters.Count;
+import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.lake.ToyLake;
 import java.util.ArrayList;
 import org.junit.jupiter.api.AutoClose;

@@ -2,8 +2,8 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Counters.Count;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.simulator.cluster.Client;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;

@@ -5,12 +5,12 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableName;
-import io.tidewater.core.Counters;
-import io.tidewater.core.Settings;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.layout.ShardId;
-import io.tidewater.core.layout.ShardStriping;
-import io.tidewater.core.layout.TableFolders;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardStriping;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.lake.ToyLake;

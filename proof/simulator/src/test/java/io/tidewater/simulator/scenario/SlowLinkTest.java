@@ -4,8 +4,8 @@ import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.Counters;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.StoreRequest;

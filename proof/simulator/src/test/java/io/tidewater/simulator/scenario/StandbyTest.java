@@ -4,10 +4,10 @@ import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.Generation;
-import io.tidewater.core.Counters.Count;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.manifest.Manifest;
-import io.tidewater.core.manifest.Snapshot;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.runtime.Counters.Count;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Snapshot;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;

@@ -6,7 +6,7 @@ import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
-import io.tidewater.core.layout.Keys;
+import io.tidewater.core.format.Keys;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.SimulatedStore;

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Call;
-import io.tidewater.core.layout.Keys;
-import io.tidewater.core.record.LogRecord;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;

@@ -2,10 +2,10 @@ package io.tidewater.simulator.scenario;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import io.tidewater.core.layout.Envelope;
-import io.tidewater.core.layout.Filing;
-import io.tidewater.core.layout.TableFolders;
-import io.tidewater.core.layout.Trash;
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.TrashKey;
+import io.tidewater.core.format.TrashList;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Rule;
 import io.tidewater.simulator.world.StoreRequest;
@@ -26,8 +26,8 @@ class WokenEmptierTest {
     private final Story story = new Story();
 
     private final Bucket bucket = story.cluster.store().direct();
-    private final String list = Filing.key(story.manifest().shard(), 0, 0, 0, 1);
-    private final String permit = Filing.permitFor(list).orElseThrow();
+    private final String list = TrashKey.key(story.manifest().shard(), 0, 0, 0, 1);
+    private final String permit = TrashKey.permitFor(list).orElseThrow();
 
     @Test
     void itDeletesNoListedFile() {
@@ -76,8 +76,8 @@ class WokenEmptierTest {
 
     private void file(List<String> garbage) {
         FILES.forEach(file -> bucket.put(file, new byte[1]));
-        bucket.put(permit, Envelope.TRASH.write(new Trash(List.of())));
-        bucket.put(list, Envelope.TRASH.write(new Trash(garbage)));
+        bucket.put(permit, Envelope.TRASH.write(new TrashList(List.of())));
+        bucket.put(list, Envelope.TRASH.write(new TrashList(garbage)));
     }
 
     private void assertSparedAfterPauseAt(Rule<?, ?> held) {

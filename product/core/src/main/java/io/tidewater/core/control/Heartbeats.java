@@ -1,0 +1,222 @@
+package io.tidewater.core.control;
+
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.core.format.Heartbeat;
+import io.tidewater.core.format.HeartbeatCopies;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.runtime.Copies;
+import io.tidewater.core.runtime.Timing;
+import io.tidewater.store.ObjectStore;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLongArray;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The heartbeats in the store. Each is kept in the first bucket and, if there is a second, in that too, so that no one
+ * bucket's outage hides who is alive. Any further buckets that the cluster began with get a copy too, by which a starting
+ * node tells them from their backups. Thread-safe.
+ */
+final class Heartbeats {
+    private static final Comparator<Heartbeat> AGE = Comparator.<Heartbeat>comparingLong(
+                    beat -> beat.status().startedAtMillis())
+            .thenComparingLong(beat -> beat.status().beat());
+
+    private static final int READ_COPIES = 2;
+
+    private final ObjectStore store;
+    private final Scheduler loop;
+    private final Timing timing;
+    private final AtomicLongArray beatsTaken;
+    private long nextFurtherCopiesNanos;
+
+    /** The addresses at which a node of the last release has answered, and none of this one since. */
+    private final Set<String> oldNodes = ConcurrentHashMap.newKeySet();
+
+    /** This node's own key in the first bucket, while that may hold a last run's heartbeat that could not be read. */
+    private volatile @Nullable String unread;
+
+    Heartbeats(ObjectStore store, Scheduler loop, Timing timing) {
+        this.store = store;
+        this.loop = loop;
+        this.timing = timing;
+        this.beatsTaken = new AtomicLongArray(store.buckets().first());
+        this.nextFurtherCopiesNanos = loop.nanoTime();
+    }
+
+    /** Succeeds once a copy that peers read is stored. On the loop. */
+    CompletableFuture<Void> write(NodeStatus status, int restarts, Heartbeat.@Nullable Contest contest) {
+        var reach = new HeartbeatCopies(
+                IntStream.range(0, beatsTaken.length())
+                        .mapToObj(beatsTaken::get)
+                        .toList(),
+                timing.slowHeartbeat().toMillis());
+        byte[] bytes = new Heartbeat(status, restarts, true, reach, contest).encode();
+        int buckets = Math.min(READ_COPIES, beatsTaken.length());
+        if (loop.nanoTime() - nextFurtherCopiesNanos >= 0) {
+            nextFurtherCopiesNanos = loop.nanoTime() + timing.slowHeartbeat().toNanos() / 2;
+            IntStream.range(buckets, beatsTaken.length()).forEach(bucket -> writeTo(bucket, status, bytes));
+        }
+        return Copies.any(IntStream.range(unread == null ? 0 : 1, buckets)
+                .mapToObj(bucket -> writeTo(bucket, status, bytes))
+                .toList());
+    }
+
+    private CompletableFuture<Void> writeTo(int bucket, NodeStatus status, byte[] bytes) {
+        return store.overwrite(keyIn(bucket, status.address()), bytes)
+                .thenRun(() -> beatsTaken.accumulateAndGet(bucket, status.beat(), Math::max));
+    }
+
+    /**
+     * Gives {@code keep}, on the loop, the heartbeat of this node's last run, if there is one. If only the first bucket could
+     * have it, and that is down, this succeeds meanwhile, and that copy is left alone until it has been kept.
+     */
+    CompletableFuture<Void> inherit(String address, Function<Heartbeat, CompletableFuture<Void>> keep) {
+        CompletableFuture<Void> kept = keepUnlessDamaged(newest(address, true), keep);
+        if (beatsTaken.length() == 1) {
+            return kept;
+        }
+        CompletableFuture<Void> inherited = kept.copy();
+        loop.sleep(timing.storeTimeout()).thenRun(() -> {
+            if (!inherited.isDone()) {
+                read(keyIn(1, address))
+                        .thenAcceptAsync(
+                                spare -> {
+                                    if (spare.isEmpty() && !inherited.isDone()) {
+                                        unread = keyIn(0, address);
+                                        inheritFromFirst(address, keep);
+                                        inherited.complete(null);
+                                    }
+                                },
+                                loop);
+            }
+        });
+        return inherited;
+    }
+
+    private void inheritFromFirst(String address, Function<Heartbeat, CompletableFuture<Void>> keep) {
+        keepUnlessDamaged(read(keyIn(0, address)), keep).whenComplete((_, failure) -> {
+            if (failure == null) {
+                unread = null;
+            } else {
+                loop.schedule(timing.tick(), () -> inheritFromFirst(address, keep));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> keepUnlessDamaged(
+            CompletableFuture<Optional<Heartbeat>> found, Function<Heartbeat, CompletableFuture<Void>> keep) {
+        return found.exceptionallyCompose(
+                        failure -> TidewaterException.from(failure).code() == ErrorCode.CORRUPT
+                                ? Futures.completed(Optional.empty())
+                                : Futures.failed(failure))
+                .thenComposeAsync(last -> last.map(keep).orElseGet(Futures::done), loop);
+    }
+
+    void noteRelease(String address, boolean old) {
+        if (old) {
+            oldNodes.add(address);
+        } else {
+            oldNodes.remove(address);
+        }
+    }
+
+    /**
+     * A node of the last release writes only the first copy, so it is for the first bucket to say that there is none. While
+     * that is down the second speaks for any other address, or a node that has stopped and left none would never be replaced.
+     */
+    CompletableFuture<Optional<Heartbeat>> newest(String address) {
+        return newest(
+                address,
+                oldNodes.contains(address) || store.silences().getFirst().compareTo(timing.storeTimeout()) < 0);
+    }
+
+    private CompletableFuture<Optional<Heartbeat>> newest(String address, boolean onlyFirstDenies) {
+        List<CompletableFuture<Optional<Heartbeat>>> copies = keysOf(address).stream()
+                .map(key -> read(key).thenApply(found -> {
+                    if (onlyFirstDenies && found.isEmpty() && !key.startsWith(Keys.NODES)) {
+                        throw new TidewaterException(ErrorCode.UNAVAILABLE, "there is no " + key);
+                    }
+                    return found;
+                }))
+                .toList();
+        return settle(copies)
+                .thenApply(_ -> Copies.answers(copies).stream()
+                        .flatMap(Optional::stream)
+                        .max(AGE));
+    }
+
+    /** Whether a heartbeat at the address is of this run. One copy can say yes, but it takes them all to say no. */
+    CompletableFuture<Boolean> show(String address, String run) {
+        CompletableFuture<Boolean> shown = Futures.pending();
+        Futures.allOf(keysOf(address).stream()
+                        .map(key -> read(key).thenAccept(found -> {
+                            if (found.isPresent() && found.get().status().run().equals(run)) {
+                                shown.complete(true);
+                            }
+                        }))
+                        .toArray(CompletableFuture<?>[]::new))
+                .whenComplete((_, failure) -> {
+                    if (failure == null) {
+                        shown.complete(false);
+                    } else {
+                        // Whatever the cause, the call that waits for this may be sent again.
+                        shown.completeExceptionally(new TidewaterException(
+                                ErrorCode.UNAVAILABLE,
+                                "the heartbeat of " + address + " cannot be read: "
+                                        + TidewaterException.from(failure).getMessage()));
+                    }
+                });
+        return shown;
+    }
+
+    CompletableFuture<Set<String>> addresses() {
+        List<CompletableFuture<List<String>>> listings =
+                folders().stream().map(store::list).toList();
+        return settle(listings)
+                .thenApply(_ -> Copies.answers(listings).stream()
+                        .flatMap(List::stream)
+                        .map(Keys::addressOf)
+                        .collect(Collectors.toCollection(TreeSet::new)));
+    }
+
+    CompletableFuture<Void> delete(String address) {
+        return settle(IntStream.range(0, beatsTaken.length())
+                .mapToObj(bucket -> keyIn(bucket, address))
+                .filter(key -> !key.equals(unread))
+                .map(key -> store.delete(List.of(key)))
+                .toList());
+    }
+
+    private CompletableFuture<Optional<Heartbeat>> read(String key) {
+        return store.find(key).thenApply(found -> found.map(bytes -> Heartbeat.decode(key, bytes)));
+    }
+
+    private CompletableFuture<Void> settle(List<? extends CompletableFuture<?>> requests) {
+        return Copies.settle(requests, () -> loop.sleep(timing.tick()));
+    }
+
+    private static String keyIn(int bucket, String address) {
+        return Keys.heartbeat(Keys.heartbeatsIn(bucket), address);
+    }
+
+    private List<String> keysOf(String address) {
+        return folders().stream().map(folder -> Keys.heartbeat(folder, address)).toList();
+    }
+
+    private List<String> folders() {
+        return store.buckets().first() == 1 ? List.of(Keys.NODES) : List.of(Keys.NODES, Keys.SPARE_NODES);
+    }
+}

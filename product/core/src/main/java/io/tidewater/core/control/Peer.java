@@ -1,0 +1,102 @@
+package io.tidewater.core.control;
+
+import io.tidewater.api.cluster.NodeStatus;
+import java.util.LinkedHashMap;
+import org.jspecify.annotations.Nullable;
+
+/** What is known of one other node. Times are the loop's monotonic nanoseconds. */
+final class Peer {
+    private static final int RUNS_REMEMBERED = 4;
+
+    final String address;
+
+    @Nullable
+    NodeStatus status;
+
+    /** The run in the last heartbeat that showed a node of this release. */
+    @Nullable
+    String currentRun;
+
+    /** A run that writes to another store, whatever is copied from there to this one. */
+    @Nullable
+    String foreignRun;
+
+    boolean dead;
+    boolean everReached;
+    boolean everCalled;
+
+    /** It is a neighbour on the ring, and is pinged at every tick. */
+    boolean watched;
+
+    /** It has answered since it became a neighbour, so it is taken to watch this node too. */
+    boolean watching;
+
+    /** Its heartbeat has been read, or could not be. */
+    boolean everRead;
+
+    /** When it last answered a ping. */
+    long reachedNanos;
+
+    /** When its last ping arrived, or this node last began to expect one. */
+    long calledNanos;
+
+    /** When it last showed any sign of life. */
+    long aliveNanos;
+
+    long pingedNanos;
+    long nextPingNanos;
+    long nextReadNanos;
+    boolean pinging;
+
+    /** Ticks, not time, so that a pause of this node does not count against the peer. */
+    int ticksUnanswered;
+
+    boolean reading;
+
+    /** Heartbeats that have moved since it last spoke directly. The first may have been its last before it died. */
+    int movedHeartbeats;
+
+    private final LinkedHashMap<String, Long> beatByRun = new LinkedHashMap<>();
+
+    Peer(String address, long now) {
+        this.address = address;
+        this.reachedNanos = now;
+        this.calledNanos = now;
+        this.aliveNanos = now;
+        this.pingedNanos = now;
+        this.nextPingNanos = now;
+        this.nextReadNanos = now;
+    }
+
+    /** Whether pings have ever gone both ways. */
+    boolean wasMet() {
+        return everReached && everCalled;
+    }
+
+    boolean hasStore() {
+        return status == null || status.storeReachable();
+    }
+
+    /** Statuses can arrive out of order, by two roads, and from an earlier run of the process. */
+    boolean isNews(NodeStatus heard) {
+        return heard.beat() > beatByRun.getOrDefault(heard.run(), -1L);
+    }
+
+    /** Whether no status of it has been seen, so that the next cannot show that anything has moved. */
+    boolean isUnseen() {
+        return beatByRun.isEmpty();
+    }
+
+    void note(NodeStatus heard) {
+        see(heard);
+        status = heard;
+    }
+
+    /** Makes the status old news, without believing it. */
+    void see(NodeStatus heard) {
+        beatByRun.putLast(heard.run(), heard.beat());
+        if (beatByRun.size() > RUNS_REMEMBERED) {
+            beatByRun.pollFirstEntry();
+        }
+    }
+}

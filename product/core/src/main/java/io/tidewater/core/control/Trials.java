@@ -1,0 +1,79 @@
+package io.tidewater.core.control;
+
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.UploadKey;
+import io.tidewater.store.ObjectStore;
+import io.tidewater.store.Striping;
+import java.time.Duration;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Requests that change nothing, by which two nodes find out whether the store treats them alike. Runs on the loop. */
+public final class Trials {
+    private static final int MOST_BYTES = 32 << 20;
+    private static final Duration FIRST_REPEAT = Duration.ofSeconds(15);
+    private static final Duration LAST_REPEAT = Duration.ofMinutes(30);
+
+    private final ObjectStore store;
+    private final Scheduler loop;
+    private final Map<String, Scheduler.Timer> deletions = new HashMap<>();
+
+    public Trials(ObjectStore store, Scheduler loop) {
+        this.store = store;
+        this.loop = loop;
+    }
+
+    /** Reads a byte of the object, lists the folder, or writes as many zeros, once, and takes them away again. */
+    public CompletableFuture<?> run(Call.TryRequest like) {
+        if (!like.writes()) {
+            return like.key().endsWith("/") ? store.peekAfter(like.key(), "") : store.peek(like.key(), 0, 1);
+        }
+        var zeros = new byte[Math.clamp(like.sizeBytes(), 0, MOST_BYTES)];
+        Optional<String> inLog = Keys.trialBeside(like.key());
+        if (inLog.isPresent()) {
+            return write(inLog.get(), zeros);
+        }
+        String key = siblingOf(like.key(), zeros.length);
+        if (UploadKey.of(like.key()).isEmpty() || key.equals(like.key())) {
+            // The protocol lists its other folders, which must hold nothing foreign.
+            String probe =
+                    Striping.PROBES + store.buckets().numberOf(like.key()).orElse(0);
+            return store.overwrite(probe, zeros).thenRun(() -> store.overwrite(probe, new byte[0]));
+        }
+        return write(key, zeros);
+    }
+
+    /** Whether this is what a trial writes. */
+    public static boolean isTrial(byte[] content) {
+        return Arrays.equals(content, new byte[content.length]);
+    }
+
+    private CompletableFuture<?> write(String key, byte[] zeros) {
+        return store.overwrite(key, zeros).whenCompleteAsync((_, _) -> delete(key, FIRST_REPEAT), loop);
+    }
+
+    /**
+     * A policy can go by folder or by ending, so both are kept. No upload ever gets this number, so a trial that is left
+     * behind is swept as an orphan once its epoch has ended.
+     */
+    private static String siblingOf(String upload, int sizeBytes) {
+        return upload.replaceFirst("(?<=[/-])\\d{12}-[^/]*?(\\.\\w+)?$", "999999999999-trial" + sizeBytes + "$1");
+    }
+
+    /** A write that failed, here or at the peer, may land yet, so the deletion is repeated ever more seldom. */
+    private void delete(String key, Duration again) {
+        store.delete(List.of(key));
+        Scheduler.Timer earlier = again.compareTo(LAST_REPEAT) > 0
+                ? deletions.remove(key)
+                : deletions.put(key, loop.schedule(again, () -> delete(key, again.multipliedBy(2))));
+        if (earlier != null) {
+            earlier.cancel();
+        }
+    }
+}

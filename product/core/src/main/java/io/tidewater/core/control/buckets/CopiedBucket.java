@@ -1,0 +1,137 @@
+package io.tidewater.core.control.buckets;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.HeartbeatCopies;
+import io.tidewater.core.format.Keys;
+import io.tidewater.store.BlockingBucket;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.Gatherers;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds out whether one of two buckets is a copy, and the other in use. A copy has the original's {@code Identity}. But a
+ * running node stores its heartbeat in every bucket, and says in each which beat the others last took. If it goes on
+ * beating in one while the other lacks that beat, the two are not of one store. Only reads, and blocks.
+ */
+final class CopiedBucket {
+    private static final int AT_ONCE = 64;
+    private static final int LOOKS_PER_PACE = 10;
+
+    /** A node that has stored nothing for this many of its paces is not running, and shows nothing. */
+    private static final int PACES_WATCHED = 2;
+
+    /** A bucket, and its place among those that the cluster began with. */
+    record Numbered(int number, BlockingBucket bucket) {
+        List<String> addresses() {
+            return bucket.firstKeys(Keys.heartbeatsIn(number)).stream()
+                    .filter(key -> !key.endsWith("/"))
+                    .map(Keys::addressOf)
+                    .toList();
+        }
+
+        Optional<Pulse> pulseOf(String address) {
+            String key = Keys.heartbeat(Keys.heartbeatsIn(number), address);
+            Optional<byte[]> stored = bucket.get(key);
+            try {
+                return stored.map(bytes -> Envelope.HEARTBEAT.read(key, bytes, Pulse.class));
+            } catch (TidewaterException damaged) {
+                return Optional.empty();
+            }
+        }
+    }
+
+    record Status(String run, long beat) {}
+
+    /** What matters here of a heartbeat. That of an earlier release has no reach. */
+    record Pulse(Status status, @Nullable HeartbeatCopies reach) {
+        long beatTakenBy(Numbered other) {
+            return reach == null || other.number() >= reach.beats().size()
+                    ? 0
+                    : reach.beats().get(other.number());
+        }
+
+        boolean isOfRun(Pulse other) {
+            return status.run().equals(other.status.run());
+        }
+    }
+
+    private CopiedBucket() {}
+
+    /** Throws if it is so. Takes a few seconds only if the two disagree about a node. */
+    static void ruleOut(Numbered one, Numbered other) {
+        List.of(List.of(one, other), List.of(other, one)).stream()
+                .<Runnable>mapMulti((pair, checks) -> pair.getFirst()
+                        .addresses()
+                        .forEach(address -> checks.accept(() -> compare(address, pair.getFirst(), pair.getLast()))))
+                .gather(Gatherers.mapConcurrent(AT_ONCE, check -> {
+                    check.run();
+                    return true;
+                }))
+                .forEach(_ -> {});
+    }
+
+    /** Asks until both answer, and gives the refusal if it is so. */
+    static Optional<TidewaterException> awaitVerdict(Numbered one, Numbered other) {
+        while (true) {
+            try {
+                ruleOut(one, other);
+                return Optional.empty();
+            } catch (TidewaterException failure) {
+                if (failure.code() != ErrorCode.UNAVAILABLE) {
+                    return Optional.of(failure);
+                }
+                pause(Duration.ofSeconds(1));
+            }
+        }
+    }
+
+    /** Each reading of {@code doubted} follows that of what it should hold, so a sound bucket is never behind. */
+    private static void compare(String address, Numbered witness, Numbered doubted) {
+        Pulse said = witness.pulseOf(address).orElse(null);
+        if (said == null || said.reach() == null) {
+            return;
+        }
+        Optional<Pulse> held = doubted.pulseOf(address);
+        if (held.filter(pulse -> pulse.isOfRun(said) && pulse.status().beat() >= said.beatTakenBy(doubted))
+                .isPresent()) {
+            return;
+        }
+        boolean running = false;
+        for (int look = 0; look <= PACES_WATCHED * LOOKS_PER_PACE; look++) {
+            pause(Duration.ofMillis(said.reach().paceMillis()).dividedBy(LOOKS_PER_PACE));
+            Optional<Pulse> later = witness.pulseOf(address).filter(said::isOfRun);
+            if (later.isEmpty() || !doubted.pulseOf(address).equals(held)) {
+                return;
+            }
+            if (later.get().beatTakenBy(doubted) > said.beatTakenBy(doubted)) {
+                throw copied(address, witness, doubted);
+            }
+            running |= later.get().status().beat() > said.status().beat();
+        }
+        // The original is down, and so takes no further beat.
+        if (running && said.beatTakenBy(doubted) > 0) {
+            throw copied(address, witness, doubted);
+        }
+    }
+
+    private static TidewaterException copied(String address, Numbered witness, Numbered doubted) {
+        return doubted.bucket()
+                .unfit(("is a copy, and not the bucket in use: the node at %s is running on %s, and on a bucket"
+                                + " of this name that is elsewhere. Check the endpoints: they must lead to"
+                                + " all the originals, or to copies of them all")
+                        .formatted(address, witness.bucket().url()));
+    }
+
+    private static void pause(Duration time) {
+        try {
+            Thread.sleep(time);
+        } catch (InterruptedException e) {
+            Thread.currentThread().interrupt();
+            throw new TidewaterException(ErrorCode.UNAVAILABLE, "interrupted while testing the store", e);
+        }
+    }
+}

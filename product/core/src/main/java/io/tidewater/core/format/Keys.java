@@ -1,0 +1,168 @@
+package io.tidewater.core.format;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import java.nio.charset.StandardCharsets;
+import java.util.Base64;
+import java.util.Optional;
+import java.util.UUID;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** The name of every object in the bucket. Numbers are padded so that keys list in their order. */
+public final class Keys {
+    public static final String CLUSTER = "cluster";
+    public static final String NODES = "nodes/";
+    /**
+     * Copies of evidence, each under the number of its bucket. The name sorts before {@link #SHARDS}, so a restore that
+     * stops half way has put back the marks that show it.
+     */
+    public static final String MIRRORS = "mirrors/";
+
+    /** The second copy of each heartbeat, in the second bucket. */
+    public static final String SPARE_NODES = MIRRORS + "1/" + NODES;
+
+    public static final String SHARDS = "shards/";
+    public static final String UPLOADS = "objects/";
+    public static final String TRASH = "trash/";
+    public static final String DROPPED = "dropped/";
+
+    private static final String MARKS = "/marks/";
+    private static final int DIGITS = 12;
+    private static final int TIME_DIGITS = 15;
+    private static final Pattern LOG_OBJECT = Pattern.compile("(?<folder>" + SHARDS + "\\d{3}[ab]*/log/)\\d+");
+
+    private Keys() {}
+
+    public static String heartbeat(String address) {
+        return heartbeat(NODES, address);
+    }
+
+    public static String heartbeat(String folder, String address) {
+        return folder
+                + Base64.getUrlEncoder().withoutPadding().encodeToString(address.getBytes(StandardCharsets.UTF_8));
+    }
+
+    /** Where one of the buckets that the cluster began with keeps its copies of the heartbeats. */
+    public static String heartbeatsIn(int bucket) {
+        return bucket == 0 ? NODES : MIRRORS + bucket + "/" + NODES;
+    }
+
+    public static boolean isHeartbeat(String key) {
+        return key.startsWith(NODES) || key.startsWith(SPARE_NODES);
+    }
+
+    public static String addressOf(String heartbeatKey) {
+        return new String(
+                Base64.getUrlDecoder().decode(heartbeatKey.substring(heartbeatKey.lastIndexOf('/') + 1)),
+                StandardCharsets.UTF_8);
+    }
+
+    public static String logOf(ShardId shard) {
+        return SHARDS + shard + "/log/";
+    }
+
+    public static String log(ShardId shard, long position) {
+        return logOf(shard) + padded(position, DIGITS);
+    }
+
+    /** For a log object's key, position 0 of that log. No log has it and no replay lists it, so writes are tried there. */
+    public static Optional<String> trialBeside(String key) {
+        Matcher log = LOG_OBJECT.matcher(key);
+        return log.matches() ? Optional.of(log.group("folder") + padded(0, DIGITS)) : Optional.empty();
+    }
+
+    public static boolean isLogTrial(String key) {
+        return trialBeside(key).filter(key::equals).isPresent();
+    }
+
+    /** The marks of a first shard and all its descendants, given the name of any of them. */
+    public static String marksOfRoot(String shard) {
+        return SHARDS + ShardId.rootOf(shard) + MARKS;
+    }
+
+    /** Where one bucket keeps copies of those marks, apart from the logs that they vouch for. */
+    public static String spareMarksOfRoot(int bucket, String shard) {
+        return MIRRORS + bucket + MARKS + ShardId.rootOf(shard) + "/";
+    }
+
+    /** One shard's marks, in either kind of folder. */
+    public static String marksOf(String folder, String shard) {
+        return folder + shard + "/";
+    }
+
+    /** An empty object, which shows that the shard's log once reached this position. */
+    public static String mark(String shard, long position) {
+        return mark(marksOfRoot(shard), shard, position);
+    }
+
+    public static String mark(String folder, String shard, long position) {
+        return marksOf(folder, shard) + padded(position, DIGITS);
+    }
+
+    public static boolean isMark(String key) {
+        return key.startsWith(SHARDS) && key.contains(MARKS);
+    }
+
+    public static String shardOfMark(String key) {
+        int end = key.lastIndexOf('/');
+        return key.substring(key.lastIndexOf('/', end - 1) + 1, end);
+    }
+
+    public static String snapshotsOf(ShardId shard) {
+        return snapshotsOf(shard.name());
+    }
+
+    public static String snapshotsOf(String shard) {
+        return SHARDS + shard + "/snapshots/";
+    }
+
+    public static String snapshot(ShardId shard, long position) {
+        return snapshotsOf(shard) + padded(position, DIGITS);
+    }
+
+    public static String uploadsOf(ShardId shard) {
+        return UPLOADS + shard + "/";
+    }
+
+    public static String uploadsOf(ShardId shard, long epoch) {
+        return uploadsOf(shard) + epoch + "/";
+    }
+
+    /** What the keys of one upload start with. */
+    public static String upload(String uploadsOfEpoch, long number) {
+        return uploadsOfEpoch + padded(number, DIGITS) + "-";
+    }
+
+    /** An empty object, for a tombstone that the shard or one of its relatives no longer holds. An id may be any text. */
+    public static String tombstone(ShardId shard, String tableId) {
+        return DROPPED + shard.rootName() + "/" + UUID.nameUUIDFromBytes(tableId.getBytes(StandardCharsets.UTF_8));
+    }
+
+    public static String trashOf(ShardId shard) {
+        return TRASH + shard.rootName() + "/";
+    }
+
+    public static String trash(ShardId shard, long dueMillis, long epoch, long number) {
+        return trashOf(shard) + padded(Math.max(0, dueMillis), TIME_DIGITS) + "-" + shard + "-" + epoch + "-" + number;
+    }
+
+    /** The number that the key's last segment starts with: a position, or when trash is due. */
+    public static long numberIn(String key) {
+        return numberAt(key, key.lastIndexOf('/') + 1);
+    }
+
+    private static long numberAt(String key, int start) {
+        int dash = key.indexOf('-', start);
+        try {
+            return Long.parseLong(key, start, dash < 0 ? key.length() : dash, 10);
+        } catch (NumberFormatException e) {
+            throw new TidewaterException(ErrorCode.CORRUPT, "object " + key + " is not one that Tidewater writes", e);
+        }
+    }
+
+    static String padded(long number, int digits) {
+        String text = Long.toString(number);
+        return "0".repeat(Math.max(0, digits - text.length())) + text;
+    }
+}

@@ -1,0 +1,57 @@
+package io.tidewater.core.format;
+
+import com.github.luben.zstd.Zstd;
+import com.github.luben.zstd.ZstdCompressCtx;
+import java.io.ByteArrayOutputStream;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.concurrent.ConcurrentLinkedDeque;
+import java.util.function.Function;
+
+/**
+ * The buffers and the compressor that an object passes through on its way into or out of an envelope. Every row goes
+ * through here, so they are used again rather than allocated. As a stream, it takes the payload.
+ */
+final class Scratch extends ByteArrayOutputStream {
+    private static final int MOST_KEPT_BYTES = 4 << 20;
+    private static final ConcurrentLinkedDeque<Scratch> IDLE = new ConcurrentLinkedDeque<>();
+
+    private final ZstdCompressCtx zstd = new ZstdCompressCtx();
+    private byte[] compressed = new byte[0];
+
+    private Scratch() {}
+
+    static <T> T using(Function<Scratch, T> work) {
+        Scratch scratch = Objects.requireNonNullElseGet(IDLE.poll(), Scratch::new);
+        try {
+            scratch.reset();
+            return work.apply(scratch);
+        } finally {
+            if (scratch.buf.length > MOST_KEPT_BYTES) {
+                scratch.zstd.close();
+            } else {
+                IDLE.push(scratch);
+            }
+        }
+    }
+
+    /** Room for a payload, in an array that may be longer. */
+    byte[] room(int length) {
+        if (buf.length < length) {
+            buf = new byte[Math.max(length, Math.min(MOST_KEPT_BYTES, 2 * buf.length))];
+        }
+        return buf;
+    }
+
+    /** A new array with the payload as one Zstandard frame, and this many bytes free before and after it. */
+    byte[] compress(int level, int before, int after) {
+        int bound = Math.toIntExact(Zstd.compressBound(count));
+        if (compressed.length < before + bound + after) {
+            // One that is kept gets room for all that the buffer holds. Past 1 GiB, that would not fit in an array.
+            int room = buf.length > MOST_KEPT_BYTES ? bound : Math.toIntExact(Zstd.compressBound(buf.length));
+            compressed = new byte[before + room + after];
+        }
+        int length = zstd.setLevel(level).compressByteArray(compressed, before, bound, buf, 0, count);
+        return Arrays.copyOf(compressed, before + length + after);
+    }
+}

@@ -1,0 +1,42 @@
+package io.tidewater.core.format;
+
+import io.tidewater.store.Striping;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/**
+ * A table's folder, a probe and a mirror name their bucket. A shard's is one of the cluster's first buckets, by the shard's name.
+ * All else is in the first.
+ *
+ * @param childrenApart whether a split's upper child takes the next bucket, or stays with its parent as in format 1
+ */
+public record ShardStriping(boolean childrenApart) implements Striping {
+    /** That of a new cluster. Opening the {@link ClusterFile} gives the store the cluster's own. */
+    public static final Striping INSTANCE = new ShardStriping(true);
+
+    private static final Pattern NUMBERED =
+            Pattern.compile("(?:" + TableFolders.ALL + "\\w+-|" + PROBES + "|" + Keys.MIRRORS + ")(\\d{1,9})(?:/|$)");
+    private static final Pattern OF_A_SHARD = Pattern.compile(
+            "(?:" + String.join("|", Keys.SHARDS, Keys.UPLOADS, Keys.TRASH, Keys.DROPPED) + ")(\\d{1,9})([ab]*)/");
+
+    @Override
+    public int stripeOf(String key, int first) {
+        Matcher numbered = NUMBERED.matcher(key);
+        if (numbered.lookingAt()) {
+            return Integer.parseInt(numbered.group(1));
+        }
+        Matcher shard = OF_A_SHARD.matcher(key);
+        if (first == 1 || !shard.lookingAt()) {
+            return 0;
+        }
+        int steps = childrenApart ? shard.group(2).replace("a", "").length() : 0;
+        return (Integer.parseInt(shard.group(1)) + steps) % first;
+    }
+
+    @Override
+    public boolean spansGroups(String prefix) {
+        return !prefix.startsWith(Keys.NODES)
+                && !NUMBERED.matcher(prefix).lookingAt()
+                && !OF_A_SHARD.matcher(prefix).lookingAt();
+    }
+}

@@ -1,0 +1,188 @@
+package io.tidewater.core.format.record;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import com.fasterxml.jackson.annotation.JsonSubTypes;
+import com.fasterxml.jackson.annotation.JsonTypeInfo;
+import com.fasterxml.jackson.databind.annotation.JsonDeserialize;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A command in a shard's log. Whether it is valid is decided when it is applied, by the owner and by every replay
+ * alike, so nobody has to reason about records that are still in flight.
+ *
+ * <p>A field named {@code upload} is the number, within the record's own epoch, of the objects that it introduces.
+ */
+@JsonTypeInfo(use = JsonTypeInfo.Id.NAME, include = JsonTypeInfo.As.WRAPPER_ARRAY)
+@JsonSubTypes({
+    @JsonSubTypes.Type(value = LogRecord.Claim.class, name = "claim"),
+    @JsonSubTypes.Type(value = LogRecord.Split.class, name = "split"),
+    @JsonSubTypes.Type(value = LogRecord.Creating.class, name = "creating"),
+    @JsonSubTypes.Type(value = LogRecord.Create.class, name = "create"),
+    @JsonSubTypes.Type(value = LogRecord.Install.class, name = "install"),
+    @JsonSubTypes.Type(value = LogRecord.Reinstall.class, name = "reinstall"),
+    @JsonSubTypes.Type(value = LogRecord.Remove.class, name = "remove"),
+    @JsonSubTypes.Type(value = LogRecord.Installed.class, name = "installed"),
+    @JsonSubTypes.Type(value = LogRecord.Drop.class, name = "drop"),
+    @JsonSubTypes.Type(value = LogRecord.Open.class, name = "open"),
+    @JsonSubTypes.Type(value = LogRecord.Delete.class, name = "delete"),
+    @JsonSubTypes.Type(value = LogRecord.Append.class, name = "append"),
+    @JsonSubTypes.Type(value = LogRecord.Uploaded.class, name = "uploaded"),
+    @JsonSubTypes.Type(value = LogRecord.Seal.class, name = "seal"),
+    @JsonSubTypes.Type(value = LogRecord.Merged.class, name = "merged"),
+    @JsonSubTypes.Type(value = LogRecord.Published.class, name = "published"),
+    @JsonSubTypes.Type(value = LogRecord.Retired.class, name = "retired"),
+    @JsonSubTypes.Type(value = LogRecord.Packed.class, name = "packed"),
+    @JsonSubTypes.Type(value = LogRecord.Filed.class, name = "filed"),
+    @JsonSubTypes.Type(value = LogRecord.Swept.class, name = "swept"),
+    @JsonSubTypes.Type(value = LogRecord.Released.class, name = "released"),
+    @JsonSubTypes.Type(value = LogRecord.Ration.class, name = "ration")
+})
+public sealed interface LogRecord {
+    /** The only record of an object that is never deleted, and after which the owner writes nothing. */
+    sealed interface Fence extends LogRecord {}
+
+    /** A record for a tablet that must exist. */
+    sealed interface OfTablet extends LogRecord {
+        TabletRef tablet();
+    }
+
+    /** This run of the node at {@code address} owns the shard from here. */
+    record Claim(String address, String run) implements Fence {}
+
+    /** The log ends here, and the shard's two children carry on. */
+    record Split() implements Fence {}
+
+    /** This upload goes to the folders of a table that does not exist yet, where no sweep would otherwise look. */
+    record Creating(String folders, long upload) implements LogRecord {}
+
+    /** Creates a table's home tablet. */
+    record Create(TableDefinition definition, BaseTable base, long upload) implements LogRecord {}
+
+    /** Creates another of a table's tablets, or gives it newer schemas. The definition's start at {@code firstSchemaId}. */
+    record Install(TableDefinition definition, int index, int firstSchemaId) implements LogRecord {}
+
+    /**
+     * An {@link Install} that no tombstone stops, since the home has just said that the table exists. It is a kind of its
+     * own so that a release that would ignore it, and so lose the tablet's rows, refuses the log instead.
+     */
+    record Reinstall(TableDefinition definition, int index, int firstSchemaId) implements LogRecord {}
+
+    /** Forgets a dropped table's tablet and leaves a tombstone. At the home, {@code files} are the base table's. */
+    record Remove(TableName table, String tableId, int index, List<String> files) implements LogRecord {}
+
+    /** At the home: every tablet now has this many schemas. */
+    record Installed(TabletRef tablet, int schemas) implements OfTablet {}
+
+    /** At the home: the table is gone, and its tablets are to be removed. */
+    record Drop(TabletRef tablet) implements OfTablet {}
+
+    /** Only in format 1 is {@code once} false: a writer that has been replaced could then open the stream again. */
+    record Open(TabletRef tablet, String stream, String writer, long epoch, boolean once) implements OfTablet {
+        public Open(TabletRef tablet, String stream, String writer, long epoch) {
+            this(tablet, stream, writer, epoch, true);
+        }
+    }
+
+    record Delete(TabletRef tablet, String stream, long token) implements OfTablet {}
+
+    /** One validated batch in the native encoding. Stored as an array, because nearly every record is one of these. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    @JsonPropertyOrder({"tablet", "stream", "token", "offset", "sequence", "schema_id", "cursor", "rows", "batch"})
+    @JsonDeserialize(using = AppendReader.class)
+    record Append(
+            TabletRef tablet,
+            String stream,
+            long token,
+            long offset,
+            long sequence,
+            int schemaId,
+            @Nullable String cursor,
+            int rows,
+            byte[] batch)
+            implements OfTablet {
+        public Append withoutBatch() {
+            return new Append(tablet, stream, token, offset, sequence, schemaId, cursor, rows, new byte[0]);
+        }
+    }
+
+    /**
+     * A large batch, which is stored as a pack of its own.
+     *
+     * @param append as it would have been logged, but with an empty batch
+     * @param batchBytes the size of the batch that it stands for
+     */
+    record Uploaded(Append append, int batchBytes, String key, long upload, int sizeBytes) implements OfTablet {
+        @Override
+        public TabletRef tablet() {
+            return append.tablet();
+        }
+    }
+
+    record Seal(TabletRef tablet) implements OfTablet {}
+
+    /** Commits a merge whose files are stored. */
+    record Merged(TabletRef tablet, Merge merge, long upload) implements OfTablet {}
+
+    /**
+     * At the home: moves the base table from the version whose metadata is {@code parent}.
+     *
+     * @param added the merges that the new version adds, in order for each tablet
+     * @param schema the table's next schema, if it changes
+     * @param obsolete keys that no version from this one on reaches
+     */
+    record Published(
+            TabletRef tablet,
+            String parent,
+            BaseTable base,
+            List<Span> added,
+            @Nullable Schema schema,
+            List<String> obsolete,
+            List<Long> uploads)
+            implements OfTablet {}
+
+    /** Away from the home: the base table holds this tablet's generations through this one. */
+    record Retired(TabletRef tablet, long through) implements OfTablet {}
+
+    /**
+     * Moves rows into a stored pack: those logged at or before {@code through}. In format 1 a pack could instead hold the
+     * rows of the packs that it {@code replaces}.
+     */
+    record Packed(String key, long upload, int sizeBytes, long through, List<String> replaces, List<PackEntry> entries)
+            implements LogRecord {}
+
+    /** The oldest so many keys of each kind of garbage are now listed in trash objects. */
+    record Filed(int packs, int files) implements LogRecord {}
+
+    /**
+     * Orphans under one epoch's {@code uploads} prefix were deleted.
+     *
+     * @param numbers uploads that need no further look
+     * @param last the whole epoch needs no further look
+     */
+    record Swept(String uploads, List<Long> numbers, boolean last) implements LogRecord {}
+
+    /** No descendant of this split shard uses its packs any more. */
+    record Released(String ancestor) implements LogRecord {}
+
+    /** From here a tablet whose streams take this many bytes gets no new stream and no longer cursor. Absent for no limit. */
+    record Ration(@Nullable Long bytes) implements LogRecord {}
+
+    /** Generations {@code from} to {@code to} of one tablet. */
+    record Span(int tablet, long from, long to) {
+        public static Span of(Merge merge) {
+            return new Span(merge.tablet(), merge.from(), merge.to());
+        }
+    }
+
+    /** Where one generation's rows lie in a pack. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    @JsonPropertyOrder({"tablet", "generation", "offset", "length"})
+    record PackEntry(TabletRef tablet, long generation, int offset, int length) {}
+}

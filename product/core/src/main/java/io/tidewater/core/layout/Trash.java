@@ -1,6 +1,0 @@
-package io.tidewater.core.layout;
-
-import java.util.List;
-
-/** Keys that nothing will refer to again. Anyone may delete them once the time in this object's name has come. */
-public record Trash(List<String> keys) {}

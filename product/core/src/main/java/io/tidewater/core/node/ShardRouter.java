@@ -1,0 +1,136 @@
+package io.tidewater.core.node;
+
+import io.tidewater.api.cluster.Route;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.shard.Request;
+import io.tidewater.core.shard.Shard;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** Takes each routed call to its shard, holds it while the shard changes hands, or says where it is. Runs on the loop. */
+final class ShardRouter {
+    private static final Logger LOG = LoggerFactory.getLogger(ShardRouter.class);
+
+    /** Calls wait this many failure timeouts for a shard that is changing hands before they are told to come back. */
+    private static final int HOLD_TIMEOUTS = 3;
+
+    private final String address;
+    private final Scheduler loop;
+    private final Timing timing;
+    private final ShardMap map;
+    private final Claims claims;
+    private final Function<ShardId, Route> routes;
+    private final Map<ShardId, List<Request>> held = new HashMap<>();
+
+    ShardRouter(
+            String address,
+            Scheduler loop,
+            Timing timing,
+            ShardMap map,
+            Claims claims,
+            Function<ShardId, Route> routes) {
+        this.address = address;
+        this.loop = loop;
+        this.timing = timing;
+        this.map = map;
+        this.claims = claims;
+        this.routes = routes;
+    }
+
+    void accept(Request request) {
+        if (request.reply().isDone()) {
+            return;
+        }
+        ShardId id = map.shardAt(request.call().position());
+        switch (claims.stateOf(id)) {
+            case null -> sendBack(request);
+            case Claims.Serving(Shard shard) when shard.log().isOpen() -> serve(shard, request);
+            case Claims.Refused(TidewaterException cause)
+            when !cause.code().retryable() -> request.reply().complete(Reply.Failure.of(cause));
+            case Claims.Serving _, Claims.Refused _, Claims.Taking _, Claims.Leaving _ -> hold(id, request);
+        }
+    }
+
+    /** Notes an append that waits at the port, if its shard is here. */
+    void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
+        if (claims.stateOf(map.shardAt(stream.position())) instanceof Claims.Serving(Shard shard)) {
+            shard.waiting().add(stream, bytes, letIn);
+        }
+    }
+
+    /** Looks again at the calls that wait for a shard whose state has changed. */
+    void release(ShardId id) {
+        takeHeld(id).forEach(this::accept);
+    }
+
+    private void serve(Shard shard, Request request) {
+        Futures.done().thenCompose(_ -> shard.serve(request)).whenComplete((reply, failure) -> {
+            if (failure == null) {
+                request.reply().complete(reply);
+            } else if (TidewaterException.from(failure).code() == ErrorCode.MOVED) {
+                loop.execute(() -> cutShort(request));
+            } else if (request.reply().complete(Reply.Failure.of(failure))
+                    && TidewaterException.from(failure).code() == ErrorCode.INTERNAL) {
+                LOG.error("a {} call failed", request.call().getClass().getSimpleName(), failure);
+            }
+        });
+    }
+
+    /**
+     * A call that the log's end cut short starts again, unless it is an append. That may be stored, and if a second copy
+     * were refused, its sender would conclude that it is not.
+     */
+    private void cutShort(Request request) {
+        if (request.call() instanceof Call.Append) {
+            sendBack(request);
+        } else {
+            accept(request);
+        }
+    }
+
+    private void sendBack(Request request) {
+        ShardId shard = map.shardAt(request.call().position());
+        Route route = routes.apply(shard);
+        boolean elsewhere = route.address() != null && !address.equals(route.address());
+        request.reply()
+                .complete(new Reply.Failure(
+                        ErrorCode.MOVED,
+                        "shard " + shard + (elsewhere ? " is at " + route.address() : " has no owner yet"),
+                        elsewhere ? 0 : timing.tick().toMillis(),
+                        elsewhere ? route : null));
+    }
+
+    private void hold(ShardId id, Request request) {
+        if (!held.containsKey(id)) {
+            loop.schedule(timing.failureTimeout().multipliedBy(HOLD_TIMEOUTS), () -> giveUp(id));
+        }
+        held.computeIfAbsent(id, _ -> new ArrayList<>()).add(request);
+    }
+
+    private void giveUp(ShardId id) {
+        String why = claims.stateOf(id) instanceof Claims.Refused refused
+                ? ": " + refused.cause().getMessage()
+                : "";
+        var replaying = Reply.Failure.of(ErrorCode.REPLAYING, "shard " + id + " is changing owner" + why);
+        takeHeld(id).forEach(late -> late.reply().complete(replaying));
+    }
+
+    private List<Request> takeHeld(ShardId id) {
+        return Objects.requireNonNullElse(held.remove(id), List.of());
+    }
+}

@@ -1,0 +1,339 @@
+package io.tidewater.core.runtime;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.SequencedMap;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Bounds what a node's unanswered calls hold. Bytes are held on behalf of an owner, which is the table where that is
+ * known. An owner may hold no more than is left free, so however many are stuck there is room for another.
+ * One token can speak for any number of owners, so a sender who holds little may overdraw a little. Thread-safe.
+ */
+public final class Budget {
+    /** A table that was told to wait would otherwise have all that it may hold read again, only to be refused. */
+    private static final long FIRST_AFTER_REFUSAL = 1 << 20;
+
+    private static final int MOST_REFUSED_REMEMBERED = 4096;
+
+    /** Owners that wait are looked at again once this much has come free, and not for every small append. */
+    private static final long WORTH_A_LOOK = 64 << 10;
+
+    /** A sender may always have this fraction of the limits, until all together have overdrawn by half. */
+    private static final int SURE_FRACTION = 16;
+
+    private final long maxBytes;
+    private final int maxCalls;
+    private final Map<Object, Account> accounts = new HashMap<>();
+    private final SequencedSet<Account> waiting = new LinkedHashSet<>();
+    private final SequencedMap<Object, Long> earnedSinceRefusal = new LinkedHashMap<>();
+    private final Map<Object, Sender> senders = new HashMap<>();
+    private long bytes;
+
+    /** What single calls hold beyond half of the budget. It takes no room from owners that hold little. */
+    private long excess;
+
+    private long calls;
+    private long refusals;
+    private long freed;
+
+    private static final class Account {
+        final Object owner;
+        final Deque<Share> asks = new ArrayDeque<>(0);
+        long bytes;
+
+        Account(Object owner) {
+            this.owner = owner;
+        }
+    }
+
+    /** There is one for each token. */
+    private static final class Sender {
+        long bytes;
+        long calls;
+    }
+
+    public Budget(long maxBytes, int maxCalls) {
+        this.maxBytes = maxBytes;
+        this.maxCalls = maxCalls;
+    }
+
+    /** For the calls that only nodes make, of which each tablet has about one under way. */
+    public static Budget forPeers() {
+        return new Budget(256 << 20, 1_000_000);
+    }
+
+    public synchronized long bytes() {
+        return bytes;
+    }
+
+    public synchronized long bytesOf(Object owner) {
+        Account account = accounts.get(owner);
+        return account == null ? 0 : account.bytes;
+    }
+
+    public synchronized long calls() {
+        return calls;
+    }
+
+    public synchronized long refusals() {
+        return refusals;
+    }
+
+    /** A share that holds nothing yet. Owners are told apart by {@code equals}. */
+    public Share shareOf(Object owner) {
+        return new Share(owner);
+    }
+
+    /** Notes how an owner's append ended: stored, or refused for now. */
+    public synchronized void note(Object owner, long appendBytes, boolean refused) {
+        if (refused) {
+            earnedSinceRefusal.putLast(owner, FIRST_AFTER_REFUSAL);
+            if (earnedSinceRefusal.size() > MOST_REFUSED_REMEMBERED) {
+                earnedSinceRefusal.pollFirstEntry();
+            }
+        } else if (!earnedSinceRefusal.isEmpty()) {
+            earnedSinceRefusal.computeIfPresent(owner, (_, earned) -> earned > maxBytes ? null : earned + appendBytes);
+        }
+    }
+
+    /** A node with little in flight takes any one call, or one larger than the budget could retry for ever. */
+    private boolean hasRoom(long heldByOwner, Share share, long more) {
+        boolean alone = heldByOwner == share.heldBytes && bytes - share.heldBytes <= maxBytes / 4;
+        return more == 0
+                || alone
+                // Others have been let in beside it, and must not cut it short.
+                || excessOf(share.heldBytes) > 0
+                || heldByOwner + more <= maxBytes - bytes - more
+                || (heldByOwner + more <= maxBytes / SURE_FRACTION
+                        && heldByOwner + more <= maxBytes - (bytes - excess) - more)
+                || (share.sender != null && isSure(share.sender.bytes + more, bytes - excess + more, maxBytes));
+    }
+
+    private static boolean isSure(long ofSender, long ofAll, long limit) {
+        return ofSender <= limit / SURE_FRACTION && ofAll - limit <= limit / 2;
+    }
+
+    private long excessOf(long heldByShare) {
+        return Math.max(0, heldByShare - maxBytes / 2);
+    }
+
+    private boolean mayGrant(Account account, Share share) {
+        long more = share.asked;
+        return hasRoom(account.bytes, share, more)
+                && (account.bytes == 0
+                        || account.bytes + more <= earnedSinceRefusal.getOrDefault(account.owner, Long.MAX_VALUE));
+    }
+
+    /** Owners take turns, and each one's asks keep their order. */
+    private List<Runnable> grantWhatFits() {
+        var granted = new ArrayList<Runnable>();
+        freed = 0;
+        for (Account account : List.copyOf(waiting)) {
+            while (!account.asks.isEmpty() && mayGrant(account, account.asks.element())) {
+                granted.add(account.asks.remove().grant(account));
+                waiting.addLast(account);
+            }
+            if (account.asks.isEmpty()) {
+                waiting.remove(account);
+            }
+        }
+        return granted;
+    }
+
+    private TidewaterException busy(String why) {
+        refusals++;
+        return new TidewaterException(ErrorCode.BUSY, "the node " + why + "; send this request again shortly");
+    }
+
+    /** What one call or request holds. A method that finds no room fails as {@link ErrorCode#BUSY}. */
+    public final class Share {
+        private Object owner;
+        private @Nullable Sender sender;
+        private @Nullable Account account;
+        private @Nullable Runnable onGrant;
+        private long asked;
+        private long heldBytes;
+        private int heldCalls;
+        private boolean released;
+
+        private Share(Object owner) {
+            this.owner = owner;
+        }
+
+        /** Says whose token this is. Call it first. Senders are told apart by {@code equals}, and never forgotten. */
+        public Share from(@Nullable Object token) {
+            synchronized (Budget.this) {
+                sender = token == null ? null : senders.computeIfAbsent(token, _ -> new Sender());
+                return this;
+            }
+        }
+
+        public boolean isOf(Object candidate) {
+            synchronized (Budget.this) {
+                return owner.equals(candidate);
+            }
+        }
+
+        /** Only looks, because a sender who announces a body and then stalls must not hold memory for it. */
+        public void expect(long more) {
+            synchronized (Budget.this) {
+                Account known = account != null ? account : accounts.get(owner);
+                if (!hasRoom(known == null ? 0 : known.bytes, this, more)) {
+                    throw busy("holds " + (bytes - heldBytes) + " bytes of other requests (request-memory)");
+                }
+            }
+        }
+
+        public void addBytes(long more) {
+            synchronized (Budget.this) {
+                if (!released && more > 0) {
+                    expect(more);
+                    hold(open(), more);
+                }
+            }
+        }
+
+        /** Takes any amount, if the budget would be nearly empty but for its largest holder, who may be stuck. */
+        public boolean addBesideLargest(long more) {
+            synchronized (Budget.this) {
+                long largest = accounts.values().stream()
+                        .mapToLong(other -> other.bytes)
+                        .max()
+                        .orElse(0);
+                boolean fits = !released && bytes - largest <= maxBytes / 4;
+                if (fits) {
+                    hold(open(), more);
+                }
+                return fits;
+            }
+        }
+
+        public void addCalls(int more) {
+            synchronized (Budget.this) {
+                if (!released) {
+                    holdCalls(more);
+                    if (calls > maxCalls
+                            && calls > heldCalls
+                            && !(sender != null && isSure(sender.calls, calls, maxCalls))) {
+                        throw busy("has " + maxCalls + " calls waiting (waiting-requests)");
+                    }
+                }
+            }
+        }
+
+        /** Waits for room. {@code granted} runs once the bytes are held, on any thread. Gives true if it has run. */
+        public boolean ask(long more, Runnable granted) {
+            Runnable now = null;
+            synchronized (Budget.this) {
+                if (released) {
+                    return false;
+                }
+                Account own = open();
+                asked = more;
+                onGrant = granted;
+                if (own.asks.isEmpty() && mayGrant(own, this)) {
+                    now = grant(own);
+                } else {
+                    own.asks.add(this);
+                    waiting.add(own);
+                }
+            }
+            if (now != null) {
+                now.run();
+            }
+            return now != null;
+        }
+
+        /** Holds the same bytes for another owner, now that it is known whose they are. */
+        public void passTo(Object next) {
+            synchronized (Budget.this) {
+                if (!next.equals(owner)) {
+                    long held = heldBytes;
+                    giveBack();
+                    owner = next;
+                    if (excessOf(held) > 0) {
+                        hold(open(), held);
+                    } else {
+                        addBytes(held);
+                    }
+                }
+            }
+        }
+
+        public void release() {
+            List<Runnable> granted = List.of();
+            synchronized (Budget.this) {
+                if (released) {
+                    return;
+                }
+                released = true;
+                holdCalls(-heldCalls);
+                boolean ownerWaits = account != null && !account.asks.isEmpty();
+                giveBack();
+                if (!waiting.isEmpty() && (ownerWaits || freed >= WORTH_A_LOOK || bytes <= maxBytes / 4)) {
+                    granted = grantWhatFits();
+                }
+            }
+            granted.forEach(Runnable::run);
+        }
+
+        private Account open() {
+            if (account == null || (account.bytes == 0 && account.asks.isEmpty())) {
+                account = accounts.computeIfAbsent(owner, Account::new);
+            }
+            return account;
+        }
+
+        private Runnable grant(Account own) {
+            Runnable granted = Objects.requireNonNull(onGrant);
+            onGrant = null;
+            hold(own, asked);
+            return granted;
+        }
+
+        private void hold(Account own, long more) {
+            own.bytes += more;
+            excess += excessOf(heldBytes + more) - excessOf(heldBytes);
+            heldBytes += more;
+            bytes += more;
+            if (sender != null) {
+                sender.bytes += more;
+            }
+        }
+
+        private void holdCalls(int more) {
+            heldCalls += more;
+            calls += more;
+            if (sender != null) {
+                sender.calls += more;
+            }
+        }
+
+        private void giveBack() {
+            Account own = account;
+            if (own != null) {
+                freed += heldBytes;
+                hold(own, -heldBytes);
+                if (onGrant != null) {
+                    own.asks.remove(this);
+                }
+                if (own.bytes == 0 && own.asks.isEmpty()) {
+                    accounts.remove(own.owner, own);
+                    waiting.remove(own);
+                }
+                account = null;
+            }
+        }
+    }
+}

@@ -1,0 +1,59 @@
+package io.tidewater.core.runtime;
+
+import java.util.concurrent.atomic.AtomicLongArray;
+
+/** Counts since the node started. Thread-safe. */
+public final class Counters {
+    /** What is counted. */
+    public enum Count {
+        APPENDS("Batches acknowledged, repeats included"),
+        ROWS("Rows stored in the log"),
+        APPENDS_REFUSED("Batches told to wait because of the backlog"),
+        LARGE_BATCHES("Batches stored as packs of their own, beside the log"),
+        LOG_OBJECTS("Log objects written"),
+        SEALS("Seal calls"),
+        TRIGGERS("Triggers, repeats included"),
+        PASSES_QUEUED("Passes put on the queue"),
+        PASSES("Passes whose merge committed"),
+        PASSES_FAILED("Passes that failed and will be tried again"),
+        MERGED_ROWS("Rows added to base tables"),
+        PUBLISHES("Versions of base tables published"),
+        REWRITES("Rounds of base-table maintenance committed"),
+        PACKS("Packs written"),
+        PACKS_MIRRORED("Other nodes' packs copied into the cache, in case their shards must be taken"),
+        SNAPSHOTS("Snapshots written"),
+        DELETED_OBJECTS("Objects deleted"),
+        DELETED_ORPHANS("Uploads deleted because they were never committed"),
+        TAKEOVERS("Shards that this node began to serve"),
+        HANDOVERS("Shards handed to another node"),
+        SHEDS("Shards handed over because this node's logs could not keep up"),
+        SPLITS("Shards split"),
+        CLAIMS_LOST("Shards taken from this node");
+
+        private final String help;
+
+        Count(String help) {
+            this.help = help;
+        }
+
+        public String help() {
+            return help;
+        }
+    }
+
+    private final AtomicLongArray counts = new AtomicLongArray(Count.values().length);
+
+    public void increment(Count count) {
+        add(count, 1);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public void add(Count count, long amount) {
+        counts.addAndGet(count.ordinal(), amount);
+    }
+
+    @SuppressWarnings("EnumOrdinal")
+    public long get(Count count) {
+        return counts.get(count.ordinal());
+    }
+}

@@ -1,0 +1,80 @@
+package io.tidewater.core.runtime;
+
+import java.time.Duration;
+
+/** The intervals of failure detection, all in proportion to the one setting. They choose when to act (rule R7). */
+public record Timing(Duration failureTimeout) {
+    /** How often a node looks round, and pings the peers that it watches. */
+    public Duration tick() {
+        return failureTimeout.dividedBy(12);
+    }
+
+    /** Between pings of a peer that is not watched. A node sends four of those a tick, however many peers it has. */
+    public Duration farPingInterval(int peers) {
+        return tick().multipliedBy(1 + peers / 4);
+    }
+
+    /** With pings unanswered this long, both sides turn to heartbeats. */
+    public Duration suspicion() {
+        return failureTimeout.dividedBy(3);
+    }
+
+    /** While a watcher may be relying on it. */
+    public Duration quickHeartbeat() {
+        return failureTimeout.dividedBy(6);
+    }
+
+    /** Every node may be reading the heartbeats of peers that it does not watch, and together they must stay under about 2,000 reads a second. */
+    public Duration heartbeatReadSpacing(int peers, int suspects) {
+        return failureTimeout.multipliedBy((long) peers * suspects).dividedBy(2400);
+    }
+
+    /** While nobody is suspect. Three nodes then cost under two cents an hour. */
+    public Duration slowHeartbeat() {
+        return failureTimeout.multipliedBy(5).dividedBy(2);
+    }
+
+    public Duration discovery() {
+        return failureTimeout.multipliedBy(8);
+    }
+
+    /** A peer that does not watch this node does not notice a cut between them, and so may be beating slowly. */
+    public Duration strangerTimeout() {
+        return slowHeartbeat().plus(failureTimeout.multipliedBy(2));
+    }
+
+    /** How long the store may fail a node before others are asked to take its shards. */
+    public Duration storeTimeout() {
+        return failureTimeout.multipliedBy(5).dividedBy(2);
+    }
+
+    /** How long one log write may take before new appends are told to wait, rather than left to queue behind it. */
+    public Duration logStall() {
+        return storeTimeout().multipliedBy(2);
+    }
+
+    /** The longest that a restarted node keeps its port shut while it takes back its shards. */
+    public Duration recovery() {
+        return failureTimeout.multipliedBy(10);
+    }
+
+    /** How long a node may be cut from most peers before it leaves its shards to them. */
+    public Duration isolation() {
+        return failureTimeout.multipliedBy(4);
+    }
+
+    /** How long pings may be lost outright before only a jam, and no shorter lag, is taken for the cause. */
+    public Duration longSilence() {
+        return isolation().multipliedBy(4);
+    }
+
+    /** How long after the last node of the last release has gone that one is still expected back. */
+    public Duration secondThoughts() {
+        return deadNodeExpiry().multipliedBy(3);
+    }
+
+    /** When a dead node's heartbeat is deleted, and a restart no longer counts as flapping. */
+    public Duration deadNodeExpiry() {
+        return failureTimeout.multipliedBy(250);
+    }
+}

@@ -1,0 +1,98 @@
+package io.tidewater.core.shard;
+
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.runtime.Stalls;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.ingest.WaitingAppends;
+import io.tidewater.core.shard.merge.Merger;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads from a shard's manifest what its owner still has to do, and registers that with {@link Stalls}. It goes by the
+ * state and not by the code that should act on it, so work that was forgotten shows as well as work that fails.
+ */
+final class StallMonitor {
+    private static final Duration INTERVAL = Duration.ofSeconds(3);
+
+    /** Work that is owed, and a number that changes when it gets on. */
+    private record Debt(Stalls.Work work, long mark) {}
+
+    private final ShardContext context;
+    private final Merger merger;
+    private final WaitingAppends waiting;
+    private Map<String, Debt> debts = new LinkedHashMap<>();
+    private Map<String, Debt> earlier = new LinkedHashMap<>();
+
+    StallMonitor(ShardContext context, Merger merger, WaitingAppends waiting) {
+        this.context = context;
+        this.merger = merger;
+        this.waiting = waiting;
+    }
+
+    void start() {
+        context.log().onClose(() -> debts.values().forEach(debt -> debt.work().end()));
+        context.repeat(INTERVAL, this::look);
+    }
+
+    private CompletableFuture<Void> look() {
+        earlier = debts;
+        debts = new LinkedHashMap<>();
+        Manifest manifest = context.manifest();
+        if (context.log().waitingForStore().isPositive()) {
+            owe(
+                    "the log of shard " + manifest.shard(),
+                    null,
+                    manifest.position(),
+                    "the store has not taken its next object");
+        }
+        waiting.forEachTable((table, letIn) ->
+                owe("appending to " + table, table, letIn, "other calls leave no room in the node (request-memory)"));
+        for (Tablet tablet : manifest.tablets()) {
+            long retired = tablet.generations().retiredThrough();
+            if (tablet.hasIntent()) {
+                owe(
+                        (tablet.isDropped() ? "dropping " : "giving every tablet the schema of ")
+                                + tablet.ref().table(),
+                        tablet.ref().table(),
+                        tablet.home().installedSchemas(),
+                        context.failureOf(tablet).orElse("it waits for the shards of the table's other tablets"));
+            }
+            if (retired < tablet.generations().sealedThrough() && !merger.isResting(tablet)) {
+                owe("merging " + tablet, tablet.ref().table(), retired, whyUnmerged(tablet, retired + 1));
+            }
+        }
+        earlier.values().forEach(paid -> paid.work().end());
+        return Futures.done();
+    }
+
+    private String whyUnmerged(Tablet tablet, long generation) {
+        Reply.Progress progress = merger.progressOf(tablet, generation);
+        return Optional.ofNullable(progress.cause())
+                .or(() -> context.failureOf(tablet))
+                .orElseGet(() -> switch (progress.state()) {
+                    case QUEUED -> "it is queued behind " + progress.place() + " tablets";
+                    case RUNNING -> "a worker is still reading and encoding it";
+                    case COMMITTING, FAILING, DONE ->
+                        "it waits for its files to be stored, or for the table's home to publish them";
+                });
+    }
+
+    private void owe(String what, @Nullable TableName table, long mark, String cause) {
+        Debt old = earlier.remove(what);
+        Stalls.Work work = old == null ? context.stalls().begin(what, table) : old.work();
+        if (old != null && old.mark() != mark) {
+            work.progressed();
+        }
+        work.blame(cause);
+        debts.put(what, new Debt(work, mark));
+    }
+}

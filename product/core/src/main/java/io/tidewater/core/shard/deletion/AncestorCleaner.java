@@ -1,0 +1,42 @@
+package io.tidewater.core.shard.deletion;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.log.Trimmer;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.InheritedPacks;
+import io.tidewater.core.shard.state.Snapshot;
+import java.util.concurrent.CompletableFuture;
+
+/** Discards what a split ancestor left, once every descendant is running on its own snapshots and packs. */
+public final class AncestorCleaner {
+    private final ShardContext context;
+
+    public AncestorCleaner(ShardContext context) {
+        this.context = context;
+    }
+
+    public void start() {
+        if (!context.manifest().estates().isEmpty()) {
+            context.repeat(
+                    context.settings().sweepInterval(),
+                    () -> Futures.allOf(context.manifest().estates().stream()
+                            .map(estate -> settle(estate, estate.ancestor().start()))
+                            .toArray(CompletableFuture[]::new)));
+        }
+    }
+
+    /** A shard stores its first snapshot before its first claim, so any answer shows that it has one. */
+    private CompletableFuture<Void> settle(InheritedPacks estate, long position) {
+        if (position < estate.ancestor().end()) {
+            return context.call(new Call.UsesPacks(position, estate.packs()))
+                    .thenCompose(answer -> answer.used() ? Futures.done() : settle(estate, answer.end()));
+        }
+        return new Trimmer(context.env(), context.counters())
+                .saveAndTrim(Snapshot.marker(estate))
+                .thenCompose(_ -> context.log()
+                        .commit(new LogRecord.Released(estate.ancestor().name()), ShardLog.Pace.GATHER));
+    }
+}

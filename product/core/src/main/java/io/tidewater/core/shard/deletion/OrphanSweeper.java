@@ -1,0 +1,121 @@
+package io.tidewater.core.shard.deletion;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.AddedBucket;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.UploadKey;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.context.Uploads;
+import io.tidewater.core.shard.deletion.Prefixes.Garbage;
+import io.tidewater.core.shard.state.UploadLedger;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/**
+ * Deletes uploads that were never committed and never can be (rule R12): those of an ended epoch that its log does not
+ * name, and those that this owner gave up on. Time only lets stragglers land first; it proves nothing.
+ *
+ * <p>An ended epoch may have uploaded for any of its tablets without a trace in the log, since a checkpoint's files go up
+ * beside its seal. So the folders of all are listed, each from the epoch's first uncommitted number.
+ */
+public final class OrphanSweeper {
+    /** The first look comes after this fraction of the retention period. */
+    private static final int GRACE_DIVISOR = 12;
+
+    /** A frozen owner may wake and finish an upload, so an ended epoch gets a last look this many periods later. */
+    private static final int LAST_LOOK_PERIODS = 24;
+
+    private final ShardContext context;
+    private final Duration grace;
+    private Set<Uploads.UploadId> abandonedBefore = Set.of();
+    private long ownDueNanos;
+    private Runnable stepped = () -> {};
+
+    public OrphanSweeper(ShardContext context) {
+        this.context = context;
+        this.grace = context.settings().retention().dividedBy(GRACE_DIVISOR);
+        this.ownDueNanos = context.env().loop().nanoTime();
+    }
+
+    public void start() {
+        context.repeatInSteps(context.settings().sweepInterval(), this::round);
+    }
+
+    private CompletableFuture<Void> round(Runnable onStep) {
+        stepped = onStep;
+        return Futures.allOf(context.manifest().ledger().epochs().stream()
+                .map(epoch ->
+                        epoch.endedAtMillis() == null ? sweepOwn(epoch) : sweepEnded(epoch, epoch.endedAtMillis()))
+                .toArray(CompletableFuture[]::new));
+    }
+
+    private CompletableFuture<Void> sweepOwn(UploadLedger.Epoch epoch) {
+        long now = context.env().loop().nanoTime();
+        if (now - ownDueNanos < 0) {
+            return Futures.done();
+        }
+        ownDueNanos = now + grace.toNanos();
+        List<Uploads.UploadId> abandoned = context.uploads().abandoned();
+        List<Uploads.UploadId> ripe =
+                abandoned.stream().filter(abandonedBefore::contains).toList();
+        abandonedBefore = Set.copyOf(abandoned);
+        return ripe.isEmpty()
+                ? Futures.done()
+                : sweep(
+                        ripe.stream().map(lot -> Garbage.allUnder(lot.keyPrefix())),
+                        new LogRecord.Swept(
+                                epoch.uploads(),
+                                ripe.stream().map(Uploads.UploadId::number).toList(),
+                                false));
+    }
+
+    private CompletableFuture<Void> sweepEnded(UploadLedger.Epoch epoch, long endedAtMillis) {
+        Duration wait = epoch.swept() ? context.settings().retention().multipliedBy(LAST_LOOK_PERIODS) : grace;
+        if (Math.abs(context.env().loop().wallMillis() - endedAtMillis) < wait.toMillis()) {
+            return Futures.done();
+        }
+        return context.resume(AddedBucket.learnAll(context.env().store()))
+                .thenCompose(_ -> sweep(
+                        prefixesOf(epoch).stream().map(uploads -> orphansOf(epoch, uploads)),
+                        new LogRecord.Swept(epoch.uploads(), List.of(), epoch.swept())));
+    }
+
+    /** A table that has been dropped since is not here, and its folders go whole. */
+    private List<String> prefixesOf(UploadLedger.Epoch epoch) {
+        Stream<TableFolders> tables = Stream.concat(
+                epoch.creating().stream().map(creating -> new TableFolders(creating.folders())),
+                context.manifest().tablets().stream()
+                        .filter(_ -> epoch.hadTablets())
+                        .map(tablet -> TableFolders.of(tablet.definition())));
+        return Stream.concat(
+                        Stream.of(epoch.uploads()),
+                        tables.distinct()
+                                .flatMap(
+                                        table -> table.all(context.env().store().buckets()).stream())
+                                .map(folder -> TableFolders.uploadsIn(folder, epoch.uploads())))
+                .toList();
+    }
+
+    private static Garbage orphansOf(UploadLedger.Epoch epoch, String uploads) {
+        long first = epoch.gaps().isEmpty() ? epoch.next() : epoch.gaps().getFirst();
+        return new Garbage(uploads, Keys.upload(uploads, first), key -> isOrphan(epoch, key));
+    }
+
+    private static boolean isOrphan(UploadLedger.Epoch epoch, String key) {
+        return UploadKey.of(key)
+                .filter(origin -> epoch.isUncommitted(origin.number()))
+                .isPresent();
+    }
+
+    private CompletableFuture<Void> sweep(Stream<Garbage> orphans, LogRecord.Swept record) {
+        return Prefixes.delete(context, Counters.Count.DELETED_ORPHANS, orphans, stepped)
+                .thenCompose(_ -> context.log().commit(record, ShardLog.Pace.GATHER));
+    }
+}

@@ -1,0 +1,113 @@
+package io.tidewater.core.shard.merge;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.runtime.Settings;
+import io.tidewater.core.runtime.WorkerPool;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Generations;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.table.Maintainer;
+import io.tidewater.core.table.Publisher;
+import java.time.Duration;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Walks a shard's tablets and starts the work that nobody asked for: passes by size and by age, and maintenance. */
+public final class MergeTrigger {
+    private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(1);
+
+    private static final Duration MOST_LEAD = Duration.ofSeconds(10);
+
+    private final ShardContext context;
+    private final Merger merger;
+    private final Maintainer maintainer;
+    private final Set<Tablet> sealing = new HashSet<>();
+    private long oldestUnmergedAtMillis = Long.MAX_VALUE;
+
+    public MergeTrigger(ShardContext context, WorkerPool pool, Merger merger, Publisher publisher) {
+        this.context = context;
+        this.merger = merger;
+        this.maintainer = new Maintainer(context, pool, publisher);
+        // A table can have dozens of commits between two walks, or under owners that last for none.
+        publisher.onAppend(maintainer::consider);
+        context.repeat(
+                Collections.min(List.of(LONGEST_INTERVAL, context.settings().mergeAge())), this::walk);
+    }
+
+    /** Called after each append, because a hot tablet would overshoot its size between walks. */
+    public void checkSize(Tablet tablet) {
+        if (tablet.generations().openBytes() >= context.settings().mergeBytes()) {
+            seal(tablet);
+        }
+    }
+
+    /** For a tablet that is refused rows because of those it has, which might otherwise wait for the merge age. */
+    public void mergeEarly(Tablet tablet) {
+        if (tablet.generations().openBytes() > 0 && !tablet.generations().hasSealed()) {
+            seal(tablet);
+        }
+    }
+
+    public boolean cannotMerge(Tablet tablet) {
+        return merger.isFailing(tablet);
+    }
+
+    public long oldestUnmergedMillis() {
+        return Math.max(0, context.env().loop().wallMillis() - oldestUnmergedAtMillis);
+    }
+
+    private CompletableFuture<Void> walk() {
+        long now = context.env().loop().wallMillis();
+        long oldest = Long.MAX_VALUE;
+        for (Tablet tablet : context.manifest().tablets()) {
+            Generations rows = tablet.generations();
+            oldest = Math.min(oldest, rows.oldestMillis());
+            if (rows.hasSealed()) {
+                merger.queue(tablet);
+            } else if (rows.openBytes() > 0 && periodOf(tablet, rows.oldestMillis()) != periodOf(tablet, now)) {
+                seal(tablet);
+            }
+            checkSize(tablet);
+            maintainer.consider(tablet);
+        }
+        oldestUnmergedAtMillis = oldest;
+        merger.followLog();
+        maintainer.followLog();
+        return Futures.done();
+    }
+
+    /**
+     * Each table has periods of the merge age with a phase of its own, and is sealed when a new one begins. So tables
+     * fall due evenly however they were started, and a clock that jumps either way delays nothing.
+     */
+    private long periodOf(Tablet tablet, long millis) {
+        return periodOf(tablet, millis, periodMillis(context.settings()));
+    }
+
+    /** A little under the merge age, so that the walk, the pass and a burst or a stalled upload fit within it too. */
+    public static long periodMillis(Settings settings) {
+        long age = settings.mergeAge().toMillis();
+        return age - Math.min(age / 6, MOST_LEAD.toMillis());
+    }
+
+    public static long periodOf(Tablet tablet, long millis, long age) {
+        return Math.floorDiv(
+                millis + Math.floorMod((tablet.definition().id().hashCode() * 0x9E3779B97F4A7C15L) >>> 8, age), age);
+    }
+
+    private void seal(Tablet tablet) {
+        if (sealing.add(tablet)) {
+            context.log()
+                    .commit(new LogRecord.Seal(tablet.ref()), ShardLog.Pace.GATHER)
+                    .whenComplete((_, _) -> {
+                        sealing.remove(tablet);
+                        merger.queue(tablet);
+                    });
+        }
+    }
+}

@@ -1,0 +1,310 @@
+package io.tidewater.core.shard.merge;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Reply.Progress;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.WorkerPool;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.pack.GenerationReader;
+import io.tidewater.core.shard.pack.ReadAhead;
+import io.tidewater.core.shard.state.Generations;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.table.PublishWaiters;
+import io.tidewater.core.table.Publisher;
+import io.tidewater.store.Due;
+import java.time.Duration;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Keeps at most one pass going for each of a shard's tablets that has sealed generations, and sends what they commit
+ * on to the base table. All that it knows is a hint: a new owner works it out again from the manifest.
+ */
+public final class Merger {
+    /** About how fast one pass gets through its rows, uploads included, while a burst shares the cores. */
+    private static final long BYTES_A_MILLISECOND = 16 << 10;
+
+    private static final long LONGEST_HEAD_START_MILLIS = 750;
+
+    private final ShardContext context;
+    private final WorkerPool pool;
+    private final ReadAhead reader;
+    private final Publisher publisher;
+    private final Offerer offerer;
+    private final Map<Tablet, Work> works = new LinkedHashMap<>();
+
+    public Merger(
+            ShardContext context, WorkerPool pool, ReadAhead reader, PublishWaiters waiters, Publisher publisher) {
+        this.context = context;
+        this.pool = pool;
+        this.reader = reader;
+        this.publisher = publisher;
+        this.offerer = new Offerer(context, waiters);
+        context.log().onClose(() -> works.values().forEach(pool::remove));
+        context.manifest().tablets().forEach(this::passOnMerges);
+    }
+
+    /** Queues the tablet's sealed generations for a checkpoint, which makes them due now. A repeat adds nothing. */
+    public void trigger(Tablet tablet) {
+        context.counters().increment(Counters.Count.TRIGGERS);
+        queue(tablet, tablet.generations().sealedThrough(), Duration.ZERO);
+    }
+
+    /**
+     * Queues the open generation too, whose seal has been submitted with no rows ahead of it. Its rows are then final,
+     * and its merge will follow the seal in the log, so the pass need not wait for that write.
+     */
+    public void triggerAheadOfSeal(Tablet tablet) {
+        publisher.checkpointBegins(tablet);
+        if (tablet.generations().openBytes() > 0) {
+            queue(tablet, tablet.generations().open(), Duration.ZERO);
+        }
+    }
+
+    /** Queues the tablet's sealed generations as background work. */
+    void queue(Tablet tablet) {
+        queue(tablet, 0, slackOf(tablet));
+    }
+
+    /**
+     * A log whose bucket is lost tries for ever, and passes that waited for it in the pool would keep out every other
+     * shard's. So while it is stuck, those that have only their commit left leave the pool, and no others begin.
+     */
+    void followLog() {
+        if (context.logIsStuck()) {
+            works.values().forEach(Work::leavePoolIfUploaded);
+        } else {
+            works.values().stream().filter(work -> work.putOff).toList().forEach(Work::enqueue);
+        }
+    }
+
+    /** A tablet that has filled up is due at once, since more is on its way. One that is only old can let a burst pass. */
+    private Duration slackOf(Tablet tablet) {
+        return tablet.generations().unmergedBytes() >= context.settings().mergeBytes() ? Duration.ZERO : Due.UNHURRIED;
+    }
+
+    /** A large pass takes longer to encode and to store, so to end with a burst's small ones it must start before them. */
+    private Due latestStart(Tablet tablet) {
+        long millis = Math.min(LONGEST_HEAD_START_MILLIS, tablet.generations().unmergedBytes() / BYTES_A_MILLISECOND);
+        return context.dueNow(tablet.ref().table()).plus(Duration.ofMillis(-millis));
+    }
+
+    /** How far the tablet has come with the generations through this one, given that they are not all published. */
+    public Progress progressOf(Tablet tablet, long generation) {
+        Work work = generation > tablet.generations().mergedThrough() ? works.get(tablet) : null;
+        String cause = work == null ? publisher.causeOf(tablet) : work.cause;
+        if (cause != null) {
+            return new Progress(Progress.State.FAILING, 0, cause, null);
+        }
+        String slowedBy = context.env().store().isThrottling() ? "the store is throttling this node's requests" : null;
+        return work == null
+                ? new Progress(Progress.State.COMMITTING, 0, slowedBy, null)
+                : new Progress(work.state, pool.placeOf(work), slowedBy, null);
+    }
+
+    /** Whether all that is sealed is merged, and waits only because nobody has asked for it. */
+    public boolean isResting(Tablet tablet) {
+        return !tablet.generations().hasSealed() && !publisher.owesVersion(tablet);
+    }
+
+    /** Whether the tablet's last pass failed. */
+    boolean isFailing(Tablet tablet) {
+        Work work = works.get(tablet);
+        return work != null && work.failures > 0;
+    }
+
+    /** Why passes and commits are failing. */
+    public List<String> causes() {
+        return Stream.concat(
+                        works.values().stream().map(work -> work.cause).filter(Objects::nonNull), publisher.causes())
+                .toList();
+    }
+
+    private boolean isPassable(Tablet tablet, long triggeredThrough) {
+        return (tablet.generations().hasSealed()
+                        || triggeredThrough > tablet.generations().mergedThrough())
+                && !tablet.isDropped()
+                && context.log().isOpen();
+    }
+
+    private void queue(Tablet tablet, long triggeredThrough, Duration slack) {
+        publisher.want(tablet, triggeredThrough);
+        if (!isPassable(tablet, triggeredThrough)) {
+            return;
+        }
+        Work work = works.get(tablet);
+        if (work == null) {
+            work = new Work(tablet, latestStart(tablet).plus(slack));
+            works.put(tablet, work);
+            work.triggeredThrough = triggeredThrough;
+            work.enqueue();
+        } else if (triggeredThrough > work.triggeredThrough) {
+            work.trigger(triggeredThrough);
+        }
+    }
+
+    private void passOnMerges(Tablet tablet) {
+        if (tablet.generations().merges().isEmpty()) {
+            return;
+        }
+        if (tablet.isHome()) {
+            publisher.publishIfDue(tablet);
+        } else {
+            offerer.offerMerged(tablet);
+        }
+    }
+
+    /** A tablet's place in the pool, from when it is queued until it has no sealed generation left. */
+    private final class Work implements WorkerPool.Job {
+        final Tablet tablet;
+        Progress.State state = Progress.State.QUEUED;
+        long triggeredThrough;
+        boolean basePrefetched;
+        boolean putOff;
+        int bucket = ANY_BUCKET;
+        int failures;
+
+        @Nullable
+        String cause;
+
+        /** Of the earliest of the reasons for its next pass. */
+        Due due;
+
+        /** Of the last trigger, which the pass under way may have begun too early to serve. */
+        Due latestDue;
+
+        WorkerPool.@Nullable Worker worker;
+
+        @Nullable
+        Pass pass;
+
+        Work(Tablet tablet, Due due) {
+            this.tablet = tablet;
+            this.due = due;
+            this.latestDue = due;
+        }
+
+        @Override
+        public boolean isTriggered() {
+            return triggeredThrough > tablet.generations().mergedThrough();
+        }
+
+        @Override
+        public int bucket() {
+            return bucket;
+        }
+
+        @Override
+        public WorkerPool.Route route() {
+            return bucket == ANY_BUCKET ? WorkerPool.Route.ONLY : new WorkerPool.Route(context.bucket(), bucket);
+        }
+
+        void leavePoolIfUploaded() {
+            if (state == Progress.State.COMMITTING && worker != null && pass != null && pass.isUploaded()) {
+                worker.end();
+            }
+        }
+
+        void trigger(long through) {
+            boolean promoted = !isTriggered();
+            triggeredThrough = through;
+            latestDue = latestStart(tablet);
+            due = latestDue.isBefore(due) ? latestDue : due;
+            if (promoted && state == Progress.State.QUEUED && !putOff) {
+                prefetch();
+                pool.enqueue(this, due);
+            } else if (worker != null) {
+                worker.hasten(due);
+            }
+        }
+
+        void enqueue() {
+            putOff = false;
+            if (!isPassable(tablet, triggeredThrough)) {
+                works.remove(tablet);
+                return;
+            }
+            state = Progress.State.QUEUED;
+            basePrefetched = false;
+            bucket = WorkerPool.Job.bucketOf(context, tablet);
+            if (isTriggered()) {
+                prefetch();
+            }
+            context.counters().increment(Counters.Count.PASSES_QUEUED);
+            pool.enqueue(this, due);
+        }
+
+        @Override
+        public long bytes() {
+            Generations rows = tablet.generations();
+            return Math.min(
+                    context.settings().passBytes(),
+                    rows.unmergedBytes() - (triggeredThrough == rows.open() ? 0 : rows.openBytes()));
+        }
+
+        @Override
+        public CompletableFuture<?> run(WorkerPool.Worker worker) {
+            if (!isPassable(tablet, triggeredThrough)) {
+                works.remove(tablet);
+                return Futures.done();
+            }
+            if (context.logIsStuck()) {
+                putOff = true;
+                return Futures.done();
+            }
+            state = Progress.State.RUNNING;
+            this.worker = worker;
+            prefetchBase();
+            pass = new Pass(
+                    context,
+                    reader,
+                    publisher,
+                    tablet,
+                    Math.max(triggeredThrough, tablet.generations().sealedThrough()));
+            return pass.run(worker, () -> {
+                        state = Progress.State.COMMITTING;
+                        worker.encoded();
+                    })
+                    .whenComplete((_, failure) -> ended(failure));
+        }
+
+        void prefetch() {
+            prefetchBase();
+            reader.begin(GenerationReader.rangesOf(tablet.generations().unmerged()));
+        }
+
+        private void prefetchBase() {
+            if (tablet.isHome() && !basePrefetched) {
+                basePrefetched = true;
+                context.env().lake().prefetch(tablet.home().base());
+            }
+        }
+
+        private void ended(@Nullable Throwable failure) {
+            worker = null;
+            pass = null;
+            due = failure == null && isTriggered()
+                    ? latestDue
+                    : context.dueNow(tablet.ref().table()).plus(slackOf(tablet));
+            if (failure == null) {
+                cause = null;
+                failures = 0;
+                passOnMerges(tablet);
+                enqueue();
+                return;
+            }
+            state = Progress.State.FAILING;
+            cause = context.report("a pass over " + tablet, failure);
+            context.counters().increment(Counters.Count.PASSES_FAILED);
+            // The cause may be that a successor has deleted what this node still believes in (rule R6).
+            context.log().barrier(ShardLog.Pace.GATHER);
+            context.retry(failures++, this::enqueue);
+        }
+    }
+}

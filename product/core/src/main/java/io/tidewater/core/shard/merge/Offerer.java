@@ -1,0 +1,76 @@
+package io.tidewater.core.shard.merge;
+
+import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.table.PublishWaiters;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+
+/** Keeps offering the merges of tablets away from home until their base tables hold them, and then retires them. */
+final class Offerer {
+    private final ShardContext context;
+    private final PublishWaiters waiters;
+    private final Set<Tablet> offering = new HashSet<>();
+    private final OfferMarks marks;
+
+    Offerer(ShardContext context, PublishWaiters waiters) {
+        this.context = context;
+        this.waiters = waiters;
+        this.marks = new OfferMarks(context);
+    }
+
+    void offerMerged(Tablet tablet) {
+        if (offering.add(tablet)) {
+            offerAfter(tablet, tablet.generations().retiredThrough(), 0);
+        }
+    }
+
+    /** The next offer does not wait for the record that retires the last. */
+    private void offerAfter(Tablet tablet, long published, int failures) {
+        List<Merge> merges = tablet.generations().merges().stream()
+                .filter(merge -> merge.to() > published)
+                .toList();
+        if (merges.isEmpty()) {
+            offering.remove(tablet);
+            return;
+        }
+        long through = merges.getLast().to();
+        marks.keep(context.dueNow(tablet.ref().table()))
+                .thenCompose(_ -> offer(tablet.definition(), merges))
+                .whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        context.report("offering " + tablet, tablet, failure);
+                        context.retry(failures, () -> offerAfter(tablet, published, failures + 1));
+                        return;
+                    }
+                    context.mended(tablet);
+                    context.log()
+                            .commit(new LogRecord.Retired(tablet.ref(), through), waiters.paceFor(tablet))
+                            .thenRun(() -> waiters.changed(tablet));
+                    offerAfter(tablet, through, 0);
+                });
+    }
+
+    /** A list's upload is never committed, so it is swept like any orphan once the offer has ended. */
+    private CompletableFuture<Reply.Done> offer(TableDefinition table, List<Merge> merges) {
+        if (MergeList.fitsACall(merges)) {
+            return context.call(new Call.Offer(table.name(), table.id(), merges, null));
+        }
+        Environment env = context.env();
+        return context.uploads().withLot(lot -> {
+            String key = lot.keyPrefix() + "merges.list";
+            return context.resume(Futures.supplyAsync(new MergeList(merges)::encode, env.background())
+                            .thenCompose(bytes -> env.store().upload(key, bytes)))
+                    .thenCompose(_ -> context.call(new Call.Offer(table.name(), table.id(), List.of(), key)));
+        });
+    }
+}

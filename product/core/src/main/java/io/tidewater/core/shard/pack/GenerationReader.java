@@ -1,0 +1,77 @@
+package io.tidewater.core.shard.pack;
+
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.Generation.PackRange;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.BlockCodec;
+import io.tidewater.core.port.PackCache;
+import io.tidewater.store.ObjectStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/** Reads unmerged rows, from the local cache where it has them and otherwise from the store. Thread-safe. */
+public final class GenerationReader {
+    private final ObjectStore store;
+    private final PackCache cache;
+    private final BlockCodec codec;
+    private final Executor executor;
+
+    public GenerationReader(ObjectStore store, PackCache cache, BlockCodec codec, Executor executor) {
+        this.codec = codec;
+        this.store = store;
+        this.cache = cache;
+        this.executor = executor;
+    }
+
+    /**
+     * Fetches the generation's ranges. The iterator decodes them, on its caller's thread, to batches of the table's
+     * current schema, and throws rather than end with any row missing.
+     */
+    public CompletableFuture<UnmergedRows.Batches> read(TableDefinition table, Generation generation) {
+        return fetch(generation.packed()).thenApply(ranges -> UnmergedRows.batches(table, generation, ranges, codec));
+    }
+
+    public static List<PackRange> rangesOf(List<Generation> generations) {
+        return generations.stream()
+                .flatMap(generation -> generation.packed().stream())
+                .toList();
+    }
+
+    /** A range that is damaged in the cache is read from the store instead. */
+    public CompletableFuture<List<CheckedRange>> fetch(List<PackRange> ranges) {
+        return fetch(ranges, Map.of());
+    }
+
+    CompletableFuture<List<CheckedRange>> fetch(
+            List<PackRange> ranges, Map<PackRange, CompletableFuture<CheckedRange>> begun) {
+        if (ranges.isEmpty()) {
+            return Futures.completed(List.of());
+        }
+        return Futures.supplyAsync(
+                        () -> ranges.stream()
+                                .map(range -> Objects.requireNonNullElseGet(begun.get(range), () -> fetch(range)))
+                                .toList(),
+                        executor)
+                .thenCompose(Futures::all);
+    }
+
+    /** Reads the disk on the caller's thread if the range is cached. */
+    CompletableFuture<CheckedRange> fetch(PackRange range) {
+        Optional<byte[]> cached = cache.read(range.key(), range.offset(), range.length());
+        if (cached.isPresent()) {
+            try {
+                return Futures.completed(new CheckedRange(range.key(), cached.get()));
+            } catch (TidewaterException damagedOnDisk) {
+                cache.evict(range.key());
+            }
+        }
+        return store.getRange(range.key(), range.offset(), range.length())
+                .thenApply(bytes -> new CheckedRange(range.key(), bytes));
+    }
+}

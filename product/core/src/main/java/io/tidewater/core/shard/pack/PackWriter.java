@@ -1,0 +1,57 @@
+package io.tidewater.core.shard.pack;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.port.BlockCodec;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.DecodingMemory;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.WorkerPool;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.store.Due;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+
+/** Takes rows all the way into a pack that the log names. */
+public final class PackWriter {
+    /** A pack that is in the store, and in the cache if there was room. */
+    public record Stored(String key, long upload, int sizeBytes, List<LogRecord.PackEntry> entries) {}
+
+    private PackWriter() {}
+
+    /** Rule R5: the pack exists once the record that {@code name} submits is in the log, which is after it is stored. */
+    public static <T> CompletableFuture<T> write(
+            ShardContext context,
+            List<PackBuilder.Source> sources,
+            WorkerPool pool,
+            Due due,
+            Function<Stored, CompletableFuture<T>> name) {
+        Environment env = context.env();
+        BlockCodec codec = env.lake().blocks();
+        return context.uploads().withLot(lot -> {
+            String key = lot.keyPrefix() + "rows.pack";
+            Executor slices = pool.slices(due);
+            Function<PackBuilder.Built, CompletableFuture<Stored>> store = pack -> {
+                CompletableFuture<Void> uploaded = env.store().upload(key, pack.bytes(), due);
+                env.cache().put(key, pack.bytes());
+                var described = new Stored(key, lot.number(), pack.bytes().length, pack.entries());
+                return uploaded.thenApply(_ -> described);
+            };
+            CompletableFuture<Stored> stored = Futures.done()
+                    .thenComposeAsync(_ -> build(sources, codec, pool, slices).thenCompose(store), slices);
+            return context.resume(stored).thenCompose(pack -> {
+                context.counters().increment(Counters.Count.PACKS);
+                return name.apply(pack);
+            });
+        });
+    }
+
+    private static CompletableFuture<PackBuilder.Built> build(
+            List<PackBuilder.Source> sources, BlockCodec codec, WorkerPool pool, Executor slices) {
+        DecodingMemory.Lease memory = pool.packingMemory().lease();
+        return memory.take(PackBuilder.decodingBytes(sources, codec), () -> PackBuilder.build(sources, codec), slices)
+                .whenComplete((_, _) -> memory.giveBack());
+    }
+}

@@ -1,0 +1,231 @@
+package io.tidewater.core.shard.pack;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.Generation;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.log.Trimmer;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.Stalls;
+import io.tidewater.core.runtime.WorkerPool;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Snapshot;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.store.Due;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** Moves a shard's logged rows into packs, so that memory is freed and the log can be trimmed. Runs on the loop. */
+public final class Packer {
+    private static final int CHECKS_PER_INTERVAL = 32;
+
+    /** A log that has no rows is not worth a snapshot until it is this long. */
+    private static final int IDLE_LOG_OBJECTS = 32;
+
+    private static final long SHORT_LOG_BYTES = 1 << 20;
+    private static final long MOST_SPLIT_BYTES = 1 << 30;
+
+    /** A pack takes rows up to this fraction of the node's memory for them: 16 MiB, or about 50 ms of encoding. */
+    private static final int PACKS_IN_MEMORY = 128;
+
+    /** While one pack is encoded, the others are on their way to the store and the log. */
+    private static final int PACKS_AT_ONCE = 3;
+
+    /** With a very long merge age, a generation is sealed early rather than spread over more ranges than this. */
+    private static final int MOST_RANGES = 256;
+
+    private static final Duration LOOK_AGAIN = Duration.ofMillis(100);
+
+    private final ShardContext context;
+    private final Manifest manifest;
+    private final Environment env;
+    private final WorkerPool pool;
+    private final Trimmer trimmer;
+    private final BooleanSupplier memoryIsShort;
+    private CompletableFuture<Void> round = Futures.done();
+    private long snapshotPosition;
+    private long dueNanos;
+    private long shortUntilNanos;
+    private boolean saving;
+    private boolean mayBeUntrimmed;
+
+    /** From a snapshot's first attempt until one is stored. */
+    private Stalls.@Nullable Work trimming;
+
+    public Packer(ShardContext context, WorkerPool pool, long snapshotPosition, BooleanSupplier memoryIsShort) {
+        this.context = context;
+        this.manifest = context.manifest();
+        this.env = context.env();
+        this.trimmer = new Trimmer(env, context.counters());
+        this.snapshotPosition = snapshotPosition;
+        this.mayBeUntrimmed = snapshotPosition > 0;
+        this.memoryIsShort = memoryIsShort;
+        this.pool = pool;
+        context.log().onClose(this::endTrimming);
+    }
+
+    public void start() {
+        Duration interval = context.settings().packInterval();
+        shortUntilNanos = env.loop().nanoTime();
+        // Shards that start together must not pack together. Rows that came with the shard have waited already.
+        Duration first = manifest.holdings().loggedBytes() > 0 ? interval.dividedBy(2) : interval;
+        dueNanos = env.loop().nanoTime() + context.spread(first).toNanos();
+        context.repeat(interval.dividedBy(CHECKS_PER_INTERVAL), this::packIfDue);
+    }
+
+    public long snapshotPosition() {
+        return snapshotPosition;
+    }
+
+    /** Whether a new owner would have about as little to replay now as it ever will. If not, it sees to that. */
+    public boolean shortenLog() {
+        boolean isShort = manifest.holdings().loggedBytes() < SHORT_LOG_BYTES
+                || env.loop().nanoTime() - shortUntilNanos < 0;
+        if (!isShort && !saving) {
+            pack();
+        }
+        return isShort;
+    }
+
+    /** A split cannot be undone, and copies the logged rows into two snapshots, of which neither may reach 2 GiB. */
+    public void requireFewRows() {
+        long bytes = manifest.holdings().loggedBytes() + context.log().heldBytes();
+        if (bytes > Math.min(MOST_SPLIT_BYTES, context.settings().memoryBytes())) {
+            pack();
+            throw new TidewaterException(
+                    ErrorCode.BUSY, "shard " + manifest.shard() + " cannot split until its rows are packed");
+        }
+    }
+
+    /** Packs the logged rows, unless that is under way. */
+    private CompletableFuture<Void> pack() {
+        if (round.isDone()) {
+            dueNanos = env.loop().nanoTime() + context.settings().packInterval().toNanos();
+            // Every row in this state is about to be packed, so the snapshot need hold none of them.
+            CompletableFuture<Snapshot> state =
+                    Futures.supplyAsync(manifest.snapshot()::withoutRows, pool.slices(due()));
+            var tablets = new ArrayDeque<>(manifest.tablets());
+            Due latest = due();
+            round = Futures.allOf(IntStream.range(0, PACKS_AT_ONCE)
+                            .mapToObj(_ -> packNext(tablets, latest))
+                            .toArray(CompletableFuture[]::new))
+                    .thenCompose(_ -> context.resume(state))
+                    .thenAccept(this::save);
+        }
+        return round;
+    }
+
+    private CompletableFuture<Void> packIfDue() {
+        long interval = context.settings().packInterval().toNanos();
+        boolean hasRows = manifest.holdings().loggedBytes() > 0;
+        boolean due = env.loop().nanoTime() - dueNanos >= 0;
+        if (hasRows
+                ? due || memoryIsShort.getAsBoolean()
+                : due && (trimming != null || manifest.position() - snapshotPosition >= IDLE_LOG_OBJECTS)) {
+            return pack();
+        }
+        dueNanos += due ? interval : 0;
+        return due && mayBeUntrimmed ? finishTrim() : Futures.done();
+    }
+
+    /** An earlier owner may have died between its snapshot and its trim, and an idle shard makes no other. */
+    private CompletableFuture<Void> finishTrim() {
+        return context.resume(trimmer.isUnfinished(manifest.shard(), snapshotPosition, manifest.fences()))
+                .thenCompose(unfinished -> {
+                    mayBeUntrimmed = unfinished;
+                    return unfinished ? pack() : Futures.done();
+                });
+    }
+
+    private CompletableFuture<Void> packNext(Queue<Tablet> tablets, Due latest) {
+        // Order on the workers' threads is not enough: most of a burst's work is handshakes and uploads, on others.
+        if (pool.isInBurst() && env.loop().nanoTime() < latest.nanos() && !memoryIsShort.getAsBoolean()) {
+            return context.resume(env.loop().sleep(LOOK_AGAIN)).thenCompose(_ -> packNext(tablets, latest));
+        }
+        var sources = new ArrayList<PackBuilder.Source>();
+        long room = Math.max(1, context.settings().memoryBytes() / PACKS_IN_MEMORY);
+        while (room > 0 && !tablets.isEmpty()) {
+            Tablet tablet = tablets.remove();
+            room -= tablet.generations().loggedBytes();
+            addSources(tablet, sources);
+        }
+        if (sources.isEmpty()) {
+            return Futures.done();
+        }
+        long through = manifest.position();
+        return PackWriter.write(
+                        context,
+                        sources,
+                        pool,
+                        due(),
+                        pack -> context.log()
+                                .commit(
+                                        new LogRecord.Packed(
+                                                pack.key(),
+                                                pack.upload(),
+                                                pack.sizeBytes(),
+                                                through,
+                                                List.of(),
+                                                pack.entries()),
+                                        ShardLog.Pace.GATHER))
+                .thenCompose(_ -> packNext(tablets, latest));
+    }
+
+    private void addSources(Tablet tablet, List<PackBuilder.Source> sources) {
+        for (Generation generation : tablet.generations().unmerged()) {
+            if (!generation.logged().isEmpty()) {
+                sources.add(new PackBuilder.Source(
+                        tablet.ref(), tablet.definition(), generation.number(), generation.logged()));
+            }
+            if (generation.packed().size() >= MOST_RANGES
+                    && generation.number() == tablet.generations().open()) {
+                context.log().submit(new LogRecord.Seal(tablet.ref()), ShardLog.Pace.GATHER);
+            }
+        }
+    }
+
+    /** A burst of checkpoints goes first, unless appends are about to be refused for lack of memory. */
+    private Due due() {
+        return Due.in(memoryIsShort.getAsBoolean() ? Duration.ZERO : Due.UNHURRIED, env.loop());
+    }
+
+    /** Packing does not wait for a snapshot, which frees no memory. */
+    private void save(Snapshot snapshot) {
+        if (saving || snapshot.position() <= snapshotPosition || !context.log().isOpen()) {
+            return;
+        }
+        saving = true;
+        Stalls.Work work =
+                trimming == null ? context.stalls().begin("trimming the log of shard " + manifest.shard()) : trimming;
+        trimming = work;
+        trimmer.saveAndTrim(snapshot).whenComplete((_, failure) -> {
+            saving = false;
+            if (failure == null) {
+                endTrimming();
+                mayBeUntrimmed = false;
+                snapshotPosition = snapshot.position();
+                shortUntilNanos = env.loop().nanoTime()
+                        + 2 * context.settings().packInterval().toNanos() / CHECKS_PER_INTERVAL;
+            } else {
+                work.blame(context.report("a snapshot", failure));
+            }
+        });
+    }
+
+    private void endTrimming() {
+        if (trimming != null) {
+            trimming.end();
+            trimming = null;
+        }
+    }
+}

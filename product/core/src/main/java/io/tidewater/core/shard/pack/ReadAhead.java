@@ -1,0 +1,63 @@
+package io.tidewater.core.shard.pack;
+
+import io.tidewater.api.table.Generation.PackRange;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.core.port.PackCache;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Fetches the ranges that the cache lacks while their pass is still queued. After a takeover most passes lack one, and
+ * each would hold a worker for a trip to the store, which is many times what its copying takes. Runs on the loop.
+ */
+public final class ReadAhead {
+    /** A range is left untaken if its shard moves on, or if it is packed again meanwhile. */
+    private static final Duration KEEP = Duration.ofSeconds(10);
+
+    /** One large range must not take the room of hundreds of small ones, which gain more. */
+    private static final int LEAST_RANGES = 64;
+
+    private final GenerationReader reader;
+    private final PackCache cache;
+    private final Scheduler loop;
+    private final long mostBytes;
+    private final Map<PackRange, CompletableFuture<CheckedRange>> begun = new HashMap<>();
+    private long bytes;
+
+    public ReadAhead(GenerationReader reader, PackCache cache, Scheduler loop, long mostBytes) {
+        this.reader = reader;
+        this.cache = cache;
+        this.loop = loop;
+        this.mostBytes = mostBytes;
+    }
+
+    /** Begins those of the ranges that are not cached, as far as there is room. */
+    public void begin(List<PackRange> ranges) {
+        for (PackRange range : ranges) {
+            if (range.length() <= Math.min(mostBytes / LEAST_RANGES, mostBytes - bytes)
+                    && !cache.holds(range.key())
+                    && !begun.containsKey(range)) {
+                bytes += range.length();
+                begun.put(range, reader.fetch(range));
+                loop.schedule(KEEP, () -> take(range));
+            }
+        }
+    }
+
+    /** The ranges in order, whether or not they were begun. */
+    public CompletableFuture<List<CheckedRange>> fetch(List<PackRange> ranges) {
+        var taken = new HashMap<PackRange, CompletableFuture<CheckedRange>>();
+        ranges.forEach(range -> take(range).ifPresent(read -> taken.put(range, read)));
+        return reader.fetch(ranges, taken);
+    }
+
+    private Optional<CompletableFuture<CheckedRange>> take(PackRange range) {
+        CompletableFuture<CheckedRange> read = begun.remove(range);
+        bytes -= read == null ? 0 : range.length();
+        return Optional.ofNullable(read);
+    }
+}

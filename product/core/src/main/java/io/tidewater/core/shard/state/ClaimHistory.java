@@ -1,0 +1,56 @@
+package io.tidewater.core.shard.state;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.tidewater.core.format.record.LogRecord;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The claims that led to a shard's state, its ancestors' included. A restored log fills the same positions again, but
+ * under other claims, so a position and the claim that it was written under name one state for ever. That pair is an
+ * <i>origin</i>, which a ticket carries.
+ */
+final class ClaimHistory {
+    /** A claim's position, and a hash of what no other claim there would share. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    @JsonPropertyOrder({"position", "hash"})
+    record Link(long position, int hash) {}
+
+    private final List<Link> links;
+
+    ClaimHistory(List<Link> links) {
+        this.links = new ArrayList<>(links);
+    }
+
+    List<Link> links() {
+        return List.copyOf(links);
+    }
+
+    void add(long position, LogRecord.Claim claim, long writtenAtMillis) {
+        links.add(new Link(position, Objects.hash(claim.run(), writtenAtMillis)));
+    }
+
+    /** Nothing before the first link: an earlier release leaves the links out of its snapshots. */
+    @Nullable
+    String originAt(long position) {
+        return links.reversed().stream()
+                .filter(link -> link.position() <= position)
+                .findFirst()
+                .map(link -> position + "-" + Integer.toHexString(link.hash()))
+                .orElse(null);
+    }
+
+    /** Whether a log that ends at {@code end} has passed through this origin, as far as the links can tell. */
+    boolean includes(String origin, long end) {
+        long position;
+        try {
+            position = Long.parseLong(origin.substring(0, Math.max(0, origin.indexOf('-'))));
+        } catch (NumberFormatException _) {
+            return false;
+        }
+        return position <= end && origin.equals(Objects.requireNonNullElse(originAt(position), origin));
+    }
+}

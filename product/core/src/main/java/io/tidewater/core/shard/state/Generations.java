@@ -1,0 +1,256 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.Generation.LoggedRows;
+import io.tidewater.api.table.Generation.PackRange;
+import io.tidewater.api.table.Merge;
+import io.tidewater.core.format.record.LogRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * One tablet's rows on their way to the base table. In order of age, generations are retired (published and forgotten),
+ * merged, sealed, and then one is open.
+ */
+public final class Generations {
+    private static final class Unmerged {
+        final long openedAtMillis;
+        final List<PackRange> packed = new ArrayList<>();
+        final List<LoggedRows> logged = new ArrayList<>();
+        long rows;
+        long bytes;
+
+        Unmerged(long openedAtMillis) {
+            this.openedAtMillis = openedAtMillis;
+        }
+    }
+
+    private final PackReferences holdings;
+    private final List<Merge> merges;
+
+    /** The generations after the merged ones. The open one is here only once it has rows. */
+    private final List<Unmerged> unmerged = new ArrayList<>();
+
+    private long retiredThrough;
+    private long open;
+    private long bytes;
+    private long loggedBytes;
+
+    Generations(PackReferences holdings, long retiredThrough, List<Merge> merges, List<Generation> saved, long open) {
+        this.holdings = holdings;
+        this.retiredThrough = retiredThrough;
+        this.merges = new ArrayList<>(merges);
+        this.open = open;
+        for (Generation generation : saved) {
+            var restored = new Unmerged(generation.openedAtMillis());
+            restored.rows = generation.rows();
+            restored.bytes = generation.bytes();
+            restored.logged.addAll(generation.logged());
+            generation.packed().forEach(range -> restored.packed.add(holdings.use(range)));
+            unmerged.add(restored);
+            account(restored.bytes, sizeOf(restored.logged));
+        }
+    }
+
+    public long retiredThrough() {
+        return retiredThrough;
+    }
+
+    public long mergedThrough() {
+        return merges.isEmpty() ? retiredThrough : merges.getLast().to();
+    }
+
+    public long sealedThrough() {
+        return open - 1;
+    }
+
+    public long open() {
+        return open;
+    }
+
+    public boolean hasSealed() {
+        return mergedThrough() < sealedThrough();
+    }
+
+    /** Committed merges that are not known to be published. */
+    public List<Merge> merges() {
+        return Collections.unmodifiableList(merges);
+    }
+
+    public long unmergedBytes() {
+        return bytes;
+    }
+
+    /** The part of the unmerged rows that is held in memory. */
+    public long loggedBytes() {
+        return loggedBytes;
+    }
+
+    public long openBytes() {
+        Unmerged generation = find(open);
+        return generation == null ? 0 : generation.bytes;
+    }
+
+    /** When the oldest unmerged row was logged, or {@link Long#MAX_VALUE} if there is none. */
+    public long oldestMillis() {
+        return unmerged.isEmpty() ? Long.MAX_VALUE : unmerged.getFirst().openedAtMillis;
+    }
+
+    /** Whether a snapshot has left out rows that no record since has packed or merged. */
+    boolean lacksRows() {
+        return unmerged.stream()
+                .anyMatch(generation -> !generation.logged.isEmpty()
+                        && generation.logged.getFirst().leftOut());
+    }
+
+    /** See {@link Reconciler}. */
+    void forgetMissingRows() {
+        for (Unmerged generation : unmerged) {
+            while (!generation.logged.isEmpty() && generation.logged.getFirst().leftOut()) {
+                LoggedRows missing = generation.logged.removeFirst();
+                generation.rows -= missing.rowCount();
+                account(0, -missing.sizeBytes());
+            }
+        }
+    }
+
+    /** Copies of the unmerged generations, which other threads may read. */
+    public List<Generation> unmerged() {
+        var copies = new ArrayList<Generation>(unmerged.size());
+        long number = mergedThrough();
+        for (Unmerged generation : unmerged) {
+            copies.add(new Generation(
+                    ++number,
+                    generation.rows,
+                    generation.bytes,
+                    generation.openedAtMillis,
+                    List.copyOf(generation.packed),
+                    List.copyOf(generation.logged)));
+        }
+        return copies;
+    }
+
+    void add(LoggedRows batch, int rows, long atMillis) {
+        grow(rows, batch.sizeBytes(), atMillis).logged.add(batch);
+        account(batch.sizeBytes(), batch.sizeBytes());
+    }
+
+    void add(LogRecord.Uploaded batch, long atMillis) {
+        grow(batch.append().rows(), batch.batchBytes(), atMillis)
+                .packed
+                .add(holdings.use(new PackRange(batch.key(), 0, batch.sizeBytes())));
+        account(batch.batchBytes(), 0);
+    }
+
+    private Unmerged grow(int rows, int moreBytes, long atMillis) {
+        Unmerged generation = find(open);
+        if (generation == null) {
+            generation = new Unmerged(atMillis);
+            unmerged.add(generation);
+        }
+        generation.rows += rows;
+        generation.bytes += moreBytes;
+        return generation;
+    }
+
+    /** An empty generation stays open, so that seals that come together share one. */
+    void seal() {
+        if (find(open) != null) {
+            open++;
+        }
+    }
+
+    /** Rule R8: a merge counts only if it directly follows the last, so each generation's commits at most once. */
+    boolean merge(Merge merge) {
+        if (merge.from() != mergedThrough() + 1 || merge.to() < merge.from() || merge.to() > sealedThrough()) {
+            return false;
+        }
+        List<Unmerged> merged = unmerged.subList(0, (int) (merge.to() - mergedThrough()));
+        if (merged.stream().mapToLong(generation -> generation.rows).sum()
+                != merge.files().stream().mapToLong(DataFile::rows).sum()) {
+            return false;
+        }
+        release(merged);
+        merges.add(merge);
+        return true;
+    }
+
+    void retire(long through) {
+        while (!merges.isEmpty() && merges.getFirst().to() <= through) {
+            retiredThrough = merges.removeFirst().to();
+        }
+    }
+
+    /** Moves rows to a new pack. A generation that was merged while the pack was being written needs none. */
+    void pack(long number, PackRange range, LogRecord.Packed pack) {
+        Unmerged generation = find(number);
+        if (generation == null) {
+            return;
+        }
+        int place = generation.packed.size();
+        for (int i = place - 1; i >= 0; i--) {
+            if (pack.replaces().contains(generation.packed.get(i).key())) {
+                holdings.release(generation.packed.remove(i));
+                place = i;
+            }
+        }
+        generation.packed.add(place, holdings.use(range));
+        long before = sizeOf(generation.logged);
+        generation.logged.removeIf(batch -> batch.position() <= pack.through());
+        account(0, sizeOf(generation.logged) - before);
+    }
+
+    /** Forgets generations that the base table holds although this log has lost their merges. See {@link Reconciler}. */
+    void skipThrough(long published) {
+        if (published > mergedThrough()) {
+            release(unmerged.subList(0, (int) Math.min(unmerged.size(), published - mergedThrough())));
+            merges.clear();
+            retiredThrough = published;
+            open = Math.max(open, published + 1);
+        }
+    }
+
+    /** The base table has lost the generations after {@code published}, and takes no later one until it has those. */
+    void publishAgainAsEmpty(int tablet, long published) {
+        merges.addFirst(new Merge(tablet, published + 1, retiredThrough, List.of()));
+        retiredThrough = published;
+    }
+
+    /** Lets go of everything, because the table was dropped. */
+    void discard() {
+        release(unmerged);
+        merges.forEach(merge -> merge.files().forEach(file -> holdings.garbage().addFile(file.key())));
+        merges.clear();
+        retiredThrough = sealedThrough();
+    }
+
+    private void release(List<Unmerged> generations) {
+        for (Unmerged generation : generations) {
+            generation.packed.forEach(holdings::release);
+            account(-generation.bytes, -sizeOf(generation.logged));
+        }
+        generations.clear();
+    }
+
+    private @Nullable Unmerged find(long number) {
+        long index = number - mergedThrough() - 1;
+        return index >= 0 && index < unmerged.size() ? unmerged.get((int) index) : null;
+    }
+
+    private void account(long moreBytes, long moreLoggedBytes) {
+        bytes += moreBytes;
+        loggedBytes += moreLoggedBytes;
+        holdings.account(moreBytes, moreLoggedBytes);
+    }
+
+    private static long sizeOf(List<LoggedRows> batches) {
+        long size = 0;
+        for (LoggedRows batch : batches) {
+            size += batch.sizeBytes();
+        }
+        return size;
+    }
+}

@@ -1,0 +1,501 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.SequencedSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * The state that a shard's log gives. {@link #apply} is the only way to change it, reads no clock, and is the same for
+ * the owner and for a replay (rule R1). One thread at a time may use it.
+ */
+public final class Manifest {
+    private static final Reply DONE = new Reply.Done();
+
+    /** A tombstone stops a late copy of a creation. The owner moves older ones to the store. */
+    public static final int MOST_TOMBSTONES = 10_000;
+
+    private static final int TOMBSTONE_BYTES = 128;
+    private static final int TABLET_BYTES = 700;
+
+    private record Key(TableName table, int index) {}
+
+    private final ShardId shard;
+    private final Map<Key, Tablet> tablets = new LinkedHashMap<>();
+    private final Schemas schemas = new Schemas();
+    private final LinkedHashSet<String> tombstones;
+    private final List<Long> fences;
+    private final ClaimHistory lineage;
+    private final List<InheritedPacks> estates;
+    private final Garbage garbage;
+    private final PackReferences holdings;
+    private final UploadLedger ledger;
+    private long position;
+    private long epoch;
+    private long writtenAtMillis;
+    private @Nullable Long promisedUntilMillis;
+    private long rowsAdded;
+    private LogRecord.@Nullable Claim claim;
+    private boolean split;
+    private @Nullable Long ration;
+    private long streamBytes;
+
+    public Manifest(Snapshot saved) {
+        shard = saved.shard();
+        position = saved.position();
+        epoch = saved.epoch();
+        writtenAtMillis = saved.writtenAtMillis();
+        promisedUntilMillis = saved.promisedUntilMillis();
+        claim = saved.claim();
+        split = saved.split();
+        ration = saved.ration();
+        tombstones = new LinkedHashSet<>(saved.tombstones());
+        fences = new ArrayList<>(saved.fences());
+        lineage = new ClaimHistory(saved.lineage());
+        estates = new ArrayList<>(saved.estates());
+        garbage = new Garbage(saved.garbagePacks(), saved.garbageFiles());
+        ledger = new UploadLedger(saved.uploads());
+        holdings = new PackReferences(shard, garbage);
+        saved.packs().forEach(holdings::add);
+        saved.tablets().forEach(tablet -> add(tablet.restore(saved.schemas(), holdings)));
+        saved.packs().forEach(holdings::dropIfUnused);
+    }
+
+    /** An immutable copy of exactly this state. */
+    public Snapshot snapshot() {
+        var indexes = new LinkedHashMap<Schema, Integer>();
+        List<SavedTablet> saved = tablets.values().stream()
+                .map(tablet -> SavedTablet.of(tablet, indexes))
+                .toList();
+        return new Snapshot(
+                shard,
+                position,
+                epoch,
+                claim,
+                split,
+                writtenAtMillis,
+                promisedUntilMillis,
+                ration,
+                List.copyOf(fences),
+                lineage.links(),
+                List.copyOf(tombstones),
+                List.copyOf(estates),
+                ledger.epochs(),
+                garbage.packs(),
+                garbage.files(),
+                holdings.packs(),
+                List.copyOf(indexes.keySet()),
+                saved);
+    }
+
+    /**
+     * Whether the object can be the next in this log. One that cannot shows that a replay has met a claim that landed
+     * in a trimmed hole.
+     */
+    public boolean isContinuedBy(LogObject object) {
+        return !split
+                && object.position() == position + 1
+                && object.epoch() == (object.holdsClaim() ? epoch + 1 : epoch);
+    }
+
+    /** Applies the next object, and gives each record's outcome. */
+    public List<Reply> apply(LogObject object) {
+        if (!isContinuedBy(object)) {
+            throw new IllegalStateException("shard " + shard + " at position " + position + ", epoch " + epoch
+                    + " cannot apply position " + object.position() + ", epoch " + object.epoch());
+        }
+        position = object.position();
+        epoch = object.epoch();
+        writtenAtMillis = object.writtenAtMillis();
+        if (object.retentionMillis() != null) {
+            promisedUntilMillis = Math.max(promisedUntilMillis(), writtenAtMillis + object.retentionMillis());
+        }
+
+        var outcomes = new ArrayList<Reply>(object.records().size());
+        for (LogRecord record : object.records()) {
+            outcomes.add(apply(record));
+        }
+        return outcomes;
+    }
+
+    private Reply apply(LogRecord record) {
+        switch (record) {
+            case LogRecord.OfTablet ofTablet -> {
+                Tablet tablet = find(ofTablet.tablet());
+                if (tablet == null) {
+                    return noSuchTable(ofTablet.tablet());
+                }
+                long before = tablet.streams().sizeBytes();
+                Reply outcome = apply(ofTablet, tablet);
+                streamBytes += tablet.streams().sizeBytes() - before;
+                return outcome;
+            }
+            case LogRecord.Create create -> {
+                return create(create);
+            }
+            case LogRecord.Install install -> {
+                if (!tombstones.contains(install.definition().id())) {
+                    install(install);
+                }
+            }
+            case LogRecord.Reinstall again -> install(again.definition(), again.index(), again.firstSchemaId());
+            case LogRecord.Remove remove -> remove(remove);
+            case LogRecord.Fence fence -> fence(fence);
+            case LogRecord.Packed packed -> pack(packed);
+            case LogRecord.Filed filed -> garbage.apply(filed);
+            case LogRecord.Creating creating -> ledger.apply(creating);
+            case LogRecord.Swept swept -> ledger.apply(swept);
+            case LogRecord.Released released -> release(released.ancestor());
+            case LogRecord.Ration next -> ration = next.bytes();
+        }
+        return DONE;
+    }
+
+    private Reply apply(LogRecord.OfTablet record, Tablet tablet) {
+        switch (record) {
+            case LogRecord.Append append -> {
+                return append(
+                        append,
+                        tablet,
+                        () -> tablet.generations()
+                                .add(
+                                        new Generation.LoggedRows(
+                                                position, append.schemaId(), holdings.keep(append.batch())),
+                                        append.rows(),
+                                        writtenAtMillis));
+            }
+            case LogRecord.Uploaded uploaded -> {
+                return append(uploaded.append(), tablet, () -> {
+                    ledger.commit(uploaded.upload());
+                    holdings.add(new PackReferences.Pack(uploaded.key(), uploaded.sizeBytes()));
+                    tablet.generations().add(uploaded, writtenAtMillis);
+                });
+            }
+            case LogRecord.Open open -> {
+                int proper =
+                        HashSpace.tabletOf(open.stream(), tablet.definition().tablets());
+                return proper == tablet.index()
+                        ? tablet.streams().open(open, writtenAtMillis, rationBytes())
+                        : Reply.Failure.of(
+                                ErrorCode.BAD_REQUEST,
+                                "stream \"" + open.stream() + "\" belongs to tablet " + proper + ", not "
+                                        + tablet.index());
+            }
+            case LogRecord.Delete delete -> {
+                return tablet.streams().delete(delete, writtenAtMillis);
+            }
+            case LogRecord.Seal _ -> {
+                tablet.generations().seal();
+                return new Reply.Sealed(
+                        tablet.definition().id(),
+                        tablet.definition().tablets(),
+                        tablet.generations().sealedThrough(),
+                        null);
+            }
+            case LogRecord.Merged merged -> {
+                if (!tablet.generations().merge(merged.merge())) {
+                    return outOfTurn("a merge", tablet);
+                }
+                ledger.commit(merged.upload());
+            }
+            case LogRecord.Published published -> {
+                if (!tablet.publish(published, schemas)) {
+                    return outOfTurn("a version", tablet);
+                }
+                published.uploads().forEach(ledger::commit);
+                published.obsolete().forEach(garbage::addFile);
+            }
+            case LogRecord.Retired retired -> tablet.generations().retire(retired.through());
+            case LogRecord.Installed installed -> tablet.markInstalled(installed.schemas());
+            case LogRecord.Drop _ -> tablet.drop();
+        }
+        return DONE;
+    }
+
+    private Reply append(LogRecord.Append append, Tablet tablet, Runnable addRows) {
+        switch (tablet.streams().append(append, rationBytes())) {
+            case Streams.Refused refused -> {
+                return refused.failure();
+            }
+            case Streams.Duplicate _ -> {}
+            case Streams.Fresh _ -> {
+                if (append.rows() > 0) {
+                    addRows.run();
+                    rowsAdded += append.rows();
+                }
+            }
+        }
+        return new Reply.Appended(append.offset() + append.rows());
+    }
+
+    private Reply create(LogRecord.Create create) {
+        TableDefinition definition = create.definition();
+        if (tombstones.contains(definition.id())) {
+            return wasDropped(definition);
+        }
+        if (named(definition.name(), 0) == null) {
+            var home = new Home(
+                    create.base(),
+                    Collections.nCopies(definition.tablets(), 0L),
+                    definition.tablets() == 1 ? 1 : 0,
+                    false);
+            add(Tablet.empty(definition, 0, holdings, home));
+            ledger.commit(create.upload());
+        }
+        return DONE;
+    }
+
+    /** A tablet that is still here has not been removed, so a tombstone with its id is another table's. */
+    private void install(LogRecord.Install install) {
+        TableDefinition definition = install.definition();
+        if (!tombstones.contains(definition.id()) || named(definition.name(), install.index()) != null) {
+            install(definition, install.index(), install.firstSchemaId());
+        }
+    }
+
+    /** A home keeps a dropped table's name until every tablet is removed, so no other table can be in the way. */
+    void install(TableDefinition definition, int index, int first) {
+        Tablet tablet = named(definition.name(), index);
+        if (tablet == null && first == 0) {
+            add(Tablet.empty(definition, index, holdings, null));
+        } else if (tablet != null && tablet.definition().id().equals(definition.id())) {
+            for (int i = tablet.definition().schemas().size() - first;
+                    i >= 0 && i < definition.schemas().size();
+                    i++) {
+                tablet.addSchema(schemas.share(definition.schemas().get(i)));
+            }
+        }
+    }
+
+    void remove(LogRecord.Remove remove) {
+        tombstones.add(remove.tableId());
+        while (tombstones.size() > MOST_TOMBSTONES) {
+            tombstones.removeFirst();
+        }
+        Tablet tablet = named(remove.table(), remove.index());
+        if (tablet != null && tablet.definition().id().equals(remove.tableId())) {
+            tablet.remove();
+            tablet.definition().schemas().forEach(schemas::release);
+            streamBytes -= tablet.streams().sizeBytes();
+            remove.files().forEach(garbage::addFile);
+            tablets.remove(new Key(remove.table(), remove.index()));
+        }
+    }
+
+    /** See {@link Reconciler}. */
+    void leap(long toPosition, long toEpoch) {
+        position = toPosition;
+        epoch = toEpoch;
+    }
+
+    private void fence(LogRecord.Fence fence) {
+        fences.add(position);
+        ledger.endEpoch(writtenAtMillis, !tablets.isEmpty());
+        switch (fence) {
+            case LogRecord.Claim next -> {
+                claim = next;
+                lineage.add(position, next, writtenAtMillis);
+                ledger.beginEpoch(Keys.uploadsOf(shard, epoch));
+            }
+            case LogRecord.Split _ -> {
+                split = true;
+                estates.add(new InheritedPacks(
+                        shard,
+                        position,
+                        List.copyOf(fences),
+                        holdings.packs().stream()
+                                .filter(holdings::owns)
+                                .map(PackReferences.Pack::key)
+                                .toList()));
+            }
+        }
+    }
+
+    private void pack(LogRecord.Packed packed) {
+        var pack = new PackReferences.Pack(packed.key(), packed.sizeBytes());
+        ledger.commit(packed.upload());
+        holdings.add(pack);
+        for (LogRecord.PackEntry entry : packed.entries()) {
+            Tablet tablet = find(entry.tablet());
+            if (tablet != null) {
+                tablet.generations()
+                        .pack(
+                                entry.generation(),
+                                new Generation.PackRange(pack.key(), entry.offset(), entry.length()),
+                                packed);
+            }
+        }
+        holdings.dropIfUnused(pack);
+    }
+
+    private void release(String ancestor) {
+        for (InheritedPacks estate : List.copyOf(estates)) {
+            if (estate.ancestor().name().equals(ancestor)) {
+                estate.packs().forEach(garbage::addPack);
+                estates.remove(estate);
+            }
+        }
+    }
+
+    private void add(Tablet tablet) {
+        tablet.shareSchemas(schemas);
+        streamBytes += tablet.streams().sizeBytes();
+        tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);
+    }
+
+    private static Reply outOfTurn(String what, Tablet tablet) {
+        return Reply.Failure.of(ErrorCode.INTERNAL, what + " of " + tablet + " does not follow from the last one");
+    }
+
+    public static Reply.Failure wasDropped(TableDefinition table) {
+        return Reply.Failure.of(
+                ErrorCode.NO_SUCH_TABLE,
+                "cannot create \"" + table.name() + "\": a table with id " + table.id()
+                        + " has been dropped, and a new table needs a new id");
+    }
+
+    public static Reply.Failure noSuchTable(TabletRef ref) {
+        String which = ref.tableId() == null
+                ? ""
+                : " with id " + ref.tableId() + (ref.index() == 0 ? "" : " and a tablet " + ref.index());
+        return Reply.Failure.of(ErrorCode.NO_SUCH_TABLE, "no table \"" + ref.table() + "\"" + which);
+    }
+
+    /** The tablet, unless its table has been dropped. */
+    public @Nullable Tablet find(TabletRef ref) {
+        Tablet tablet = named(ref.table(), ref.index());
+        boolean wanted = tablet != null
+                && !tablet.isDropped()
+                && (ref.tableId() == null
+                        || ref.tableId().equals(tablet.definition().id()));
+        return wanted ? tablet : null;
+    }
+
+    /** The tablet that holds this name, even if its drop is under way. */
+    public @Nullable Tablet named(TableName table, int index) {
+        return tablets.get(new Key(table, index));
+    }
+
+    public Collection<Tablet> tablets() {
+        return Collections.unmodifiableCollection(tablets.values());
+    }
+
+    public boolean hasTombstone(String tableId) {
+        return tombstones.contains(tableId);
+    }
+
+    /** Oldest first. */
+    public SequencedSet<String> tombstones() {
+        return Collections.unmodifiableSequencedSet(tombstones);
+    }
+
+    public ShardId shard() {
+        return shard;
+    }
+
+    /** The last position applied. */
+    public long position() {
+        return position;
+    }
+
+    /** Names this state, as no state after a restore will be named. See {@link ClaimHistory}. */
+    public @Nullable String origin() {
+        return lineage.originAt(position);
+    }
+
+    public boolean descendsFrom(String origin) {
+        return lineage.includes(origin, position);
+    }
+
+    public long epoch() {
+        return epoch;
+    }
+
+    /** A wall time no later than the last instant at which this state was known to be the shard's newest. */
+    public long writtenAtMillis() {
+        return writtenAtMillis;
+    }
+
+    /** The positions of claims and of a split, which trimming must leave. */
+    public List<Long> fences() {
+        return List.copyOf(fences);
+    }
+
+    /** No receipt that any owner has given so far lasts longer, whatever that owner's clock and settings were. */
+    public long promisedUntilMillis() {
+        return promisedUntilMillis == null ? 0 : promisedUntilMillis;
+    }
+
+    /** The rows that appends have added since this was read from its snapshot. A repeat adds none. */
+    public long rowsAdded() {
+        return rowsAdded;
+    }
+
+    public LogRecord.@Nullable Claim claim() {
+        return claim;
+    }
+
+    /** Whether the last object applied is a claim or a split. */
+    public boolean endsWithFence() {
+        return !fences.isEmpty() && fences.getLast() == position;
+    }
+
+    public boolean isSplit() {
+        return split;
+    }
+
+    public List<InheritedPacks> estates() {
+        return List.copyOf(estates);
+    }
+
+    public Garbage garbage() {
+        return garbage;
+    }
+
+    public PackReferences holdings() {
+        return holdings;
+    }
+
+    public UploadLedger ledger() {
+        return ledger;
+    }
+
+    /** About how much memory its tablets, schemas, streams and tombstones take. Rows are counted by {@link #holdings}. */
+    public long stateBytes() {
+        return (long) TABLET_BYTES * tablets.size()
+                + schemas.sizeBytes()
+                + streamBytes
+                + (long) TOMBSTONE_BYTES * tombstones.size();
+    }
+
+    /** How large a tablet's streams, or a table's schemas, may grow for now. */
+    public long rationBytes() {
+        return ration == null ? Long.MAX_VALUE : ration;
+    }
+
+    /** Whether a table that has these schemas may have another, or with none whether one may be created. */
+    public boolean hasRoomAfter(List<Schema> had) {
+        return ration == null
+                || had.stream()
+                                .mapToLong(schema -> Schemas.sizeOf(schema.fields()))
+                                .sum()
+                        < ration;
+    }
+}

@@ -1,0 +1,252 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogRecord;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Makes a whole cluster's manifests agree again after some have lost the end of their logs. It is the one change to a
+ * manifest that is no record. Each tablet is fitted to facts of the others that mending leaves alone, so it can be done
+ * again when only some of its results were stored.
+ */
+public final class Reconciler {
+    /** Positions, epochs and tokens leap by this, so that none that the lost part gave out is given out again. */
+    public static final long LEAP = 1_000_000;
+
+    /** 2025 began. At 250 positions a second, a key's 12 digits last for over a century from then. */
+    private static final long FIRST_MILLIS = 1_735_689_600_000L;
+
+    private static final long MILLIS_PER_POSITION = 4;
+    private static final long HIGHEST_BY_CLOCK = 900_000_000_000L;
+
+    private final List<Manifest> manifests;
+    private final Set<ShardId> woundBack;
+    private final long nowMillis;
+    private final Map<ShardId, Garbage> earlierGarbage = new HashMap<>();
+    private final Set<String> packsInUse = new HashSet<>();
+    private final Set<TableName> vanished = new TreeSet<>();
+    private final Set<TableName> holed = new TreeSet<>();
+    private final Set<TableName> ahead = new TreeSet<>();
+
+    /** Changes the manifests, of which those of the {@code woundBack} shards may lack their ends. */
+    public Reconciler(List<Manifest> manifests, Set<ShardId> woundBack, long nowMillis) {
+        this.manifests = manifests;
+        this.woundBack = woundBack;
+        this.nowMillis = nowMillis;
+        for (Manifest manifest : manifests) {
+            Garbage garbage = manifest.garbage();
+            earlierGarbage.put(manifest.shard(), new Garbage(garbage.packs(), garbage.files()));
+            manifest.holdings().packs().forEach(pack -> packsInUse.add(pack.key()));
+            manifest.tablets().forEach(this::forgetMissingRows);
+        }
+        manifests.forEach(this::matchHomes);
+        manifests.stream()
+                .flatMap(manifest -> manifest.tablets().stream())
+                .filter(tablet -> tablet.isHome() && !tablet.isDropped())
+                .toList()
+                .forEach(this::level);
+    }
+
+    /** Whether the log lacks records that packed or merged rows which its snapshot left out. */
+    public static boolean lacksRows(Manifest manifest) {
+        return manifest.tablets().stream()
+                .anyMatch(tablet -> tablet.generations().lacksRows());
+    }
+
+    /** The shards of a whole cluster that lack something which another's tablet shows that they had logged. Changes nothing. */
+    public static Set<ShardId> behindOthers(List<Manifest> manifests) {
+        var behind = new HashSet<ShardId>();
+        for (Manifest manifest : manifests) {
+            for (Tablet tablet : manifest.tablets()) {
+                TableDefinition table = tablet.definition();
+                if (tablet.isHome() && !tablet.isDropped()) {
+                    for (int index = 1; index < table.tablets(); index++) {
+                        Manifest holder = holderOf(manifests, table, index);
+                        Tablet away = tabletOf(holder, table, index);
+                        long published = tablet.home().published().get(index);
+                        if (away == null
+                                ? published > 0 && !holder.hasTombstone(table.id())
+                                : published > away.generations().mergedThrough()) {
+                            behind.add(holder.shard());
+                        } else if (away == null
+                                ? published > 0
+                                : away.generations().retiredThrough() > published) {
+                            behind.add(manifest.shard());
+                        }
+                    }
+                } else if (tabletOf(holderOf(manifests, table, 0), table, 0) == null) {
+                    behind.add(holderOf(manifests, table, 0).shard());
+                }
+            }
+        }
+        return behind;
+    }
+
+    private static @Nullable Tablet tabletOf(Manifest holder, TableDefinition table, int index) {
+        Tablet named = holder.named(table.name(), index);
+        return named != null && named.definition().id().equals(table.id()) ? named : null;
+    }
+
+    /** Whether the shard has been mended at some time, which no count of ordinary claims explains. */
+    public static boolean wasMended(Manifest manifest) {
+        return manifest.epoch() >= LEAP;
+    }
+
+    /** The tables of which only some tablets were left. */
+    public Set<TableName> vanished() {
+        return vanished;
+    }
+
+    /** The tables that have lost rows which their streams' offsets count. Those streams are stopped. */
+    public Set<TableName> holed() {
+        return holed;
+    }
+
+    /** The tables that hold rows which their streams' offsets do not count. Those streams are stopped. */
+    public Set<TableName> ahead() {
+        return ahead;
+    }
+
+    /**
+     * The state from which a shard carries on, with no owner, once its log is barred at position {@code bar}. What mending
+     * let go of is not garbage, since it may be the last copy of a row.
+     */
+    public Snapshot stateOf(Manifest manifest, long bar, long lastEpoch, List<Long> fences) {
+        boolean lost = woundBack.contains(manifest.shard());
+        if (lost) {
+            // The lost part may have committed files that a base table in another shard holds, so the ledger no longer
+            // proves any of that epoch's uploads to be orphans (rule R12).
+            manifest.ledger().forgetCurrentEpoch();
+        } else {
+            manifest.ledger().endEpoch(nowMillis, !manifest.tablets().isEmpty());
+        }
+        Snapshot mended = manifest.snapshot();
+        Garbage garbage = Objects.requireNonNull(earlierGarbage.get(manifest.shard()));
+        return new Snapshot(
+                mended.shard(),
+                lost ? Math.max(bar + LEAP, positionByClock(nowMillis)) : bar,
+                // Two restores of one backup must not give their uploads the same keys.
+                lastEpoch + nowMillis % LEAP,
+                null,
+                false,
+                mended.writtenAtMillis(),
+                mended.promisedUntilMillis(),
+                mended.ration(),
+                fences,
+                mended.lineage(),
+                mended.tombstones(),
+                mended.estates(),
+                mended.uploads(),
+                garbage.packs().stream()
+                        .filter(key -> !packsInUse.contains(key))
+                        .toList(),
+                garbage.files(),
+                mended.packs(),
+                mended.schemas(),
+                mended.tablets());
+    }
+
+    /**
+     * A backup does not show how far its log went on, and a late snapshot from further on would hide all that follows the
+     * restore. No log keeps up with this count, even one that an earlier restore has moved up to it.
+     */
+    public static long positionByClock(long nowMillis) {
+        return Math.min(HIGHEST_BY_CLOCK, (nowMillis - FIRST_MILLIS) / MILLIS_PER_POSITION);
+    }
+
+    private void forgetMissingRows(Tablet tablet) {
+        if (tablet.generations().lacksRows()) {
+            tablet.generations().forgetMissingRows();
+            noteHole(tablet);
+        }
+    }
+
+    /** Nothing says whose rows are gone, and later batches of the same streams may be there, so no offset can be put right. */
+    private void noteHole(Tablet tablet) {
+        holed.add(tablet.ref().table());
+        tablet.streams().stopThoseWithRows();
+    }
+
+    private void matchHomes(Manifest manifest) {
+        for (Tablet tablet : List.copyOf(manifest.tablets())) {
+            TableDefinition table = tablet.definition();
+            if (tabletOf(holderOf(table, 0), table, 0) == null) {
+                vanished.add(table.name());
+                manifest.remove(new LogRecord.Remove(table.name(), table.id(), tablet.index(), List.of()));
+            } else {
+                holderOf(table, 0).install(table, 0, 0);
+            }
+        }
+    }
+
+    private void level(Tablet home) {
+        TableDefinition table = home.definition();
+        var tablets = new ArrayList<>(List.of(home));
+        for (int index = 1; index < table.tablets(); index++) {
+            Manifest holder = holderOf(table, index);
+            // A tombstone may be another table's, which kept this tablet from ever being made. So it shows a drop only
+            // where the tablet has had rows, and the home may have lost one.
+            if (holder.named(table.name(), index) == null
+                    && home.home().published().get(index) > 0
+                    && holder.hasTombstone(table.id())
+                    && !woundBack.contains(holder.shard())
+                    && woundBack.contains(holderOf(table, 0).shard())) {
+                vanished.add(table.name());
+                home.drop();
+                return;
+            }
+            holder.install(table, index, 0);
+            Tablet tablet = Objects.requireNonNull(holder.named(table.name(), index));
+            level(tablet, home.home().published().get(index));
+            tablets.add(tablet);
+        }
+        List<Tablet> lost = tablets.stream()
+                .filter(tablet ->
+                        woundBack.contains(holderOf(table, tablet.index()).shard()))
+                .toList();
+        lost.forEach(tablet -> tablet.streams().replaceTokens(LEAP));
+        GenerationNumbering latest = tablets.stream()
+                .map(Tablet::numbering)
+                .max(Comparator.comparingLong(GenerationNumbering::base))
+                .orElseThrow();
+        tablets.forEach(tablet -> tablet.renumber(lost.isEmpty() ? latest : latest.next(nowMillis)));
+    }
+
+    /** A tablet that numbered new rows as generations that are published already would see them retired unmerged. */
+    private void level(Tablet tablet, long published) {
+        Generations generations = tablet.generations();
+        if (published > generations.sealedThrough()) {
+            ahead.add(tablet.ref().table());
+            tablet.streams().stopAll(tablet.index(), tablet.definition().tablets());
+        }
+        generations.skipThrough(published);
+        if (generations.retiredThrough() > published) {
+            generations.publishAgainAsEmpty(tablet.index(), published);
+            noteHole(tablet);
+        }
+    }
+
+    private Manifest holderOf(TableDefinition table, int index) {
+        return holderOf(manifests, table, index);
+    }
+
+    private static Manifest holderOf(List<Manifest> manifests, TableDefinition table, int index) {
+        long position = HashSpace.positionOf(table.name(), index);
+        return manifests.stream()
+                .filter(manifest -> manifest.shard().contains(position))
+                .findAny()
+                .orElseThrow();
+    }
+}

@@ -1,0 +1,134 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogRecord;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Exactly a manifest's state after {@code position}.
+ *
+ * @param promisedUntilMillis see {@link Manifest#promisedUntilMillis}
+ * @param ration see {@link LogRecord.Ration}
+ * @param fences the positions of claims and of a split, which trimming must leave
+ * @param tombstones the ids of the tables that were dropped last
+ */
+public record Snapshot(
+        ShardId shard,
+        long position,
+        long epoch,
+        LogRecord.@Nullable Claim claim,
+        boolean split,
+        long writtenAtMillis,
+        @Nullable Long promisedUntilMillis,
+        @Nullable Long ration,
+        List<Long> fences,
+        List<ClaimHistory.Link> lineage,
+        List<String> tombstones,
+        List<InheritedPacks> estates,
+        List<UploadLedger.Epoch> uploads,
+        List<String> garbagePacks,
+        List<String> garbageFiles,
+        List<PackReferences.Pack> packs,
+        List<Schema> schemas,
+        List<SavedTablet> tablets) {
+    /** The state of a first shard before its log begins, at position 1. */
+    public static Snapshot empty(ShardId shard) {
+        return bare(shard, 0, false, List.of());
+    }
+
+    /**
+     * Stands in for a split shard's last state once both children have snapshots. It stays for ever, because a node that
+     * found no snapshot would take the trimmed log for a new one.
+     */
+    public static Snapshot marker(InheritedPacks estate) {
+        return bare(estate.ancestor(), estate.position() + 1, true, estate.fences());
+    }
+
+    private static Snapshot bare(ShardId shard, long position, boolean split, List<Long> fences) {
+        return new Snapshot(
+                shard, position, 0, null, split, 0, null, null, fences, List.of(), List.of(), List.of(), List.of(),
+                List.of(), List.of(), List.of(), List.of(), List.of());
+    }
+
+    /** Whether this is a split shard's last state, from which its children start. */
+    public boolean canBequeath() {
+        return split && claim != null;
+    }
+
+    /** A child's first state. Positions and epochs carry on, and the lower child takes over what is left to delete. Both take the ledger, since each must look for orphans in its own tables' folders. */
+    public Snapshot childState(ShardId child) {
+        boolean heir = child.start() == shard.start();
+        List<SavedTablet> own = tablets.stream()
+                .filter(tablet -> child.contains(HashSpace.positionOf(tablet.table(), tablet.index())))
+                .toList();
+
+        return new Snapshot(
+                child,
+                position,
+                epoch,
+                null,
+                false,
+                writtenAtMillis,
+                promisedUntilMillis,
+                ration,
+                List.of(),
+                lineage,
+                tombstones,
+                heir ? estates : List.of(),
+                uploads,
+                heir ? garbagePacks : List.of(),
+                heir ? garbageFiles : List.of(),
+                packs,
+                schemas,
+                own);
+    }
+
+    /** Leaves out the rows that are only in the log. It may be stored once later records have packed or merged them. */
+    public Snapshot withoutRows() {
+        return new Snapshot(
+                shard,
+                position,
+                epoch,
+                claim,
+                split,
+                writtenAtMillis,
+                promisedUntilMillis,
+                ration,
+                fences,
+                lineage,
+                tombstones,
+                estates,
+                uploads,
+                garbagePacks,
+                garbageFiles,
+                packs,
+                schemas,
+                tablets.stream().map(SavedTablet::withoutRows).toList());
+    }
+
+    public String key() {
+        return Keys.snapshot(shard, position);
+    }
+
+    public byte[] encode() {
+        return Envelope.SNAPSHOT.write(this);
+    }
+
+    public static Snapshot decode(String key, byte[] bytes) {
+        Snapshot snapshot = Envelope.SNAPSHOT.read(key, bytes, Snapshot.class);
+        if (snapshot.shard() == null) {
+            throw new TidewaterException(ErrorCode.CORRUPT, "object " + key + " names no shard");
+        }
+        if (!snapshot.key().equals(key)) {
+            throw new TidewaterException(ErrorCode.CORRUPT, "object " + key + " holds " + snapshot.key());
+        }
+        return snapshot;
+    }
+}

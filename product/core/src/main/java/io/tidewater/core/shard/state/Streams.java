@@ -1,0 +1,317 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.api.Limits;
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.table.StreamState;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.record.LogRecord;
+import java.util.List;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** One tablet's streams, and the checks that make each batch count once (rule R2). */
+public final class Streams {
+    private static final int ENTRY_BYTES = 200;
+
+    /** Cursors are counted in steps, so that one that gains a digit is hardly ever refused for it. */
+    private static final int CURSOR_STEP = 256;
+
+    /** A stopped stream has this writer, at an epoch that fences all others. */
+    private static final String STOPPER = "accept-loss";
+
+    private static final String STAND_IN = "lost-streams-";
+
+    /**
+     * @param writer names the open that got the token
+     * @param savedAt where in the stream the cursor was saved
+     */
+    record Entry(
+            String name,
+            String writer,
+            long token,
+            long epoch,
+            long nextOffset,
+            Place savedAt,
+            @Nullable String cursor) {
+        StreamState state() {
+            return new StreamState(name, token, nextOffset, cursor, epoch);
+        }
+
+        Entry heldBy(String newWriter, long newToken, long newEpoch) {
+            return new Entry(name, newWriter, newToken, newEpoch, nextOffset, savedAt, cursor);
+        }
+
+        boolean isStopped() {
+            return epoch == Long.MAX_VALUE && writer.equals(STOPPER);
+        }
+
+        long sizeBytes() {
+            return ENTRY_BYTES + name.length() + writer.length() + sizeOf(cursor);
+        }
+    }
+
+    /**
+     * Puts one token's cursors in the order in which they were sent. An empty batch leaves no gap, so later batches
+     * can overtake it, and the order of arrival will not do.
+     *
+     * @param offset where the batch ends
+     * @param sequence 0 for a batch with rows, which comes before the empty ones at its end
+     */
+    record Place(long offset, long sequence) {
+        boolean isBefore(Place other) {
+            return offset != other.offset ? offset < other.offset : sequence < other.sequence;
+        }
+    }
+
+    /** What a batch turned out to be. */
+    sealed interface Verdict {}
+
+    record Fresh() implements Verdict {}
+
+    record Duplicate() implements Verdict {}
+
+    record Refused(Reply.Failure failure) implements Verdict {}
+
+    private final TreeMap<String, Entry> entries = new TreeMap<>();
+    private final FormerWriters formerWriters;
+    private long lastToken;
+    private long entryBytes;
+
+    Streams(List<Entry> saved, List<FormerWriters.FormerWriter> formerWriters, long lastToken) {
+        saved.forEach(this::put);
+        this.formerWriters = new FormerWriters(formerWriters);
+        this.lastToken = lastToken;
+    }
+
+    /** About how much memory they take. */
+    long sizeBytes() {
+        return entryBytes + formerWriters.sizeBytes();
+    }
+
+    List<FormerWriters.FormerWriter> formerWriters() {
+        return formerWriters.saved();
+    }
+
+    public List<StreamState> states() {
+        return entries.values().stream().map(Entry::state).toList();
+    }
+
+    /** With their {@link WriterTokens} as clients hold them. */
+    public List<StreamState> shownStates() {
+        return entries.values().stream()
+                .map(entry -> WriterTokens.shown(entry.state(), entry.writer()))
+                .toList();
+    }
+
+    /** The counter that a client's token stands for. Any other is left as it is, for the log to judge. */
+    public long counterOf(String stream, long token) {
+        Entry entry = entries.get(stream);
+        return entry != null && WriterTokens.shown(entry.token(), entry.writer()) == token ? entry.token() : token;
+    }
+
+    public Optional<StreamState> stateOf(String stream) {
+        return Optional.ofNullable(entries.get(stream)).map(Entry::state);
+    }
+
+    List<Entry> entries() {
+        return List.copyOf(entries.values());
+    }
+
+    /** Fences every writer, and leaves out the next {@code skipped} tokens. See {@link Reconciler}. */
+    void replaceTokens(long skipped) {
+        lastToken += skipped;
+        entries().forEach(entry -> put(entry.heldBy(entry.writer(), ++lastToken, entry.epoch())));
+    }
+
+    /** For a tablet that lacks rows which these offsets count. */
+    void stopThoseWithRows() {
+        entries().stream().filter(entry -> entry.nextOffset() > 0).forEach(this::stop);
+    }
+
+    /**
+     * For a tablet that holds rows of streams whose opens may be lost too. A stream of no rows stands for all those, so
+     * that an operator can let them in by deleting it.
+     */
+    void stopAll(int tablet, int tablets) {
+        String standIn = IntStream.iterate(1, n -> n + 1)
+                .mapToObj(n -> STAND_IN + n)
+                .filter(name -> HashSpace.tabletOf(name, tablets) == tablet)
+                .findFirst()
+                .orElseThrow();
+        entries().forEach(this::stop);
+        stop(entries.getOrDefault(standIn, new Entry(standIn, STOPPER, 0, 0, 0, new Place(0, 0), null)));
+    }
+
+    private void stop(Entry entry) {
+        put(entry.heldBy(STOPPER, ++lastToken, Long.MAX_VALUE));
+    }
+
+    /** The rows that the offsets vouch for. A stopped stream's offset vouches for none. */
+    public long acknowledgedRows() {
+        return entries.values().stream()
+                .filter(entry -> !entry.isStopped())
+                .mapToLong(Entry::nextOffset)
+                .sum();
+    }
+
+    public boolean anyStopped() {
+        return entries.values().stream().anyMatch(Entry::isStopped);
+    }
+
+    /** Why a writer that resumed this stream from its offset might skip or double rows, if it might. */
+    public Optional<String> whyStopped(TableName table, String stream) {
+        Entry entry = entries.get(stream);
+        Optional<Entry> stopped = entry != null
+                ? Optional.of(entry).filter(Entry::isStopped)
+                : entries.subMap(STAND_IN, STAND_IN + Character.MAX_VALUE).values().stream()
+                        .filter(Entry::isStopped)
+                        .findFirst();
+        return stopped.map(cause -> "stream \"" + stream + "\" of " + table + " was stopped by accept-loss, because "
+                + (entry == null
+                        ? "the table holds rows of streams that it no longer knows, and this may be one"
+                        : "its offset, " + entry.nextOffset() + ", may not match the rows that the table holds")
+                + ". Find out which rows are there, run `tidewater stream delete " + table + " " + cause.name()
+                + "`, and send only the others");
+    }
+
+    long lastToken() {
+        return lastToken;
+    }
+
+    /** The streams may not grow past {@code ration} bytes. */
+    Reply open(LogRecord.Open open, long atMillis, long ration) {
+        Entry old = entries.get(open.stream());
+        if (old != null && old.writer().equals(open.writer())) {
+            return new Reply.Opened(old.state());
+        }
+        if (open.once() && formerWriters.include(open.stream(), open.writer())) {
+            return refuse(
+                    ErrorCode.STREAM_FENCED,
+                    open,
+                    open.stream(),
+                    "was opened by this writer, and has been opened again or deleted since");
+        }
+        if (old != null && open.epoch() < old.epoch()) {
+            return refuse(
+                    ErrorCode.STREAM_FENCED,
+                    open,
+                    open.stream(),
+                    "was opened with writer epoch " + old.epoch() + ", so epoch " + open.epoch() + " may not have it");
+        }
+        if (old == null && entries.size() >= Limits.MAX_STREAMS_PER_TABLET) {
+            return refuse(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    open,
+                    open.stream(),
+                    "would pass the limit of " + Limits.MAX_STREAMS_PER_TABLET + " streams a tablet; delete some");
+        }
+        if (old == null && sizeBytes() >= ration) {
+            return noRoom(open, open.stream());
+        }
+        if (old != null) {
+            formerWriters.add(old.name(), old.writer(), atMillis, entries.size());
+        }
+        long nextOffset = old == null ? 0 : old.nextOffset();
+        var entry = new Entry(
+                open.stream(),
+                open.writer(),
+                ++lastToken,
+                open.epoch(),
+                nextOffset,
+                new Place(nextOffset, 0),
+                old == null ? null : old.cursor());
+        put(entry);
+        return new Reply.Opened(entry.state());
+    }
+
+    Reply delete(LogRecord.Delete delete, long atMillis) {
+        Entry entry = entries.get(delete.stream());
+        if (entry != null && entry.token() != delete.token()) {
+            return refuse(
+                    ErrorCode.STREAM_FENCED,
+                    delete,
+                    delete.stream(),
+                    "has been opened again since, so it was not deleted");
+        }
+        if (entry != null) {
+            entries.remove(entry.name());
+            entryBytes -= entry.sizeBytes();
+            formerWriters.add(entry.name(), entry.writer(), atMillis, entries.size());
+        }
+        return new Reply.Done();
+    }
+
+    /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
+    Verdict append(LogRecord.Append append, long ration) {
+        Entry entry = entries.get(append.stream());
+        if (entry == null) {
+            return new Refused(
+                    refuse(ErrorCode.NO_SUCH_STREAM, append, append.stream(), "was deleted or never opened"));
+        }
+        if (entry.token() != append.token()) {
+            return new Refused(
+                    refuse(ErrorCode.STREAM_FENCED, append, append.stream(), "has been opened by another writer"));
+        }
+        long end = append.offset() + append.rows();
+        if (append.offset() > entry.nextOffset()) {
+            return misplaced(ErrorCode.OFFSET_GAP, append, entry);
+        }
+        if (append.rows() > 0 && append.offset() < entry.nextOffset()) {
+            return end <= entry.nextOffset() ? new Duplicate() : misplaced(ErrorCode.OFFSET_OVERLAP, append, entry);
+        }
+        var place = new Place(end, append.rows() == 0 ? append.sequence() : 0);
+        if (append.rows() == 0 && place.isBefore(entry.savedAt())) {
+            return new Duplicate();
+        }
+        boolean saves = append.cursor() != null;
+        if (sizeOf(append.cursor()) > sizeOf(entry.cursor()) && sizeBytes() >= ration) {
+            return new Refused(noRoom(append, entry.name()));
+        }
+        put(new Entry(
+                entry.name(),
+                entry.writer(),
+                entry.token(),
+                entry.epoch(),
+                Math.max(end, entry.nextOffset()),
+                saves ? place : entry.savedAt(),
+                saves ? append.cursor() : entry.cursor()));
+        return new Fresh();
+    }
+
+    private void put(Entry entry) {
+        Entry old = entries.put(entry.name(), entry);
+        entryBytes += entry.sizeBytes() - (old == null ? 0 : old.sizeBytes());
+    }
+
+    /** A short cursor is part of what every stream is charged. */
+    private static long sizeOf(@Nullable String cursor) {
+        return cursor == null ? 0 : (long) cursor.length() / CURSOR_STEP * CURSOR_STEP;
+    }
+
+    private Reply.Failure noRoom(LogRecord.OfTablet record, String stream) {
+        return refuse(
+                ErrorCode.LIMIT_EXCEEDED,
+                record,
+                stream,
+                "needs more room than its node has: the tablet's " + entries.size() + " streams and their cursors take "
+                        + sizeBytes() + " bytes. Delete the streams that are finished");
+    }
+
+    private static Refused misplaced(ErrorCode code, LogRecord.Append append, Entry entry) {
+        return new Refused(refuse(
+                code,
+                append,
+                entry.name(),
+                "continues at offset " + entry.nextOffset() + ", but the batch has " + append.rows()
+                        + " rows from offset " + append.offset()));
+    }
+
+    private static Reply.Failure refuse(ErrorCode code, LogRecord.OfTablet record, String stream, String why) {
+        return Reply.Failure.of(
+                code, "stream \"" + stream + "\" of " + record.tablet().table() + " " + why);
+    }
+}

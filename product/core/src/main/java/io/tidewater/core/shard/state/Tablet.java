@@ -1,0 +1,144 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+
+/** One table's part of one shard. Tablets compare by identity, so a table made again under its name is another. */
+public final class Tablet {
+    private final TabletRef ref;
+    private final Streams streams;
+    private final Generations generations;
+    private TableDefinition definition;
+    private @Nullable Home home;
+    private GenerationNumbering numbering = GenerationNumbering.FIRST;
+    private boolean removed;
+
+    Tablet(TableDefinition definition, int index, Streams streams, Generations generations, @Nullable Home home) {
+        this.ref = new TabletRef(definition.name(), definition.id(), index);
+        this.definition = definition;
+        this.streams = streams;
+        this.generations = generations;
+        this.home = home;
+    }
+
+    static Tablet empty(TableDefinition definition, int index, PackReferences holdings, @Nullable Home home) {
+        return new Tablet(
+                definition,
+                index,
+                new Streams(List.of(), List.of(), 0),
+                new Generations(holdings, 0, List.of(), List.of(), 1),
+                home);
+    }
+
+    public TabletRef ref() {
+        return ref;
+    }
+
+    public int index() {
+        return ref.index();
+    }
+
+    public TableDefinition definition() {
+        return definition;
+    }
+
+    public Streams streams() {
+        return streams;
+    }
+
+    public Generations generations() {
+        return generations;
+    }
+
+    public GenerationNumbering numbering() {
+        return numbering;
+    }
+
+    public boolean isHome() {
+        return home != null;
+    }
+
+    public Home home() {
+        return Objects.requireNonNull(home, "not the home tablet");
+    }
+
+    public boolean isDropped() {
+        return removed || (home != null && home.dropped());
+    }
+
+    /** Whether the home still has to carry a creation, a schema change or a drop to the other tablets. */
+    public boolean hasIntent() {
+        return !removed
+                && home != null
+                && (home.dropped()
+                        || home.installedSchemas() < definition.schemas().size());
+    }
+
+    void addSchema(Schema next) {
+        definition = definition.withSchema(next);
+    }
+
+    /** Swaps the schemas for the shard's own copies. */
+    void shareSchemas(Schemas shared) {
+        definition = definition.withSchemas(
+                definition.schemas().stream().map(shared::share).toList());
+    }
+
+    void markInstalled(int schemas) {
+        Home old = home();
+        home = new Home(old.base(), old.published(), Math.max(schemas, old.installedSchemas()), old.dropped());
+    }
+
+    /** See {@link Reconciler}. */
+    void renumber(GenerationNumbering next) {
+        numbering = next;
+    }
+
+    void drop() {
+        Home old = home();
+        home = new Home(old.base(), old.published(), old.installedSchemas(), true);
+        generations.discard();
+    }
+
+    void remove() {
+        removed = true;
+        generations.discard();
+    }
+
+    /** Rule R9: valid only on the current parent, for whole merges that directly follow the parent's. */
+    boolean publish(LogRecord.Published record, Schemas shared) {
+        Home old = home();
+        if (!old.base().metadataKey().equals(record.parent())) {
+            return false;
+        }
+        var published = new ArrayList<>(old.published());
+        for (LogRecord.Span span : record.added()) {
+            if (span.from() != published.get(span.tablet()) + 1
+                    || (span.tablet() == 0
+                            && generations.merges().stream()
+                                    .map(LogRecord.Span::of)
+                                    .noneMatch(span::equals))) {
+                return false;
+            }
+            published.set(span.tablet(), span.to());
+        }
+        if (record.schema() != null) {
+            addSchema(shared.share(record.schema()));
+        }
+        int installed = definition.tablets() == 1 ? definition.schemas().size() : old.installedSchemas();
+        home = new Home(record.base(), List.copyOf(published), installed, false);
+        generations.retire(published.getFirst());
+        return true;
+    }
+
+    @Override
+    public String toString() {
+        return definition.tablets() == 1 ? ref.table().toString() : ref.table() + " tablet " + ref.index();
+    }
+}

@@ -1,0 +1,123 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.core.format.record.LogRecord;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeSet;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Which uploads the log has committed. An owner numbers its uploads 0, 1, 2 and so on within its epoch, so an orphan is
+ * known by its name alone (rule R12), and no table's metadata need be read to find one.
+ */
+public final class UploadLedger {
+    /**
+     * One epoch's uploads: all below {@code next} are committed or swept, except the {@code gaps}.
+     *
+     * @param uploads the prefix of their keys
+     * @param endedAtMillis when a claim or a split ended the epoch; nothing in it can be committed after that
+     * @param swept whether it has been swept since it ended
+     * @param hadTablets whether the shard had any at the end, in whose folders the epoch may have left orphans
+     * @param creating uploads for new tables that have not been committed
+     */
+    public record Epoch(
+            String uploads,
+            long next,
+            List<Long> gaps,
+            @Nullable Long endedAtMillis,
+            boolean swept,
+            boolean hadTablets,
+            List<LogRecord.Creating> creating) {
+        public boolean isUncommitted(long number) {
+            return number >= next || Collections.binarySearch(gaps, number) >= 0;
+        }
+    }
+
+    private final Map<String, Epoch> ended = new LinkedHashMap<>();
+    private final TreeSet<Long> gaps = new TreeSet<>();
+    private final List<LogRecord.Creating> creating = new ArrayList<>();
+    private @Nullable String current;
+    private long next;
+
+    UploadLedger(List<Epoch> saved) {
+        for (Epoch epoch : saved) {
+            if (epoch.endedAtMillis() != null) {
+                ended.put(epoch.uploads(), epoch);
+            } else {
+                current = epoch.uploads();
+                next = epoch.next();
+                gaps.addAll(epoch.gaps());
+                creating.addAll(epoch.creating());
+            }
+        }
+    }
+
+    /** The epochs that may still hold orphans, oldest first. */
+    public List<Epoch> epochs() {
+        var all = new ArrayList<>(ended.values());
+        if (current != null) {
+            all.add(new Epoch(current, next, List.copyOf(gaps), null, false, false, List.copyOf(creating)));
+        }
+        return all;
+    }
+
+    /** Whether this upload of the current epoch has been committed or swept. */
+    public boolean isSettled(long number) {
+        return number < next && !gaps.contains(number);
+    }
+
+    void endEpoch(long atMillis, boolean hasTablets) {
+        if (current != null) {
+            ended.put(
+                    current,
+                    new Epoch(current, next, List.copyOf(gaps), atMillis, false, hasTablets, List.copyOf(creating)));
+        }
+        forgetCurrentEpoch();
+    }
+
+    void forgetCurrentEpoch() {
+        current = null;
+        next = 0;
+        gaps.clear();
+        creating.clear();
+    }
+
+    void beginEpoch(String uploads) {
+        current = uploads;
+    }
+
+    void commit(long number) {
+        for (; next <= number; next++) {
+            gaps.add(next);
+        }
+        gaps.remove(number);
+        creating.removeIf(announced -> announced.upload() == number);
+    }
+
+    void apply(LogRecord.Creating announced) {
+        creating.add(announced);
+    }
+
+    void apply(LogRecord.Swept swept) {
+        Epoch epoch = ended.get(swept.uploads());
+        if (swept.uploads().equals(current)) {
+            swept.numbers().forEach(this::commit);
+        } else if (swept.last()) {
+            ended.remove(swept.uploads());
+        } else if (epoch != null) {
+            ended.put(
+                    epoch.uploads(),
+                    new Epoch(
+                            epoch.uploads(),
+                            epoch.next(),
+                            epoch.gaps(),
+                            epoch.endedAtMillis(),
+                            true,
+                            epoch.hadTablets(),
+                            epoch.creating()));
+        }
+    }
+}

@@ -1,0 +1,388 @@
+package io.tidewater.core.table;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.Merge;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.Deadlines;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.port.Lake;
+import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.context.Uploads;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.store.Due;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.WeakHashMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Moves the base tables whose home is this shard, one version at a time for each (rule R9). A version costs three times
+ * the requests of a merge, so a setting lets background merges wait in the manifest until somebody asks, or several have gathered.
+ */
+public final class Publisher {
+    /** Past this a writer goes on without the version. */
+    private static final Duration WRITER_PATIENCE = Duration.ofSeconds(3);
+
+    /** Nearly as long as a call is held: each new try also waits for newer merges, which a busy table always has. */
+    private static final Duration READER_PATIENCE = Deadlines.CALL.minusSeconds(5);
+
+    /** Every snapshot of the shard describes each waiting file. Beside more than these, a version adds little to the bill. */
+    private static final int MOST_WAITING_FILES = 32;
+
+    /** One table's commits in progress. */
+    private static final class Line {
+        final TreeMap<Merge, Merge> offered =
+                new TreeMap<>(Comparator.comparingInt(Merge::tablet).thenComparingLong(Merge::from));
+        CompletableFuture<?> last = Futures.done();
+        int commits;
+        boolean appendDue;
+        int failures;
+
+        @Nullable
+        String cause;
+    }
+
+    /** What a version changes, besides the pointer, and when it is due. */
+    private record Change(
+            List<Merge> added,
+            @Nullable Schema schema,
+            List<Long> otherUploads,
+            Due due,
+            Function<String, CompletableFuture<Lake.Version>> build) {}
+
+    private final ShardContext context;
+    private final Lake lake;
+    private final PublishWaiters waiters;
+    private final Map<Tablet, Line> lines = new LinkedHashMap<>();
+
+    /** When each table's last checkpoint began. */
+    private final Map<Tablet, Due> checkpoints = new WeakHashMap<>();
+
+    /** The generation of each tablet through which a checkpoint or a compaction is waiting for merges. */
+    private final Map<Tablet, Long> wanted = new WeakHashMap<>();
+
+    private Consumer<Tablet> onAppend = _ -> {};
+
+    public Publisher(ShardContext context, PublishWaiters waiters) {
+        this.context = context;
+        this.lake = context.env().lake();
+        this.waiters = waiters;
+        new BackgroundPublisher(context, this).start();
+    }
+
+    /** Names who is told of each base table that has gained merges. */
+    public void onAppend(Consumer<Tablet> listener) {
+        onAppend = listener;
+    }
+
+    /** Sees to it that the tablet's generations through this one are published as soon as they are merged. */
+    public void want(Tablet tablet, long generation) {
+        if (generation > tablet.generations().retiredThrough()) {
+            wanted.merge(tablet, generation, Math::max);
+            if (tablet.isHome() && generation <= tablet.generations().mergedThrough()) {
+                publishMerged(tablet);
+            }
+        }
+    }
+
+    /**
+     * Completes once the base table has every merge that is committed now. If that fails or takes long, a caller that
+     * {@code needs} them gets a retry signal, and any other goes on. Fails if the log ends first, since the next owner can
+     * publish them.
+     */
+    public CompletableFuture<Void> catchUp(Tablet home, boolean needs) {
+        if (!home.isHome() || home.generations().merges().isEmpty()) {
+            return Futures.done();
+        }
+        long merged = home.generations().mergedThrough();
+        BooleanSupplier caughtUp = () -> home.generations().retiredThrough() >= merged;
+        CompletableFuture<Void> published = waiters.until(home, () -> caughtUp.getAsBoolean() || causeOf(home) != null);
+        Scheduler.Timer expiry = context.env()
+                .loop()
+                .schedule(needs ? READER_PATIENCE : WRITER_PATIENCE, () -> published.complete(null));
+        publishMerged(home);
+        return published.whenComplete((_, _) -> expiry.cancel()).thenRun(() -> {
+            if (caughtUp.getAsBoolean() || home.isDropped()) {
+                return;
+            }
+            if (!context.log().isOpen()) {
+                throw context.log().moved();
+            }
+            if (needs) {
+                throw new TidewaterException(
+                        ErrorCode.UNAVAILABLE,
+                        "the next version of \"%s\" is not stored yet: %s"
+                                .formatted(
+                                        home.ref().table(),
+                                        Objects.requireNonNullElse(causeOf(home), "the store is slow")));
+            }
+        });
+    }
+
+    /** Whether merges of this tablet are on their way to the base table, or should be. */
+    public boolean owesVersion(Tablet tablet) {
+        return lines.containsKey(tablet) || isDue(tablet, tablet.generations().merges());
+    }
+
+    private ShardLog.Pace paceOf(Tablet tablet) {
+        return wanted.getOrDefault(tablet, 0L) > tablet.generations().mergedThrough()
+                ? ShardLog.Pace.NOW
+                : ShardLog.Pace.GATHER;
+    }
+
+    /** Called when the home has a new merge, or a new owner. */
+    public void publishIfDue(Tablet home) {
+        if (isDue(home, home.generations().merges())) {
+            publishMerged(home);
+        }
+    }
+
+    /** A look-up at the home cannot know of other tablets' merges, so only a table of one tablet waits. */
+    private boolean isDue(Tablet home, List<Merge> merges) {
+        return home.definition().tablets() > 1
+                || wanted.getOrDefault(home, 0L) > home.generations().retiredThrough()
+                || merges.size() >= context.settings().mergesPerVersion()
+                || merges.stream().mapToInt(merge -> merge.files().size()).sum() > MOST_WAITING_FILES;
+    }
+
+    /** Takes another tablet's committed merges, and completes once they are published or the table is dropped. */
+    public CompletableFuture<Void> offer(Tablet home, List<Merge> merges) {
+        Line line = lineOf(home);
+        merges.forEach(merge -> line.offered.put(merge, merge));
+        CompletableFuture<Void> published =
+                waiters.until(home, () -> merges.stream().allMatch(merge -> isPublished(home, merge)));
+        publishMerged(home);
+        return published;
+    }
+
+    /** Gives the table its next schema, unless another has followed {@code fromSchemaId} by the time of its turn. */
+    public CompletableFuture<Void> alter(Tablet home, int fromSchemaId, Schema schema) {
+        return inTurn(home, () -> {
+            if (home.definition().schemaId() != fromSchemaId) {
+                return Futures.done();
+            }
+            Due due = context.dueNow(home.ref().table());
+            return commit(
+                    home,
+                    new Change(
+                            List.of(),
+                            schema,
+                            List.of(),
+                            due,
+                            prefix -> lake.alter(
+                                    home.definition().withSchema(schema),
+                                    home.home().base(),
+                                    prefix,
+                                    now(),
+                                    objects -> context.upload(objects, due))));
+        });
+    }
+
+    /** Sees to it that every committed merge that the home knows of gets published. */
+    void publishMerged(Tablet home) {
+        Line line = lineOf(home);
+        if (line.appendDue) {
+            return;
+        }
+        line.appendDue = true;
+        inTurn(home, () -> {
+            line.appendDue = false;
+            List<Merge> merges = unpublished(home, line);
+            CompletableFuture<Void> appended =
+                    merges.isEmpty() ? Futures.done() : commit(home, appending(home, merges, dueOf(home)));
+            return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure));
+        });
+    }
+
+    /**
+     * Commits a merge once its files are {@code stored} (rule R8). If a version is due and the table is not busy, its
+     * metadata goes up beside those files, and both records share a log object. The merge never depends on the version.
+     */
+    public CompletableFuture<Void> commitMerge(
+            Tablet tablet, LogRecord.Merged record, CompletableFuture<Void> stored, Due due) {
+        var merges = new ArrayList<>(tablet.generations().merges());
+        merges.add(record.merge());
+        if (!tablet.isHome() || lines.containsKey(tablet) || !isDue(tablet, merges)) {
+            return stored.thenCompose(_ -> context.log().commit(record, paceOf(tablet)));
+        }
+        return inTurn(
+                tablet,
+                () -> context.uploads()
+                        .withLot(
+                                tablet.definition(),
+                                lot -> store(tablet, appending(tablet, merges, due), lot)
+                                        .handle((version, _) -> Optional.ofNullable(version))
+                                        .thenCombine(stored, (version, _) -> version)
+                                        .thenCompose(version -> {
+                                            CompletableFuture<Void> merged =
+                                                    context.log().commit(record, paceOf(tablet));
+                                            return version.map(ready -> swap(tablet, ready, merges))
+                                                    .orElseGet(Futures::done)
+                                                    .exceptionally(_ -> null)
+                                                    .thenCompose(_ -> merged);
+                                        })));
+    }
+
+    CompletableFuture<Void> rewrite(Tablet home, Lake.Rewrite rewrite, long upload) {
+        return inTurn(
+                home,
+                () -> commit(
+                        home,
+                        new Change(
+                                List.of(),
+                                null,
+                                List.of(upload),
+                                context.dueNow(home.ref().table()),
+                                prefix -> rewrite.commit(
+                                        home.definition(), home.home().base(), prefix, now()))));
+    }
+
+    public void checkpointBegins(Tablet tablet) {
+        checkpoints.put(tablet, context.dueNow(tablet.ref().table()));
+    }
+
+    /** A version that follows a checkpoint's merges keeps that checkpoint's place, and does not queue behind a burst again. */
+    private Due dueOf(Tablet home) {
+        Due now = context.dueNow(home.ref().table());
+        Due begun = checkpoints.getOrDefault(home, now);
+        return now.isBefore(begun.plus(Due.UNHURRIED)) ? begun : now;
+    }
+
+    /** Why the table's last append failed, until one succeeds. */
+    @Nullable
+    public String causeOf(Tablet home) {
+        Line line = lines.get(home);
+        return line == null ? null : line.cause;
+    }
+
+    public Stream<String> causes() {
+        return lines.values().stream().map(line -> line.cause).filter(Objects::nonNull);
+    }
+
+    private void noteOutcome(Tablet home, Line line, @Nullable Throwable failure) {
+        if (failure == null) {
+            line.cause = null;
+            line.failures = 0;
+            line.offered.keySet().removeIf(merge -> isPublished(home, merge));
+        } else {
+            line.cause = context.report("publishing " + home.ref().table(), failure);
+            line.appendDue = true;
+            waiters.changed(home);
+            context.retry(line.failures++, () -> {
+                line.appendDue = false;
+                publishMerged(home);
+            });
+        }
+    }
+
+    private static boolean isPublished(Tablet home, Merge merge) {
+        return merge.to() <= home.home().published().get(merge.tablet());
+    }
+
+    /** An offer starts at or below what is published, so each tablet's merges here follow on without a gap. */
+    private static List<Merge> unpublished(Tablet home, Line line) {
+        return Stream.concat(home.generations().merges().stream(), line.offered.keySet().stream())
+                .filter(merge -> !isPublished(home, merge))
+                .toList();
+    }
+
+    private Change appending(Tablet home, List<Merge> merges, Due due) {
+        return new Change(
+                merges,
+                null,
+                List.of(),
+                due,
+                prefix -> lake.append(home.definition(), home.home().base(), merges, prefix, now()));
+    }
+
+    private CompletableFuture<Void> commit(Tablet home, Change change) {
+        return context.uploads()
+                .withLot(
+                        home.definition(),
+                        lot -> store(home, change, lot).thenCompose(version -> swap(home, version, change.added())));
+    }
+
+    /** Builds a version and stores it, and gives the record that would publish it. */
+    private CompletableFuture<LogRecord.Published> store(Tablet home, Change change, Uploads.UploadId lot) {
+        String parent = home.home().base().metadataKey();
+        return context.resume(change.build().apply(lot.keyPrefix())).thenCompose(version -> {
+            var uploads = new ArrayList<>(change.otherUploads());
+            uploads.add(lot.number());
+            var record = new LogRecord.Published(
+                    home.ref(),
+                    parent,
+                    version.base(),
+                    change.added().stream().map(LogRecord.Span::of).toList(),
+                    change.schema(),
+                    version.obsolete(),
+                    uploads);
+            return context.upload(version.uploads(), change.due()).thenApply(_ -> record);
+        });
+    }
+
+    private CompletableFuture<Void> swap(Tablet home, LogRecord.Published version, List<Merge> added) {
+        long rows = added.stream()
+                .flatMap(merge -> merge.files().stream())
+                .mapToLong(DataFile::rows)
+                .sum();
+        return context.log().commit(version, waiters.paceFor(home)).thenRun(() -> {
+            context.counters().increment(Counters.Count.PUBLISHES);
+            context.counters().add(Counters.Count.MERGED_ROWS, rows);
+            waiters.changed(home);
+            if (!added.isEmpty()) {
+                // In a turn of its own, so that the checkpoints which waited for this version are answered first.
+                context.after(Duration.ZERO, () -> onAppend.accept(home));
+            }
+        });
+    }
+
+    private CompletableFuture<Void> inTurn(Tablet home, Supplier<CompletableFuture<Void>> commit) {
+        Line line = lineOf(home);
+        CompletableFuture<?> previous = line.last;
+        CompletableFuture<Void> ended = Futures.pending();
+        line.last = ended;
+        line.commits++;
+        return previous.thenCompose(_ -> home.isDropped()
+                        ? Futures.<Void>failed(Manifest.noSuchTable(home.ref()).toException())
+                        : commit.get())
+                .whenComplete((_, _) -> {
+                    if (--line.commits == 0 && (home.isDropped() || !line.appendDue)) {
+                        lines.remove(home, line);
+                    }
+                    if (line.commits > 0) {
+                        // Not at once, or turns that have nothing to do would nest as deep as the queue is long.
+                        context.env().loop().execute(() -> ended.complete(null));
+                    } else {
+                        ended.complete(null);
+                    }
+                });
+    }
+
+    private Line lineOf(Tablet home) {
+        return lines.computeIfAbsent(home, _ -> new Line());
+    }
+
+    private long now() {
+        return context.commitTimeMillis();
+    }
+}

@@ -1,0 +1,87 @@
+package io.tidewater.core.runtime;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import io.tidewater.api.error.ErrorCode;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+class BudgetTest {
+    private static final long MIB = 1 << 20;
+
+    private final Budget budget = new Budget(120 * MIB, 1_000_000);
+    private final List<Budget.Share> granted = new ArrayList<>();
+
+    private Budget.Share ask(String table, long bytes) {
+        Budget.Share share = budget.shareOf(table);
+        share.ask(bytes, () -> granted.add(share));
+        return share;
+    }
+
+    private void flood(String table) {
+        for (int i = 0; i < 200; i++) {
+            ask(table, MIB);
+        }
+    }
+
+    @Test
+    void tablesThatAreStuckLeaveRoomForAnother() {
+        flood("stuck");
+        assertThat(budget.bytes()).isEqualTo(60 * MIB);
+        flood("also stuck");
+        assertThat(budget.bytes()).isEqualTo(90 * MIB);
+
+        Budget.Share other = ask("healthy", 10 * MIB);
+
+        assertThat(granted).contains(other);
+        assertThatThrownBy(() -> budget.shareOf("stuck").addBytes(1))
+                .hasFieldOrPropertyWithValue("code", ErrorCode.BUSY);
+    }
+
+    @Test
+    void oneCallLargerThanTheBudgetGetsThroughANodeThatIsNearlyEmpty() {
+        Budget.Share small = ask("other", 40 * MIB);
+        Budget.Share huge = ask("huge", 200 * MIB);
+        assertThat(granted).containsExactly(small);
+
+        small.release();
+
+        assertThat(granted).containsExactly(small, huge);
+    }
+
+    @Test
+    void aTableThatWasToldToWaitIsGrantedAsMuchMoreAsItStores() {
+        budget.note("full", MIB, true);
+        flood("full");
+        assertThat(budget.bytes()).isEqualTo(MIB);
+
+        budget.note("full", MIB, false);
+        granted.getFirst().release();
+
+        assertThat(budget.bytes()).isEqualTo(2 * MIB);
+    }
+
+    @Test
+    void whateverIsAskedAndGivenUpEverythingElseIsGrantedAndNothingStaysHeld() {
+        var random = new Random(1);
+        var waiting = new ArrayList<Budget.Share>();
+        for (int step = 0; step < 5_000; step++) {
+            waiting.add(ask("table" + random.nextInt(5), random.nextLong(1L << random.nextInt(26))));
+            if (random.nextInt(4) > 0) {
+                Budget.Share ended = waiting.remove(random.nextInt(waiting.size()));
+                ended.release();
+                granted.remove(ended);
+            }
+        }
+        while (!granted.isEmpty()) {
+            waiting.remove(granted.getFirst());
+            granted.removeFirst().release();
+        }
+
+        assertThat(waiting).isEmpty();
+        assertThat(budget.bytes()).isZero();
+    }
+}

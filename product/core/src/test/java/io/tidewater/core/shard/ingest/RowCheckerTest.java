@@ -1,0 +1,76 @@
+package io.tidewater.core.shard.ingest;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
+
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.RowFormat;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Snapshot;
+import java.util.List;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+class RowCheckerTest {
+    private static final ShardId SHARD = ShardId.root(0, 1);
+    private static final int TABLES = 1000;
+
+    private final RowChecker checker = new RowChecker((_, _, _, _) -> fail("native rows are not decoded"));
+
+    @Test
+    void theSchemasOfDroppedTablesAreNotKept() {
+        var manifest = new Manifest(Snapshot.empty(SHARD));
+        checker.include(manifest);
+        create(manifest, 0);
+        for (int table = 1; table <= TABLES; table++) {
+            create(manifest, table);
+            log(manifest, new LogRecord.Remove(name(table), id(table), 0, List.of()));
+        }
+
+        assertThat(isRemembered(0)).isTrue();
+        assertThat(IntStream.rangeClosed(1, TABLES).filter(this::isRemembered)).hasSizeLessThan(TABLES / 10);
+    }
+
+    @Test
+    void theSchemasOfAShardThatHasMovedAwayAreNotKept() {
+        for (int table = 0; table < TABLES; table++) {
+            var manifest = new Manifest(Snapshot.empty(SHARD));
+            checker.include(manifest);
+            create(manifest, table);
+            checker.exclude(manifest);
+        }
+
+        assertThat(IntStream.range(0, TABLES).filter(this::isRemembered)).hasSizeLessThan(TABLES / 10);
+    }
+
+    private void create(Manifest manifest, int table) {
+        var definition = new TableDefinition(name(table), id(table), 1, List.of(Schema.parse("id long")), List.of());
+        log(manifest, new LogRecord.Create(definition, new BaseTable("v0", null, null, false), 0));
+        checker.remember(manifest.named(name(table), 0));
+        assertThat(isRemembered(table)).isTrue();
+    }
+
+    private boolean isRemembered(int table) {
+        var append = new Call.Append(name(table), id(table), 0, "job", 1, 0, 1, 0, null, RowFormat.NATIVE, new byte[0]);
+        return checker.checkIfKnown(append) != null;
+    }
+
+    private static void log(Manifest manifest, LogRecord record) {
+        manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, 0, 0, List.of(record)));
+    }
+
+    private static TableName name(int table) {
+        return TableName.parse("web.table" + table);
+    }
+
+    private static String id(int table) {
+        return "id" + table;
+    }
+}

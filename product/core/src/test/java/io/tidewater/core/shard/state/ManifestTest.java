@@ -1,0 +1,290 @@
+package io.tidewater.core.shard.state;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.StreamState;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+import org.junit.jupiter.api.Test;
+
+class ManifestTest {
+    private static final ShardId SHARD = ShardId.root(0, 1);
+    private static final TableName NAME = TableName.parse("web.clicks");
+    private static final TabletRef CLICKS = new TabletRef(NAME, "id-1", 0);
+    private static final TableDefinition TABLE =
+            new TableDefinition(NAME, "id-1", 1, List.of(Schema.parse("id long")), List.of());
+    private static final String PACK = Keys.upload(Keys.uploadsOf(SHARD, 1), 1) + "rows.pack";
+
+    private Manifest manifest = new Manifest(Snapshot.empty(SHARD));
+
+    ManifestTest() {
+        log(new LogRecord.Claim("a", "run-1"));
+        log(new LogRecord.Create(TABLE, base("v0"), 0));
+        log(new LogRecord.Open(CLICKS, "s", "writer-1", 0));
+    }
+
+    @Test
+    void aRepeatedBatchIsAcknowledgedAgainAndStoredOnce() {
+        assertThat(log(append(1, 0, 10))).isEqualTo(new Reply.Appended(10));
+        assertThat(log(append(1, 0, 10))).isEqualTo(new Reply.Appended(10));
+        assertThat(rows().unmerged()).extracting(Generation::rows).containsExactly(10L);
+    }
+
+    @Test
+    void aGapAnOverlapAndAnOldTokenAreRefusedAndMoveNothing() {
+        log(append(1, 0, 10));
+        assertRefused(append(1, 11, 5), ErrorCode.OFFSET_GAP);
+        assertRefused(append(1, 8, 5), ErrorCode.OFFSET_OVERLAP);
+        assertThat(log(new LogRecord.Open(CLICKS, "s", "writer-2", 0)))
+                .isEqualTo(new Reply.Opened(new StreamState("s", 2, 10, null, 0)));
+        assertRefused(append(1, 0, 10), ErrorCode.STREAM_FENCED);
+        assertThat(rows().unmerged()).extracting(Generation::rows).containsExactly(10L);
+    }
+
+    @Test
+    void aLateRepeatOfAnEmptyBatchDoesNotMoveTheCursorBack() {
+        var first = new LogRecord.Append(CLICKS, "s", 1, 0, 1, 0, "first", 0, new byte[0]);
+        log(first);
+        log(new LogRecord.Append(CLICKS, "s", 1, 0, 2, 0, "second", 0, new byte[0]));
+        log(first);
+        assertThat(manifest.find(CLICKS).streams().states())
+                .extracting(StreamState::cursor)
+                .containsExactly("second");
+    }
+
+    @Test
+    void anOvertakenEmptyBatchStillSavesItsCursorUnlessALaterOneIsSaved() {
+        var overtaken = new LogRecord.Append(CLICKS, "s", 1, 0, 1, 0, "overtaken", 0, new byte[0]);
+        log(append(1, 0, 2));
+        assertThat(log(overtaken)).isEqualTo(new Reply.Appended(0));
+        assertThat(manifest.find(CLICKS).streams().states())
+                .containsExactly(new StreamState("s", 1, 2, "overtaken", 0));
+
+        log(new LogRecord.Append(CLICKS, "s", 1, 2, 0, 0, "later", 1, new byte[1]));
+        log(overtaken);
+        assertThat(manifest.find(CLICKS).streams().states()).containsExactly(new StreamState("s", 1, 3, "later", 0));
+    }
+
+    @Test
+    void aBusyShardGivesBackEveryBatchAsItWasLogged() {
+        var random = new Random(1);
+        var records = new ArrayList<LogRecord>();
+        var batches = new ArrayList<ByteBuffer>();
+        // Enough to fill a slab, in batches both smaller and larger than a slab takes.
+        for (int offset = 0; offset < 40; offset++) {
+            byte[] batch = new byte[offset % 10 == 9 ? 1_100_000 : 300_000 + offset];
+            random.nextBytes(batch);
+            records.add(new LogRecord.Append(CLICKS, "s", 1, offset, 0, 0, null, 1, batch));
+            batches.add(ByteBuffer.wrap(batch));
+        }
+        manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, manifest.epoch(), 0, records));
+        assertThat(logged()).isEqualTo(batches);
+
+        log(new LogRecord.Seal(CLICKS));
+        assertThat(logged()).as("after a snapshot").isEqualTo(batches);
+    }
+
+    @Test
+    void aLateCopyOfAnOpenFencesNobodyEvenAfterTheStreamWasDeleted() {
+        var late = new LogRecord.Open(CLICKS, "s", "writer-1", 0);
+        log(new LogRecord.Open(CLICKS, "s", "writer-2", 0));
+        assertRefused(late, ErrorCode.STREAM_FENCED);
+        assertThat(log(append(2, 0, 10))).isEqualTo(new Reply.Appended(10));
+
+        log(new LogRecord.Delete(CLICKS, "s", 2));
+        assertRefused(new LogRecord.Open(CLICKS, "s", "writer-2", 0), ErrorCode.STREAM_FENCED);
+        assertThat(manifest.find(CLICKS).streams().states()).isEmpty();
+    }
+
+    @Test
+    void aFormat1LogReplaysAsItsOwnerAppliedIt() {
+        log(new LogRecord.Open(CLICKS, "s", "writer-2", 0, false));
+        log(new LogRecord.Open(CLICKS, "s", "writer-1", 0, false));
+        assertThat(log(append(3, 0, 10))).isEqualTo(new Reply.Appended(10));
+    }
+
+    @Test
+    void aRationStopsGrowthButNotRowsRepeatsOrReopening() {
+        var longCursor = new LogRecord.Append(CLICKS, "s", 1, 0, 0, 0, "c".repeat(2000), 1, new byte[1]);
+        log(longCursor);
+        log(new LogRecord.Ration(1024L));
+
+        assertRefused(new LogRecord.Open(CLICKS, "new", "writer", 0), ErrorCode.LIMIT_EXCEEDED);
+        assertRefused(
+                new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "c".repeat(4000), 1, new byte[1]),
+                ErrorCode.LIMIT_EXCEEDED);
+        assertThat(log(longCursor)).isEqualTo(new Reply.Appended(1));
+        assertThat(log(new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "d".repeat(2001), 1, new byte[1])))
+                .isEqualTo(new Reply.Appended(2));
+        assertThat(log(new LogRecord.Open(CLICKS, "s", "writer-2", 0))).isInstanceOf(Reply.Opened.class);
+
+        log(new LogRecord.Delete(CLICKS, "s", 2));
+        assertThat(log(new LogRecord.Open(CLICKS, "new", "writer", 0))).isInstanceOf(Reply.Opened.class);
+    }
+
+    @Test
+    void onlyTheNewestTombstonesAreKept() {
+        List<LogRecord> drops = IntStream.range(0, 10_001)
+                .<LogRecord>mapToObj(i -> new LogRecord.Remove(NAME, "old-" + i, 0, List.of()))
+                .toList();
+        manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, manifest.epoch(), 0, drops));
+        assertThat(manifest.hasTombstone("old-0")).isFalse();
+        assertThat(manifest.hasTombstone("old-1")).isTrue();
+    }
+
+    @Test
+    void aZombieCannotTakeBackItsSuccessorsStream() {
+        log(new LogRecord.Open(CLICKS, "s", "successor", 7));
+        assertRefused(new LogRecord.Open(CLICKS, "s", "zombie", 6), ErrorCode.STREAM_FENCED);
+    }
+
+    @Test
+    void sealsThatComeTogetherShareAGeneration() {
+        log(append(1, 0, 10));
+        assertThat(List.of(log(new LogRecord.Seal(CLICKS)), log(new LogRecord.Seal(CLICKS))))
+                .containsOnly(new Reply.Sealed("id-1", 1, 1, null));
+    }
+
+    @Test
+    void aMergeCommitsOnceAndOnlyWithAllItsRows() {
+        log(append(1, 0, 10));
+        assertRefused(merged(10, 1), ErrorCode.INTERNAL);
+        log(new LogRecord.Seal(CLICKS));
+        assertRefused(merged(9, 2), ErrorCode.INTERNAL);
+        assertThat(log(merged(10, 3))).isEqualTo(new Reply.Done());
+        assertRefused(merged(10, 4), ErrorCode.INTERNAL);
+
+        UploadLedger.Epoch uploads = manifest.ledger().epochs().getFirst();
+        assertThat(LongStream.range(0, 6).filter(uploads::isUncommitted)).containsExactly(1L, 2L, 4L, 5L);
+    }
+
+    @Test
+    void aVersionIsPublishedOnlyOnItsParentAndOnlyForACommittedMerge() {
+        log(append(1, 0, 10));
+        log(new LogRecord.Seal(CLICKS));
+        assertRefused(published("v0", "v1"), ErrorCode.INTERNAL);
+        log(merged(10, 1));
+        assertRefused(published("other", "v1"), ErrorCode.INTERNAL);
+        assertThat(log(published("v0", "v1"))).isEqualTo(new Reply.Done());
+        assertRefused(published("v1", "v2"), ErrorCode.INTERNAL);
+        assertThat(rows().retiredThrough()).isEqualTo(1);
+        assertThat(manifest.garbage().files()).containsExactly("v0");
+    }
+
+    @Test
+    void aPackTakesOnlyTheRowsThatItWasMadeFromAndIsGarbageOnceTheyMerge() {
+        log(append(1, 0, 10));
+        LogRecord.Packed pack = packSoFar();
+        log(append(1, 10, 5));
+        log(pack);
+        assertThat(rows().unmerged().getFirst().logged()).hasSize(1);
+        assertThat(manifest.holdings().loggedBytes()).isEqualTo(5);
+        assertThat(manifest.garbage().packs()).isEmpty();
+
+        log(new LogRecord.Seal(CLICKS));
+        log(merged(15, 2));
+        assertThat(manifest.garbage().packs()).containsExactly(PACK);
+        assertThat(manifest.holdings().unmergedBytes()).isZero();
+    }
+
+    @Test
+    void neitherChildOfASplitDiscardsASharedPack() {
+        log(append(1, 0, 10));
+        log(packSoFar());
+        log(new LogRecord.Split());
+        List<Manifest> children = SHARD.children().stream()
+                .map(child -> new Manifest(manifest.snapshot().childState(child)))
+                .toList();
+        assertThat(children).extracting(child -> child.tablets().size()).containsExactlyInAnyOrder(0, 1);
+        assertThat(children)
+                .allSatisfy(child -> assertThat(child.garbage().packs()).isEmpty());
+        assertThat(children.getFirst().estates())
+                .singleElement()
+                .extracting(InheritedPacks::packs)
+                .isEqualTo(List.of(PACK));
+    }
+
+    @Test
+    void aDroppedTablesIdIsNeverUsedAgain() {
+        log(new LogRecord.Drop(CLICKS));
+        assertRefused(append(1, 0, 10), ErrorCode.NO_SUCH_TABLE);
+        log(new LogRecord.Remove(NAME, "id-1", 0, List.of("v0")));
+        assertRefused(new LogRecord.Create(TABLE, base("again"), 1), ErrorCode.NO_SUCH_TABLE);
+        log(new LogRecord.Install(TABLE, 1, 0));
+        assertThat(manifest.tablets()).isEmpty();
+    }
+
+    /** Each record goes through its stored form, and each state through a snapshot, which must change nothing. */
+    private Reply log(LogRecord record) {
+        long position = manifest.position() + 1;
+        long epoch = manifest.epoch() + (record instanceof LogRecord.Claim ? 1 : 0);
+        byte[] stored = new LogObject(SHARD.name(), position, epoch, 0, List.of(record)).encode();
+        Reply outcome =
+                manifest.apply(LogObject.decode(SHARD, position, stored)).getFirst();
+        byte[] snapshot = manifest.snapshot().encode();
+        long stateBytes = manifest.stateBytes();
+        manifest = new Manifest(Snapshot.decode(Keys.snapshot(SHARD, position), snapshot));
+        assertThat(manifest.stateBytes()).isEqualTo(stateBytes);
+        assertThat(manifest.snapshot().encode()).isEqualTo(snapshot);
+        return outcome;
+    }
+
+    private void assertRefused(LogRecord record, ErrorCode code) {
+        assertThat(log(record))
+                .isInstanceOfSatisfying(
+                        Reply.Failure.class,
+                        failure -> assertThat(failure.code()).isEqualTo(code));
+    }
+
+    private Generations rows() {
+        return manifest.find(CLICKS).generations();
+    }
+
+    private List<ByteBuffer> logged() {
+        return rows().unmerged().stream()
+                .flatMap(generation -> generation.logged().stream())
+                .map(Generation.LoggedRows::batch)
+                .toList();
+    }
+
+    private LogRecord.Packed packSoFar() {
+        return new LogRecord.Packed(
+                PACK, 1, 100, manifest.position(), List.of(), List.of(new LogRecord.PackEntry(CLICKS, 1, 0, 100)));
+    }
+
+    private static LogRecord.Append append(long token, long offset, int rows) {
+        return new LogRecord.Append(CLICKS, "s", token, offset, 0, 0, null, rows, new byte[rows]);
+    }
+
+    private static LogRecord.Merged merged(long rows, long upload) {
+        return new LogRecord.Merged(
+                CLICKS, new Merge(0, 1, 1, List.of(new DataFile("file", rows, 1, new byte[0]))), upload);
+    }
+
+    private static LogRecord.Published published(String parent, String next) {
+        return new LogRecord.Published(
+                CLICKS, parent, base(next), List.of(new LogRecord.Span(0, 1, 1)), null, List.of(parent), List.of());
+    }
+
+    private static BaseTable base(String key) {
+        return new BaseTable(key, null, null, false);
+    }
+}

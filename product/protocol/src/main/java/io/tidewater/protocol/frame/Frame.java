@@ -1,0 +1,66 @@
+package io.tidewater.protocol.frame;
+
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import org.jspecify.annotations.Nullable;
+
+/** What travels on a connection between a client and a node. docs/connection.md gives the bytes and the rules. */
+public sealed interface Frame {
+    /** Stream numbers lie below this, which bounds what a node remembers for a connection. */
+    int STREAM_NUMBERS = 1024;
+
+    /** Whether a node passes a client's call on to its owner. A writer is better off with a connection to the owner. */
+    static boolean isRelayed(Call<?> call) {
+        return call instanceof Call.Routed
+                && !(call instanceof Call.Append
+                        || call instanceof Call.OpenStream
+                        || call instanceof Call.BetweenNodes);
+    }
+
+    /** {@code bytes} is its size as it came, or 0 if it was not read off a socket. */
+    record Request(int id, Call<?> call, int bytes) implements Frame {
+        public Request(int id, Call<?> call) {
+            this(id, call, 0);
+        }
+    }
+
+    /** Gives a number to what a stream's appends share: all of {@code shared} but offset, sequence, cursor and rows. */
+    record Bind(int stream, Call<?> shared) implements Frame {}
+
+    record Append(
+            int id,
+            int stream,
+            long offset,
+            long sequence,
+            @Nullable String cursor,
+            byte[] rows) implements Frame {}
+
+    /** Asks for room for an append's rows. */
+    record Ask(int id, int stream, int bytes) implements Frame {}
+
+    record Cancel(int id) implements Frame {}
+
+    record Ping(int id) implements Frame {}
+
+    /**
+     * A node's first frame.
+     *
+     * @param node its address as routes spell it
+     * @param allowance the bytes of rows that may be unanswered without an {@link Ask}
+     */
+    record Hello(String node, int allowance, Reply.Routes routes) implements Frame {}
+
+    record Answer(int id, Reply reply) implements Frame {}
+
+    /** Grants an {@link Ask}. */
+    record Go(int id) implements Frame {}
+
+    /** The routes that have changed, and all live nodes. */
+    record News(Reply.Routes routes) implements Frame {}
+
+    /** The answer to the {@link Ping} with this id, or with 0 a keep-alive. */
+    record Alive(int id) implements Frame {}
+
+    /** Never sent: what a reader makes of a {@link Request} or a {@link Bind} whose call is wrong. */
+    record Invalid(int id, boolean binding, Reply.Failure why) implements Frame {}
+}

@@ -1,0 +1,245 @@
+package io.tidewater.protocol.frame;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectWriter;
+import com.fasterxml.jackson.dataformat.cbor.CBORGenerator;
+import io.tidewater.api.Limits;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.Wire;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.CharBuffer;
+import java.nio.charset.CharacterCodingException;
+import java.util.Arrays;
+import java.util.Objects;
+import java.util.function.Consumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
+
+/** Frames as bytes, with their calls and replies in one of two encodings. Thread-safe. */
+public final class FrameCodec {
+    /** A refusal may quote text that is not valid Unicode, and must still get through. */
+    public static final FrameCodec CBOR =
+            new FrameCodec(Wire.CBOR, Wire.CBOR.writer().with(CBORGenerator.Feature.LENIENT_UTF_ENCODING), null);
+
+    static final int HEADER_BYTES = 9;
+
+    /** An append's stream number, offset, sequence and cursor length. */
+    static final int APPEND_BYTES = 22;
+
+    static final int CALL = 1;
+    static final int BIND = 2;
+    static final int APPEND = 3;
+    static final int ASK = 4;
+    static final int CANCEL = 5;
+    static final int PING = 6;
+    static final int CALL_WITH_ROWS = 7;
+    static final int HELLO = 16;
+    static final int REPLY = 17;
+    static final int APPENDED = 18;
+    static final int GO = 19;
+    static final int ROUTES = 20;
+    static final int ALIVE = 21;
+    static final int REPLY_WITH_ROWS = 22;
+
+    private static final byte[] NOTHING = {};
+
+    private final ObjectMapper mapper;
+    private final ObjectWriter replies;
+    private final @Nullable Function<byte[], Call<?>> callReader;
+
+    private FrameCodec(ObjectMapper mapper, ObjectWriter replies, @Nullable Function<byte[], Call<?>> callReader) {
+        this.mapper = mapper;
+        this.replies = replies;
+        this.callReader = callReader;
+    }
+
+    public static FrameCodec json() {
+        return new FrameCodec(Wire.JSON, Wire.JSON.writer(), null);
+    }
+
+    /** The same with another reader of calls, which throws a {@link TidewaterException} for one that is wrong. */
+    public FrameCodec readingCallsWith(Function<byte[], Call<?>> reader) {
+        return new FrameCodec(mapper, replies, reader);
+    }
+
+    /** Gives the frame's bytes in pieces, of which an append's rows are one. If it throws, it has given none. */
+    public void encode(Frame frame, Consumer<byte[]> out) {
+        if (frame instanceof Frame.Append append) {
+            encodeAppend(append, out);
+        } else if (frame instanceof Frame.Answer answer && answer.reply() instanceof Reply.Appended appended) {
+            out.accept(start(APPENDED, answer.id(), Long.BYTES, 0)
+                    .putLong(appended.nextOffset())
+                    .array());
+        } else if (frame instanceof Frame.Answer answer && answer.reply() instanceof Reply.Converted converted) {
+            byte[] reply = encode(new Reply.Converted(converted.rejected(), NOTHING));
+            out.accept(start(REPLY_WITH_ROWS, answer.id(), Integer.BYTES + reply.length, converted.rows().length)
+                    .putInt(reply.length)
+                    .put(reply)
+                    .array());
+            out.accept(converted.rows());
+        } else if (frame instanceof Frame.Answer answer) {
+            encodeAnswer(answer.id(), encode(answer.reply()), out);
+        } else if (frame instanceof Frame.Request request) {
+            whole(CALL, request.id(), bytesOf(mapper.writer(), request.call()), out);
+        } else if (frame instanceof Frame.Bind bind) {
+            whole(BIND, bind.stream(), bytesOf(mapper.writer(), bind.shared()), out);
+        } else if (frame instanceof Frame.Ask ask) {
+            out.accept(start(ASK, ask.id(), Short.BYTES + Integer.BYTES, 0)
+                    .putShort((short) ask.stream())
+                    .putInt(ask.bytes())
+                    .array());
+        } else if (frame instanceof Frame.Hello hello) {
+            whole(HELLO, 0, bytesOf(replies, hello), out);
+        } else if (frame instanceof Frame.News news) {
+            whole(ROUTES, 0, encode(news.routes()), out);
+        } else if (frame instanceof Frame.Cancel cancel) {
+            whole(CANCEL, cancel.id(), NOTHING, out);
+        } else if (frame instanceof Frame.Ping ping) {
+            whole(PING, ping.id(), NOTHING, out);
+        } else if (frame instanceof Frame.Go go) {
+            whole(GO, go.id(), NOTHING, out);
+        } else {
+            whole(ALIVE, ((Frame.Alive) frame).id(), NOTHING, out);
+        }
+    }
+
+    /** The costly half of encoding an answer, for another thread or for a reply that many share. */
+    public byte[] encode(Reply reply) {
+        return bytesOf(replies, reply);
+    }
+
+    public static void encodeAnswer(int id, byte[] reply, Consumer<byte[]> out) {
+        whole(REPLY, id, reply, out);
+    }
+
+    /** Any frame but an append, or nothing for a kind that a later release has added. */
+    @Nullable
+    Frame decode(int kind, int id, byte[] body) {
+        var fields = ByteBuffer.wrap(body);
+        try {
+            return switch (kind) {
+                case CALL, BIND -> decodeCall(id, kind == BIND, body);
+                case CALL_WITH_ROWS -> withRows(decodeCall(id, false, headOf(body)), rowsOf(body));
+                case ASK -> new Frame.Ask(id, fields.getChar(), fields.getInt());
+                case CANCEL -> new Frame.Cancel(id);
+                case PING -> new Frame.Ping(id);
+                case HELLO -> read(body, Frame.Hello.class);
+                case REPLY -> new Frame.Answer(id, read(body, Reply.class));
+                case REPLY_WITH_ROWS ->
+                    new Frame.Answer(
+                            id,
+                            new Reply.Converted(
+                                    read(headOf(body), Reply.Converted.class).rejected(), rowsOf(body)));
+                case APPENDED -> new Frame.Answer(id, new Reply.Appended(fields.getLong()));
+                case GO -> new Frame.Go(id);
+                case ROUTES -> new Frame.News(read(body, Reply.Routes.class));
+                case ALIVE -> new Frame.Alive(id);
+                default -> null;
+            };
+        } catch (RuntimeException unreadable) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST, "a frame of kind " + kind + " is malformed", unreadable);
+        }
+    }
+
+    private Frame decodeCall(int id, boolean binding, byte[] body) {
+        try {
+            Call<?> call = callReader != null ? callReader.apply(body) : read(body, Call.class);
+            return binding ? new Frame.Bind(id, call) : new Frame.Request(id, call, body.length);
+        } catch (TidewaterException wrong) {
+            return new Frame.Invalid(id, binding, Reply.Failure.of(wrong));
+        }
+    }
+
+    private static Frame withRows(Frame frame, byte[] rows) {
+        if (!(frame instanceof Frame.Request request)) {
+            return frame;
+        }
+        if (request.call() instanceof Call.ConvertRows call) {
+            return new Frame.Request(
+                    request.id(),
+                    new Call.ConvertRows(call.table(), call.schema(), call.tagged(), call.setAside(), rows));
+        }
+        return new Frame.Invalid(
+                request.id(),
+                false,
+                Reply.Failure.of(ErrorCode.BAD_REQUEST, "only convert_rows may be followed by rows"));
+    }
+
+    private static byte[] headOf(byte[] body) {
+        return Arrays.copyOfRange(body, Integer.BYTES, startOfRows(body));
+    }
+
+    private static byte[] rowsOf(byte[] body) {
+        return Arrays.copyOfRange(body, startOfRows(body), body.length);
+    }
+
+    private static int startOfRows(byte[] body) {
+        int length = ByteBuffer.wrap(body).getInt();
+        return Objects.checkFromIndexSize(Integer.BYTES, length, body.length) + length;
+    }
+
+    private <T> T read(byte[] body, Class<T> type) {
+        try {
+            T value = mapper.readValue(body, type);
+            if (value == null) {
+                throw new IOException("it is null");
+            }
+            return value;
+        } catch (IOException unreadable) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "the body is malformed", unreadable);
+        }
+    }
+
+    private static void encodeAppend(Frame.Append append, Consumer<byte[]> out) {
+        String cursor = append.cursor();
+        ByteBuffer text;
+        try {
+            text = cursor == null
+                    ? ByteBuffer.wrap(NOTHING)
+                    : UTF_8.newEncoder().encode(CharBuffer.wrap(cursor));
+        } catch (CharacterCodingException halfAPair) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "cursor is not valid Unicode", halfAPair);
+        }
+        out.accept(start(APPEND, append.id(), APPEND_BYTES + text.remaining(), append.rows().length)
+                .putShort((short) append.stream())
+                .putLong(append.offset())
+                .putLong(append.sequence())
+                .putInt(cursor == null ? -1 : text.remaining())
+                .put(text)
+                .array());
+        out.accept(append.rows());
+    }
+
+    private static void whole(int kind, int id, byte[] body, Consumer<byte[]> out) {
+        out.accept(start(kind, id, 0, body.length).array());
+        out.accept(body);
+    }
+
+    /** A header with room for {@code fields} bytes, which a piece of {@code rest} bytes will follow. */
+    private static ByteBuffer start(int kind, int id, int fields, int rest) {
+        if (kind < HELLO && rest > Limits.MAX_REQUEST_BYTES - fields) {
+            throw new TidewaterException(
+                    ErrorCode.LIMIT_EXCEEDED, "a call may have at most " + Limits.MAX_REQUEST_BYTES + " bytes");
+        }
+        return ByteBuffer.allocate(HEADER_BYTES + fields)
+                .putInt(fields + rest)
+                .put((byte) kind)
+                .putInt(id);
+    }
+
+    private static byte[] bytesOf(ObjectWriter writer, Object value) {
+        try {
+            return writer.writeValueAsBytes(value);
+        } catch (JsonProcessingException unencodable) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, unencodable.getOriginalMessage(), unencodable);
+        }
+    }
+}

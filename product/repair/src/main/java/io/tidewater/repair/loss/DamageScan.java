@@ -1,0 +1,209 @@
+package io.tidewater.repair.loss;
+
+import static io.tidewater.api.time.Futures.await;
+
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.Bars;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.shard.state.InheritedPacks;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Reconciler;
+import io.tidewater.core.shard.state.Snapshot;
+import io.tidewater.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** One reading of every shard's history, whatever is missing from it. It blocks, and changes nothing. */
+final class DamageScan {
+    private static final int OBJECTS_AT_ONCE = 24;
+
+    /** The state that a shard without a snapshot starts from, and whether that is all that it should start from. */
+    private record Start(Snapshot state, boolean whole) {}
+
+    private final ObjectStore store;
+    private final HighWaterMarks highWater;
+    private final Map<String, Long> uploadEpochs;
+    private final long undoneBelow;
+    private final List<DamagedLog> unsplit = new ArrayList<>();
+    private final List<DamagedLog> unclosed = new ArrayList<>();
+    private final List<Snapshot> closings = new ArrayList<>();
+    private final List<LogObject> standIns = new ArrayList<>();
+
+    /**
+     * The evidence must be older than this reading, or a log that has only grown would look short.
+     *
+     * @param undoneBelow children that no log leads to, and that end below this position, were undone by a restore
+     */
+    DamageScan(
+            ObjectStore store,
+            List<ShardId> roots,
+            HighWaterMarks highWater,
+            Map<String, Long> uploadEpochs,
+            long undoneBelow) {
+        this.undoneBelow = undoneBelow;
+        this.store = store;
+        this.highWater = highWater;
+        this.uploadEpochs = uploadEpochs;
+        roots.forEach(root -> descend(root, new Start(Snapshot.empty(root), true)));
+    }
+
+    /** Together they cover the hash space. */
+    List<DamagedLog> unsplit() {
+        return unsplit;
+    }
+
+    /** A closing snapshot for each shard whose children are known although its own log no longer leads to them. */
+    List<Snapshot> closings() {
+        return closings;
+    }
+
+    /** A claim for each position that a snapshot covers, and that has lost its claim or split. */
+    List<LogObject> standIns() {
+        return standIns;
+    }
+
+    /** Every log that an owner could still write to. */
+    Stream<DamagedLog> open() {
+        return Stream.concat(unclosed.stream(), unsplit.stream()).filter(left -> !left.isBarred());
+    }
+
+    /** When the last run that was told of a restore, and was cut short, barred a log. */
+    OptionalLong restoreTime() {
+        return Stream.concat(unclosed.stream(), unsplit.stream())
+                .flatMapToLong(DamagedLog::restoreTimes)
+                .max();
+    }
+
+    /** The log objects and snapshots that count as lost although something has their key. */
+    List<String> damaged() {
+        return Stream.concat(unclosed.stream(), unsplit.stream())
+                .flatMap(left -> left.damaged().stream())
+                .toList();
+    }
+
+    private void descend(ShardId shard, Start start) {
+        // A split that is known stands even if nothing is left of it, unless the shard has been mended without it.
+        boolean hasChildren = shard.children().stream()
+                .anyMatch(child -> highWater.reached(child) > 0
+                        || !await(store.list(Keys.SHARDS + child.name(), "", 1)).isEmpty());
+        DamagedLog left = read(shard, start, hasChildren ? 0 : highWater.reached(shard));
+        if (hasChildren && hasOutlivedChildren(left.manifest())) {
+            hasChildren = false;
+            left = read(shard, start, highWater.reached(shard));
+        }
+        Manifest manifest = left.manifest();
+        standIns.addAll(left.standIns());
+        if (!manifest.isSplit() && !hasChildren) {
+            unsplit.add(left);
+            return;
+        }
+        if (!manifest.isSplit()) {
+            long end = Math.max(
+                    manifest.position(),
+                    left.beyond().isEmpty() ? 0 : left.beyond().getLast().position());
+            end = left.damaged().stream().mapToLong(Keys::numberIn).reduce(end, Math::max);
+            closings.add(Snapshot.marker(new InheritedPacks(shard, end, left.fences(), List.of())));
+            unclosed.add(left);
+        }
+        Snapshot last = manifest.snapshot();
+        boolean closed = last.split() && !last.canBequeath();
+        for (ShardId child : shard.children()) {
+            descend(child, new Start(closed ? Snapshot.empty(child) : last.childState(child), last.canBequeath()));
+        }
+    }
+
+    /** A node that was paused through a restore leaves traces of the children that it knew, all from before the leap. */
+    private boolean hasOutlivedChildren(Manifest parent) {
+        long leap = Math.max(undoneBelow, Reconciler.wasMended(parent) ? parent.position() : 0);
+        return !parent.isSplit()
+                && leap > 0
+                && parent.shard().children().stream()
+                        .flatMap(child -> Stream.concat(
+                                Stream.of(highWater.reached(child)),
+                                await(store.list(Keys.SHARDS + child.name())).stream()
+                                        .filter(key -> !key.endsWith("/"))
+                                        .map(Keys::numberIn)))
+                        .allMatch(position -> position < leap);
+    }
+
+    private DamagedLog read(ShardId shard, Start start, long witnessed) {
+        while (true) {
+            List<String> snapshots = await(store.list(Keys.snapshotsOf(shard)));
+            Optional<DamagedLog> left = readFrom(snapshots, start, witnessed);
+            // A running owner's trim looks like a hole, but comes only after a newer snapshot.
+            if (left.isPresent() && await(store.list(Keys.snapshotsOf(shard))).equals(snapshots)) {
+                return left.get();
+            }
+        }
+    }
+
+    /** Begins at the newest snapshot that is not damaged. Gives nothing if one has been deleted meanwhile. */
+    private Optional<DamagedLog> readFrom(List<String> snapshots, Start start, long witnessed) {
+        if (snapshots.isEmpty()) {
+            return Optional.of(follow(start, witnessed));
+        }
+        String newest = snapshots.getLast();
+        return await(store.find(newest))
+                .flatMap(bytes -> Envelope.isDamaged(bytes)
+                        ? readFrom(snapshots.subList(0, snapshots.size() - 1), start, witnessed)
+                                .map(left -> left.withoutSnapshot(newest))
+                        : Optional.of(follow(new Start(Snapshot.decode(newest, bytes), true), witnessed)));
+    }
+
+    private DamagedLog follow(Start start, long witnessed) {
+        var manifest = new Manifest(start.state());
+        ShardId shard = manifest.shard();
+        var stored = new TreeSet<Long>();
+        await(store.list(Keys.logOf(shard))).forEach(key -> stored.add(Keys.numberIn(key)));
+        var beyond = new ArrayList<LogObject>();
+        var damaged = new ConcurrentSkipListSet<Long>();
+        stored.tailSet(manifest.position(), false).stream()
+                .gather(Gatherers.mapConcurrent(OBJECTS_AT_ONCE, position -> fetch(shard, position, damaged)))
+                .flatMap(Optional::stream)
+                .forEachOrdered(object -> {
+                    if (start.whole() && manifest.isContinuedBy(object) && !Bars.isBar(object)) {
+                        manifest.apply(object);
+                    } else {
+                        beyond.add(object);
+                    }
+                });
+
+        long lastEpoch = Math.max(manifest.epoch(), uploadEpochs.getOrDefault(shard.name(), 0L));
+        boolean lacksEnd = !start.whole() || Reconciler.lacksRows(manifest) || lastEpoch > manifest.epoch();
+        long reached = Math.max(witnessed, manifest.position() + (lacksEnd ? 1 : 0));
+        reached = Math.max(reached, damaged.isEmpty() ? 0 : damaged.last());
+        var fences = new TreeSet<>(manifest.snapshot().fences());
+        fences.retainAll(stored);
+        for (LogObject object : beyond) {
+            reached = Math.max(reached, object.position() - (Bars.isBar(object) ? 1 : 0));
+            lastEpoch = Math.max(lastEpoch, object.epoch());
+            if (object.records().stream().anyMatch(LogRecord.Fence.class::isInstance)) {
+                fences.add(object.position());
+            }
+        }
+        List<String> damagedKeys =
+                damaged.stream().map(position -> Keys.log(shard, position)).toList();
+        return new DamagedLog(manifest, reached, beyond, damagedKeys, List.copyOf(fences), lastEpoch);
+    }
+
+    private Optional<LogObject> fetch(ShardId shard, long position, Set<Long> damaged) {
+        Optional<byte[]> found = await(store.find(Keys.log(shard, position)));
+        if (found.filter(Envelope::isDamaged).isPresent()) {
+            damaged.add(position);
+            return Optional.empty();
+        }
+        return found.map(bytes -> LogObject.decode(shard, position, bytes));
+    }
+}

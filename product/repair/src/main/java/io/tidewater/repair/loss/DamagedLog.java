@@ -1,0 +1,112 @@
+package io.tidewater.repair.loss;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.Bars;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Reconciler;
+import java.util.List;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+
+/**
+ * What is left of one shard's history.
+ *
+ * @param manifest its last whole state
+ * @param reached how far its log is known to have come
+ * @param beyond the stored objects that no replay gets to, in order
+ * @param damaged the keys of the log objects and snapshots after its last whole state that are stored, but no longer as they were written
+ * @param fences the positions of all its claims that are still stored
+ * @param lastEpoch the highest that anything stored shows
+ */
+record DamagedLog(
+        Manifest manifest,
+        long reached,
+        List<LogObject> beyond,
+        List<String> damaged,
+        List<Long> fences,
+        long lastEpoch) {
+    private static final LogRecord.Claim STAND_IN = new LogRecord.Claim("accept-loss", "stand-in");
+
+    ShardId shard() {
+        return manifest.shard();
+    }
+
+    /** The same, given that this snapshot is damaged. It shows how far the log had come, and nothing else. */
+    DamagedLog withoutSnapshot(String key) {
+        long position = Keys.numberIn(key);
+        if (manifest.position() >= position) {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    "object " + key
+                            + " is damaged, but all that it stands for is still there. Delete it, and nothing is lost");
+        }
+        return new DamagedLog(
+                manifest,
+                Math.max(reached, position),
+                beyond,
+                Stream.concat(damaged.stream(), Stream.of(key)).toList(),
+                fences,
+                lastEpoch);
+    }
+
+    boolean isShort() {
+        return manifest.position() < reached;
+    }
+
+    /**
+     * A claim at the log's next position, with an epoch that does not follow. It deposes the owner like any other, but no
+     * replay gets past it, so nobody can claim the shard until a snapshot covers it.
+     */
+    LogObject bar(boolean restored, long nowMillis) {
+        return new LogObject(
+                shard().name(),
+                reached + 1,
+                lastEpoch + Reconciler.LEAP,
+                nowMillis,
+                List.of(restored ? Bars.AFTER_A_RESTORE : Bars.AFTER_A_LOSS));
+    }
+
+    /** Rule R3: a deposed owner could write where a fence has gone. No replay follows an epoch of 0. */
+    List<LogObject> standIns() {
+        return manifest.fences().stream()
+                .filter(position -> !fences.contains(position))
+                .map(position -> new LogObject(shard().name(), position, 0, 0, List.of(STAND_IN)))
+                .toList();
+    }
+
+    boolean isBarred() {
+        return !beyond.isEmpty()
+                && Bars.isBar(beyond.getLast())
+                && beyond.getLast().position() > reached;
+    }
+
+    /** Whether a run that was told of a restore has been cut short before this shard. */
+    boolean awaitsRestore() {
+        return isBarred() && beyond.getLast().records().contains(Bars.AFTER_A_RESTORE);
+    }
+
+    /** When a run that was told of a restore barred this log, once for each such bar that no snapshot covers. */
+    LongStream restoreTimes() {
+        return beyond.stream()
+                .filter(object -> object.records().contains(Bars.AFTER_A_RESTORE))
+                .mapToLong(LogObject::writtenAtMillis);
+    }
+
+    /** The tables that the objects beyond the hole speak of. */
+    Stream<TableName> tablesBeyond() {
+        return beyond.stream().flatMap(object -> object.records().stream()).flatMap(record -> {
+            if (record instanceof LogRecord.Create create) {
+                return Stream.of(create.definition().name());
+            }
+            return record instanceof LogRecord.Append || record instanceof LogRecord.Uploaded
+                    ? Stream.of(((LogRecord.OfTablet) record).tablet().table())
+                    : Stream.empty();
+        });
+    }
+}

@@ -1,0 +1,369 @@
+package io.tidewater.repair.loss;
+
+import static io.tidewater.api.time.Futures.await;
+
+import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.shard.state.BaseFiles;
+import io.tidewater.core.shard.state.Home;
+import io.tidewater.core.shard.state.Reconciler;
+import io.tidewater.core.shard.state.ReferencedObjects;
+import io.tidewater.core.shard.state.Snapshot;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.store.ObjectStore;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Finds the shards whose logs have lost objects, and lets them carry on from what is left. It bars every log, works out
+ * every new state, copies what it gives up, and only then stores the states. Its methods block.
+ */
+public final class Repair {
+    /** Copies of what was given up. Nothing reads or deletes them. */
+    public static final String GIVEN_UP = "given-up/";
+
+    private static final int AT_ONCE = 32;
+
+    /** A log that is whole through {@code kept}, and is known to have reached {@code reached}. */
+    public record Loss(String shard, long kept, long reached) {}
+
+    /**
+     * What accepting would do.
+     *
+     * @param closed split shards whose children are all that is left of them
+     * @param barred shards that stay shut until a run that was cut short is finished
+     * @param unfenced the keys of old claims that are gone, which costs no row
+     * @param tables those that may lose what was written last
+     * @param vanished those that will not exist
+     * @param holed those that have lost rows which their streams' offsets count
+     * @param ahead those that hold rows which their streams' offsets no longer count
+     * @param stopped those whose streams a run that was cut short may have stopped
+     * @param unreadable for each table that needs an upload which is gone, one such key
+     */
+    public record Plan(
+            List<Loss> losses,
+            List<String> closed,
+            List<String> barred,
+            List<String> unfenced,
+            Set<TableName> tables,
+            Set<TableName> vanished,
+            Set<TableName> holed,
+            Set<TableName> ahead,
+            Set<TableName> stopped,
+            SortedMap<TableName, String> unreadable) {
+        /** Whether the logs are all there and agree, as those of one instant do. */
+        public boolean isWhole() {
+            return losses.isEmpty() && closed.isEmpty() && tables.isEmpty();
+        }
+    }
+
+    private final ObjectStore store;
+    private final BaseFiles baseFiles;
+    private final List<ShardId> roots;
+    private final long nowMillis;
+    private final HighWaterMarks highWater;
+    private final Map<String, Long> uploadEpochs;
+    private boolean restored;
+
+    /**
+     * Above 0 once a restore is known to have put back every split that stands. Children that turn up later, below this
+     * position, are a woken node's, which does not serve them.
+     */
+    private long undoneBelow;
+
+    /**
+     * @param keysOf reads every key that a version of a base table reaches
+     * @param restored whether the store was put back whole, so that every log may have lost an end that nothing shows
+     */
+    public Repair(
+            ObjectStore store,
+            Function<BaseTable, CompletableFuture<List<String>>> keysOf,
+            boolean restored,
+            long nowMillis) {
+        this.store = store;
+        this.baseFiles = new BaseFiles(store, keysOf);
+        this.roots = new ShardMap(await(ClusterFile.open(store)).roots()).shards();
+        this.restored = restored;
+        this.nowMillis = nowMillis;
+        this.highWater = LogEvidence.positions(store, roots);
+        this.uploadEpochs = LogEvidence.uploadEpochs(store, roots);
+    }
+
+    /** What each node last said. */
+    public List<NodeStatus> heartbeats() {
+        return LogEvidence.heartbeats(store);
+    }
+
+    /** Changes nothing. */
+    public Plan plan() {
+        DamageScan remains = read();
+        List<DamagedLog> shards = remains.unsplit();
+        List<Loss> losses = lossesIn(shards);
+        List<DamagedLog> cut = shards.stream().filter(DamagedLog::isShort).toList();
+        Set<TableName> tables = tablesIn(cut.stream());
+        Set<TableName> stopped = tabletsIn(shards.stream())
+                .filter(tablet -> tablet.streams().anyStopped())
+                .map(tablet -> tablet.ref().table())
+                .collect(Collectors.toCollection(TreeSet::new));
+        if (shards.stream().noneMatch(DamagedLog::isBarred)) {
+            stopped.clear();
+        }
+        Reconciler mending = mend(shards);
+        tables.addAll(tablesIn(cut.stream()));
+        Stream.of(mending.vanished(), mending.holed(), mending.ahead(), stopped).forEach(tables::addAll);
+        cut.stream().flatMap(DamagedLog::tablesBeyond).forEach(tables::add);
+        var vanished = new TreeSet<>(tables);
+        vanished.removeAll(tablesIn(shards.stream()));
+        vanished.addAll(mending.vanished());
+        return new Plan(
+                losses,
+                remains.closings().stream().map(last -> last.shard().name()).toList(),
+                shards.stream()
+                        .filter(DamagedLog::isBarred)
+                        .map(left -> left.shard().name())
+                        .toList(),
+                remains.standIns().stream().map(this::keyOf).toList(),
+                tables,
+                vanished,
+                mending.holed(),
+                mending.ahead(),
+                stopped,
+                unreadable(shards));
+    }
+
+    /** Gives up what the plan names, and no more. If it is cut short it can be run again. */
+    public void accept(Plan plan) {
+        if (!plan.unfenced().isEmpty()) {
+            read().standIns().forEach(claim -> await(store.create(keyOf(claim), claim.encode())));
+        }
+        boolean wholeRestore = restored && plan.closed().isEmpty();
+        if (wholeRestore) {
+            undoneBelow = Math.max(undoneBelow, Reconciler.positionByClock(nowMillis));
+        }
+        DamageScan remains;
+        if (restored || !plan.losses().isEmpty() || !plan.barred().isEmpty()) {
+            remains = barEveryLog(wholeRestore);
+            carryOn(remains, plan);
+        } else {
+            remains = read();
+            requireNoMoreThan(plan, remains.unsplit());
+        }
+        // Last, since a child without a snapshot of its own starts from what is left of its parent.
+        for (Snapshot closing : remains.closings()) {
+            copyAside(historyOf(closing.shard()).toList());
+            save(closing);
+        }
+        // They have been copied aside, and snapshots cover their positions.
+        await(store.delete(remains.damaged()));
+    }
+
+    private String keyOf(LogObject object) {
+        return Keys.log(ShardId.parse(object.shard(), roots.size()), object.position());
+    }
+
+    /** A restore is of the whole store, so one bar that tells of it speaks for the shards that its run did not reach. */
+    private DamageScan read() {
+        var remains = new DamageScan(store, roots, highWater, uploadEpochs, undoneBelow);
+        long leap =
+                remains.restoreTime().stream().map(Reconciler::positionByClock).sum();
+        if (leap > undoneBelow) {
+            undoneBelow = leap;
+            return read();
+        }
+        restored |= remains.unsplit().stream().anyMatch(DamagedLog::awaitsRestore);
+        return heedOtherShards(remains.unsplit())
+                ? new DamageScan(store, roots, highWater, uploadEpochs, undoneBelow)
+                : remains;
+    }
+
+    /**
+     * Whether a log that seemed whole is behind another shard's tablet, and so had come at least one position further. The
+     * next reading shows whether it has lost that, or has only grown since.
+     */
+    private boolean heedOtherShards(List<DamagedLog> shards) {
+        Set<ShardId> behind = Reconciler.behindOthers(
+                shards.stream().map(DamagedLog::manifest).toList());
+        List<DamagedLog> cut = shards.stream()
+                .filter(left -> behind.contains(left.shard()) && !left.isShort() && !left.isBarred())
+                .toList();
+        cut.forEach(left -> highWater.saw(left.shard().name(), left.manifest().position() + 1));
+        return !cut.isEmpty();
+    }
+
+    /** Ends with a reading in which every log is barred, so no node can have written since, however long it was paused. */
+    private DamageScan barEveryLog(boolean ofWholeRestore) {
+        while (true) {
+            DamageScan remains = read();
+            List<DamagedLog> open = remains.open().toList();
+            if (open.isEmpty()) {
+                return remains;
+            }
+            open.forEach(left -> bar(left, ofWholeRestore));
+        }
+    }
+
+    /** A running owner may take the position first, and then the next one is tried. */
+    private void bar(DamagedLog left, boolean ofWholeRestore) {
+        LogObject bar = left.bar(ofWholeRestore, nowMillis);
+        for (long position = bar.position(); ; position++) {
+            long at = position;
+            var object = new LogObject(bar.shard(), at, bar.epoch(), nowMillis, bar.records());
+            boolean overtaken = await(store.create(Keys.log(left.shard(), at), object.encode()))
+                    .map(rival -> LogObject.decode(left.shard(), at, rival))
+                    .filter(rival -> rival.records().stream().noneMatch(LogRecord.Fence.class::isInstance))
+                    .isPresent();
+            if (!overtaken) {
+                return;
+            }
+        }
+    }
+
+    private void carryOn(DamageScan remains, Plan plan) {
+        List<DamagedLog> shards = remains.unsplit();
+        requireNoMoreThan(plan, shards);
+        var review = new TrashReview(store, shards);
+        Reconciler mending = mend(shards);
+        // The shards that lost go last, so that a later run still finds the reason to mend the others.
+        List<Snapshot> states = shards.stream()
+                .sorted(Comparator.comparing(this::isWoundBack))
+                .map(left -> mending.stateOf(left.manifest(), left.reached() + 1, left.lastEpoch(), left.fences()))
+                .toList();
+        List<String> trash =
+                review.unsafe(shards.stream().filter(this::isWoundBack).toList());
+
+        if (!plan.losses().isEmpty()) {
+            copyAside(shards.stream().flatMap(left -> historyOf(left.shard())).toList());
+        }
+        copyAside(trash);
+        await(store.delete(trash));
+        states.forEach(this::save);
+        // By these a node that wakes knows, even without a shard's bucket, that it has outlived any children of its
+        // lost part.
+        states.forEach(state -> await(highWater.keep(state.shard().name(), state.position())));
+    }
+
+    private void requireNoMoreThan(Plan plan, List<DamagedLog> shards) {
+        for (Loss loss : lossesIn(shards)) {
+            if (plan.losses().stream()
+                    .noneMatch(known -> known.shard().equals(loss.shard()) && known.kept() <= loss.kept())) {
+                throw changed("shard " + loss.shard() + " has lost more");
+            }
+        }
+    }
+
+    private Reconciler mend(List<DamagedLog> shards) {
+        return new Reconciler(
+                shards.stream().map(DamagedLog::manifest).toList(),
+                shards.stream().filter(this::isWoundBack).map(DamagedLog::shard).collect(Collectors.toSet()),
+                nowMillis);
+    }
+
+    private boolean isWoundBack(DamagedLog left) {
+        return restored || left.isShort();
+    }
+
+    private SortedMap<TableName, String> unreadable(List<DamagedLog> shards) {
+        List<Tablet> tablets = tabletsIn(shards.stream()).toList();
+        Map<TableName, Home> homes = tablets.stream()
+                .filter(Tablet::isHome)
+                .collect(Collectors.toMap(tablet -> tablet.ref().table(), Tablet::home));
+        Function<Tablet, Stream<String>> needs = tablet -> Stream.concat(
+                ReferencedObjects.of(tablet),
+                unpublished(tablet, homes.get(tablet.ref().table())));
+        Map<String, String> missing = tablets.stream()
+                .flatMap(needs)
+                .distinct()
+                .gather(Gatherers.mapConcurrent(
+                        AT_ONCE,
+                        key -> await(ReferencedObjects.lack(store, key)).map(lack -> Map.entry(key, lack))))
+                .flatMap(Optional::stream)
+                .collect(Collectors.toMap(Map.Entry::getKey, Map.Entry::getValue));
+        var unreadable = new TreeMap<TableName, String>();
+        tablets.forEach(tablet -> needs.apply(tablet)
+                .filter(missing::containsKey)
+                .forEach(key -> unreadable.putIfAbsent(tablet.ref().table(), missing.get(key))));
+        homes.keySet().removeAll(unreadable.keySet());
+        homes.entrySet().stream()
+                .gather(Gatherers.mapConcurrent(
+                        AT_ONCE,
+                        home -> await(baseFiles.lackOf(home.getValue().base()))
+                                .map(lack -> Map.entry(home.getKey(), lack))))
+                .flatMap(Optional::stream)
+                .forEach(lack -> unreadable.put(lack.getKey(), lack.getValue()));
+        return unreadable;
+    }
+
+    /** The files of the tablet's merges that its home, if it still has one, has not published. */
+    private static Stream<String> unpublished(Tablet tablet, @Nullable Home home) {
+        return tablet.generations().merges().stream()
+                .filter(merge -> home != null && merge.to() > home.published().get(tablet.index()))
+                .flatMap(merge -> merge.files().stream())
+                .map(DataFile::key);
+    }
+
+    /** The next owner trims all of it. */
+    private Stream<String> historyOf(ShardId shard) {
+        return Stream.of(Keys.snapshotsOf(shard), Keys.logOf(shard))
+                .flatMap(under -> await(store.list(under)).stream());
+    }
+
+    private void copyAside(List<String> keys) {
+        keys.stream()
+                .gather(Gatherers.mapConcurrent(AT_ONCE, key -> {
+                    await(store.find(key))
+                            .ifPresent(bytes -> await(store.upload(GIVEN_UP + nowMillis + "/" + key, bytes)));
+                    return key;
+                }))
+                .forEach(_ -> {});
+    }
+
+    private void save(Snapshot snapshot) {
+        if (await(store.create(snapshot.key(), snapshot.encode())).isPresent()) {
+            throw changed("another run has stored " + snapshot.key());
+        }
+    }
+
+    private static TidewaterException changed(String how) {
+        return new TidewaterException(
+                ErrorCode.BAD_REQUEST,
+                "the bucket changed meanwhile: " + how + ". Shards may stay shut until `accept-loss` is run again.");
+    }
+
+    private static List<Loss> lossesIn(List<DamagedLog> shards) {
+        return shards.stream()
+                .filter(DamagedLog::isShort)
+                .map(left -> new Loss(left.shard().name(), left.manifest().position(), left.reached()))
+                .toList();
+    }
+
+    private static Set<TableName> tablesIn(Stream<DamagedLog> shards) {
+        return tabletsIn(shards).map(tablet -> tablet.ref().table()).collect(Collectors.toCollection(TreeSet::new));
+    }
+
+    private static Stream<Tablet> tabletsIn(Stream<DamagedLog> shards) {
+        return shards.flatMap(left -> left.manifest().tablets().stream()).filter(tablet -> !tablet.isDropped());
+    }
+}

@@ -1,0 +1,119 @@
+package io.tidewater.repair.loss;
+
+import static io.tidewater.api.time.Futures.await;
+
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.log.Replay;
+import io.tidewater.core.log.Takeover;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.shard.state.Views;
+import io.tidewater.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.ForkJoinPool;
+import java.util.function.Consumer;
+
+/** A cluster read straight from its store, whether or not any node is running. Its methods block. */
+public final class StoredCluster {
+    private final ObjectStore store;
+    private final ShardMap map;
+    private final List<ShardId> roots;
+    private final Replay replay;
+
+    public StoredCluster(ObjectStore store) {
+        this.store = store;
+        this.map = new ShardMap(await(ClusterFile.open(store)).roots());
+        this.roots = map.shards();
+        this.replay = new Replay(store, ForkJoinPool.commonPool(), map.roots());
+    }
+
+    /** Gives the manifest of each unsplit shard in turn, as far as its log goes. */
+    public void forEachManifest(Consumer<Manifest> action) {
+        for (long position = 0; position < HashSpace.SIZE; ) {
+            Manifest manifest = manifestAt(position);
+            action.accept(manifest);
+            position = manifest.shard().end();
+        }
+    }
+
+    /** Every table with its current base table, in order of name. Their receipts promise no time. */
+    public List<Reply.Table> tables() {
+        return tables(fault -> {
+            throw new TidewaterException(ErrorCode.CORRUPT, fault);
+        });
+    }
+
+    /** The same, without the tables of damaged shards, each of which is described to {@code faults}. */
+    public List<Reply.Table> tables(Consumer<String> faults) {
+        HighWaterMarks highWater = LogEvidence.positions(store, roots);
+        var tables = new ArrayList<Reply.Table>();
+        for (long position = 0;
+                position < HashSpace.SIZE;
+                position = map.shardAt(position).end()) {
+            try {
+                Manifest manifest = wholeManifestAt(position, highWater);
+                manifest.tablets().stream()
+                        .filter(tablet -> tablet.isHome() && !tablet.isDropped())
+                        .map(views(manifest)::table)
+                        .forEach(tables::add);
+            } catch (TidewaterException e) {
+                if (e.code() != ErrorCode.CORRUPT) {
+                    throw e;
+                }
+                faults.accept(e.getMessage());
+            }
+        }
+        tables.sort(Comparator.comparing(table -> table.definition().name()));
+        return tables;
+    }
+
+    public Reply.TabletView tablet(TableName table, int index) {
+        Manifest manifest = wholeManifestAt(HashSpace.positionOf(table, index), LogEvidence.positions(store, roots));
+        var ref = new TabletRef(table, null, index);
+        Tablet tablet = manifest.find(ref);
+        if (tablet == null) {
+            throw Manifest.noSuchTable(ref).toException();
+        }
+        return views(manifest).tablet(tablet);
+    }
+
+    /** A short log replays to an old version, which would pass for the current one. */
+    private Manifest wholeManifestAt(long position, HighWaterMarks highWater) {
+        Manifest manifest = manifestAt(position);
+        long reached = highWater.reached(manifest.shard());
+        if (manifest.position() < reached) {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    "the log in " + Keys.logOf(manifest.shard()) + " ends at position " + manifest.position()
+                            + ", but had reached " + reached + ". " + Takeover.AFTER_A_LOSS);
+        }
+        return manifest;
+    }
+
+    private Manifest manifestAt(long position) {
+        while (true) {
+            Replay.Result result = await(replay.load(map.shardAt(position)));
+            if (result.manifest().isSplit()) {
+                map.markSplit(result.manifest().shard());
+            } else if (!await(replay.isOvertaken(result))) {
+                return result.manifest();
+            }
+        }
+    }
+
+    private Views views(Manifest manifest) {
+        return new Views(manifest, store, manifest::writtenAtMillis);
+    }
+}

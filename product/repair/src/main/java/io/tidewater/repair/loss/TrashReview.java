@@ -1,0 +1,96 @@
+package io.tidewater.repair.loss;
+
+import static io.tidewater.api.time.Futures.await;
+
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.TrashKey;
+import io.tidewater.core.format.TrashList;
+import io.tidewater.core.shard.state.ReferencedObjects;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.store.ObjectStore;
+import java.util.Collections;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/** Finds the trash lists that may name objects which are in use again, now that logs are wound back. It blocks. */
+final class TrashReview {
+    private static final int AT_ONCE = 32;
+
+    /** @param relatives the wound-back shards under the same first shard as the one that filed it */
+    private record Doubted(String key, TrashKey filing, List<DamagedLog> relatives, boolean namesWhatIsInUse) {}
+
+    private final ObjectStore store;
+    private final Set<String> inUse = new HashSet<>();
+
+    /** Notes what the shards use, so it comes before they are mended. */
+    TrashReview(ObjectStore store, List<DamagedLog> shards) {
+        this.store = store;
+        for (DamagedLog left : shards) {
+            left.manifest().holdings().packs().forEach(pack -> inUse.add(pack.key()));
+            left.manifest().tablets().stream()
+                    .filter(tablet -> !tablet.isDropped())
+                    .flatMap(TrashReview::usedBy)
+                    .forEach(inUse::add);
+        }
+    }
+
+    List<String> unsafe(List<DamagedLog> woundBack) {
+        var stored = new LinkedHashSet<>(await(store.list(Keys.TRASH)));
+        List<Doubted> lists = stored.stream()
+                .gather(Gatherers.mapConcurrent(
+                        AT_ONCE, key -> read(key, woundBack).toList()))
+                .flatMap(List::stream)
+                .toList();
+        // A later history cannot let go of anything in a table without first letting go of what the manifest names.
+        boolean anyIsLater = lists.stream().anyMatch(Doubted::namesWhatIsInUse);
+        return lists.stream()
+                .filter(list -> list.namesWhatIsInUse()
+                        // A list that has yet to land cannot be judged.
+                        || !TrashKey.permittedBy(list.key())
+                                .map(stored::contains)
+                                .orElse(true)
+                        || list.relatives().stream().anyMatch(left -> mayBeLater(list.filing(), left, anyIsLater)))
+                .map(Doubted::key)
+                .toList();
+    }
+
+    private Stream<Doubted> read(String key, List<DamagedLog> woundBack) {
+        List<DamagedLog> relatives = woundBack.stream()
+                .filter(left -> key.startsWith(Keys.trashOf(left.shard())))
+                .toList();
+        return TrashKey.of(key).stream()
+                .filter(_ -> !relatives.isEmpty())
+                .map(filing -> new Doubted(key, filing, relatives, namesWhatIsInUse(key)));
+    }
+
+    /** A damaged list may name anything. */
+    private boolean namesWhatIsInUse(String key) {
+        return await(store.find(key))
+                .filter(bytes -> Envelope.isDamaged(bytes)
+                        || !Collections.disjoint(
+                                inUse,
+                                Envelope.TRASH.read(key, bytes, TrashList.class).keys()))
+                .isPresent();
+    }
+
+    /** Whether the lost part may have filed it. An earlier release's key does not say where its log stood. */
+    private static boolean mayBeLater(TrashKey filing, DamagedLog left, boolean anyIsLater) {
+        String name = left.shard().name();
+        return (name.startsWith(filing.shard()) || filing.shard().startsWith(name))
+                && (filing.position() == 0
+                        ? anyIsLater || left.isShort()
+                        : filing.position() > left.manifest().position());
+    }
+
+    private static Stream<String> usedBy(Tablet tablet) {
+        return Stream.concat(
+                ReferencedObjects.of(tablet),
+                Stream.of(TableFolders.of(tablet.definition()).stem()));
+    }
+}

@@ -1,0 +1,175 @@
+package io.tidewater.repair.verify;
+
+import static io.tidewater.api.time.Futures.await;
+
+import io.tidewater.api.cluster.NodeStatus.ShardStatus;
+import io.tidewater.core.control.Trials;
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Heartbeat;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.TrashKey;
+import io.tidewater.core.format.TrashList;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.log.Replay;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Snapshot;
+import io.tidewater.store.ObjectStore;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentLinkedQueue;
+import java.util.concurrent.ForkJoinPool;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
+/** Opens every heartbeat, log object, snapshot and trash object, and replays every shard. */
+final class LogCheck {
+    private static final int OBJECTS_AT_ONCE = 32;
+    private static final int SHARDS_AT_ONCE = 8;
+    private static final Pattern SHARD_KEY = Pattern.compile(Keys.SHARDS + "([^/]+)/(log|snapshots)/[0-9]+");
+
+    private final ObjectStore store;
+    private final int roots;
+    private final Inventory inventory;
+    private final Faults faults;
+    private final Replay replay;
+    private final HighWaterMarks witness;
+    private final Map<String, Long> reportedPositions = new ConcurrentHashMap<>();
+    private final Queue<Manifest> manifests = new ConcurrentLinkedQueue<>();
+
+    LogCheck(ObjectStore store, int roots, Inventory inventory, Faults faults) {
+        this.store = store;
+        this.roots = roots;
+        this.inventory = inventory;
+        this.faults = faults;
+        this.witness = new HighWaterMarks(store);
+        this.replay = new Replay(store, ForkJoinPool.commonPool(), roots);
+    }
+
+    /** The manifests of the unsplit shards, but for those that do not replay. */
+    List<Manifest> run(List<ShardId> firstShards) {
+        faults.checkEach(inventory.heartbeats(), OBJECTS_AT_ONCE, this::readHeartbeat);
+        faults.checkEach(inventory.under(Keys.TRASH), OBJECTS_AT_ONCE, this::readTrash);
+        faults.checkEach(inventory.under(Keys.SHARDS), OBJECTS_AT_ONCE, this::readShardObject);
+        faults.checkEach(firstShards, SHARDS_AT_ONCE, root -> await(witness.readMarks(root)));
+        faults.checkEach(firstShards, SHARDS_AT_ONCE, this::checkShard);
+        return List.copyOf(manifests);
+    }
+
+    private void readHeartbeat(String key) {
+        for (ShardStatus shard : Envelope.HEARTBEAT
+                .read(key, fetch(key), Heartbeat.class)
+                .status()
+                .shards()) {
+            reportedPositions.merge(shard.id(), shard.position(), Math::max);
+        }
+    }
+
+    private void readTrash(String key) {
+        Keys.numberIn(key);
+        TrashKey.of(key).ifPresent(filing -> reportedPositions.merge(filing.shard(), filing.position(), Math::max));
+        TrashList list = Envelope.TRASH.read(key, fetch(key), TrashList.class);
+        if (TrashKey.permitFor(key).map(inventory.under(Keys.TRASH)::contains).orElse(true)) {
+            list.keys().forEach(inventory::doom);
+        }
+    }
+
+    private void readShardObject(String key) {
+        Matcher name = SHARD_KEY.matcher(key);
+        if (Keys.isMark(key)) {
+            reportedPositions.merge(Keys.shardOfMark(key), Keys.numberIn(key), Math::max);
+        } else if (!name.matches()) {
+            faults.add("object %s is not one that Tidewater writes", key);
+        } else if (name.group(2).equals("snapshots")) {
+            Snapshot.decode(key, fetch(key));
+        } else if (Keys.isLogTrial(key)) {
+            if (!await(store.find(key)).map(Trials::isTrial).orElse(true)) {
+                faults.add("object %s is not one that Tidewater writes: only zeros go to position 0", key);
+            }
+        } else {
+            LogObject.decode(ShardId.parse(name.group(1), roots), Keys.numberIn(key), fetch(key));
+        }
+    }
+
+    private void checkShard(ShardId shard) {
+        Manifest manifest = faults.read(
+                        "shard " + shard, () -> await(replay.load(shard)).manifest())
+                .orElse(null);
+        if (manifest == null) {
+            checkChildren(shard, false);
+            return;
+        }
+        Snapshot state = manifest.snapshot();
+        faults.checkEach(state.fences(), OBJECTS_AT_ONCE, position -> checkFence(shard, position));
+        if (manifest.isSplit()) {
+            checkChildren(shard, state.canBequeath());
+        } else {
+            checkEnd(manifest);
+            noteGarbage(manifest);
+            manifests.add(manifest);
+        }
+    }
+
+    /** A child with a snapshot of its own replays whatever has become of its parent. */
+    private void checkChildren(ShardId parent, boolean canInherit) {
+        boolean hasSplit = parent.children().stream().anyMatch(this::hasSnapshot);
+        for (ShardId child : parent.children()) {
+            if (canInherit || hasSnapshot(child)) {
+                checkShard(child);
+            } else if (hasSplit) {
+                faults.add("shard %s has no snapshot, and cannot start from shard %s", child, parent);
+            }
+        }
+        if (!canInherit && !hasSplit) {
+            faults.add("the tables of shard %s cannot be checked, since its last state is lost", parent);
+        }
+    }
+
+    private boolean hasSnapshot(ShardId shard) {
+        return !inventory.under(Keys.snapshotsOf(shard)).isEmpty();
+    }
+
+    /** Rule R3. Without its claim, a deposed owner could write at that position and believe that it succeeded. */
+    private void checkFence(ShardId shard, long position) {
+        String key = Keys.log(shard, position);
+        boolean fences = await(store.find(key))
+                .map(bytes -> LogObject.decode(shard, position, bytes).records())
+                .filter(records -> records.size() == 1 && records.getFirst() instanceof LogRecord.Fence)
+                .isPresent();
+        if (!fences) {
+            faults.add("the claim or split at %s is missing", key);
+        }
+    }
+
+    /** A log that has lost its newest objects still replays, so other objects must bear witness to its length. */
+    private void checkEnd(Manifest manifest) {
+        ShardId shard = manifest.shard();
+        long reported = Math.max(witness.reached(shard), reportedPositions.getOrDefault(shard.name(), 0L));
+        if (reported > manifest.position()) {
+            faults.add(
+                    "the log of shard %s ends at position %d, but a heartbeat shows that it reached %d",
+                    shard, manifest.position(), reported);
+        }
+        if (inventory.lastEpochOf(shard) > manifest.epoch()) {
+            faults.add("the log of shard %s ends in epoch %d, but a later one has uploads", shard, manifest.epoch());
+        }
+        if (shard.children().stream().anyMatch(this::hasSnapshot)) {
+            faults.add("the log of shard %s lacks the split that made its children", shard);
+        }
+    }
+
+    private void noteGarbage(Manifest manifest) {
+        manifest.garbage().packs().forEach(inventory::doom);
+        manifest.garbage().files().forEach(inventory::doom);
+        manifest.estates().forEach(estate -> estate.packs().forEach(inventory::linger));
+        manifest.ledger().epochs().forEach(inventory::disown);
+    }
+
+    private byte[] fetch(String key) {
+        return await(store.get(key));
+    }
+}
