@@ -1,402 +1,445 @@
 # Journal
 
-One entry for each design decision (the problem, the options with their numbers, and the choice) and for each [bug](#bugs). An entry's figures are of the code of
-its day. [The manual](../README.md#docs) describes the product as it is.
+Each [decision](#decisions) gives the problem, the options with their numbers, and the choice. Each [bug](#bugs) gives how it showed,
+its cause, its fix and its test. An entry's figures and class names are of the code of its day.
+[The manual](../README.md#docs) describes the product as it is.
 
-## The log and its safety
+`scripts/index-journal.py` writes this page from each entry's title, the question in italics below it, and any notice above it.
 
-| entry | question | superseded |
-| --- | --- | --- |
-| [prior-designs](prior-designs.md) | What did Lance and SlateDB learn about retries and fences? | |
-| [log-of-commands](log-of-commands.md) | Why is a record judged when it is applied? | |
-| [short-logs](short-logs.md) | How is a log that has lost its end noticed? | |
-| [stalls-and-state](stalls-and-state.md) | How is stuck work shown, and state bounded? | |
-| [upgrading](upgrading.md) | Why does the upgrade from format 1 not roll? | |
-| [table-folders](table-folders.md) | Where do a table's files lie? | |
-| [finding-orphans](finding-orphans.md) | How are uncommitted uploads found? | in part, by table-folders |
+## Decisions
 
-## Clients and requests
+### The log, its fence and its format
 
-| entry | question | superseded |
-| --- | --- | --- |
-| [one-connection](one-connection.md) | Why one WebSocket, with credits and a reply for each call? | |
-| [value-rules](value-rules.md) | How does Python follow the value rules without a copy? | |
-| [request-limits](request-limits.md) | What does a node refuse, and where? | in part, by one-connection |
-| [overload](overload.md) | Why did a node that fell behind stay behind? | in part, by one-connection and one-scheduler |
-| [client-retries](client-retries.md) | How does a client find a new owner? | by one-connection |
-| [forwarding-appends](forwarding-appends.md) | Should nodes forward appends? | by one-connection |
+- [Rows after a takeover](decisions/log/cold-takeover.md) Where does a new owner get its rows? (superseded in part)
+- [The heir follows the log](decisions/log/following-the-log.md) How is a takeover kept short?
+- [The log holds commands, and applying them decides](decisions/log/log-of-commands.md) Why is a record judged when it is applied?
+- [What earlier designs teach about retries, abandonment and fences](decisions/log/prior-designs.md) What did Lance and SlateDB learn about retries and fences?
+- [Shards per node](decisions/log/shards-per-node.md) How many logs should a node have?
+- [A log that has lost its end](decisions/log/short-logs.md) How is a log that has lost its end noticed?
+- [Splitting shards](decisions/log/splits.md) How does a shard split under load?
+- [Upgrading from format 1, and letting the next change roll](decisions/log/upgrading.md) Why does the upgrade from format 1 not roll?
 
-## Rows, Parquet and Iceberg
+### A shard's streams, packs and merges
 
-| entry | question | superseded |
-| --- | --- | --- |
-| [row-encoding](row-encoding.md) | Why a native row encoding? | |
-| [encoding-once](encoding-once.md) | When is a row encoded? | |
-| [parquet-writer](parquet-writer.md) | Why our own Parquet writer? | |
-| [iceberg-commits](iceberg-commits.md) | Why are commits built in memory? | |
-| [fewer-puts](fewer-puts.md) | Can a commit take under four PUTs? | |
-| [lazy-publishing](lazy-publishing.md) | Why do background merges share a version? | as the default, by K9 |
-| [history-by-time](history-by-time.md) | How are hours of snapshots kept cheaply? | |
-| [table-maintenance](table-maintenance.md) | When are files compacted? | in part, by history-by-time |
-| [stock-readers](stock-readers.md) | What makes Spark, Polars or PyIceberg miss rows? | |
-| [scans-that-wait](scans-that-wait.md) | How do scans share threads and memory? | |
-| [large-scans](large-scans.md) | Is a scan as quick as Iceberg's reader? | in part, by scans-that-wait |
-| [rows-to-columns](rows-to-columns.md) | Can a burst copy pages? | by encoding-once |
-| [many-partitions](many-partitions.md) | What does a pass over thousands of partitions hold? | by encoding-once |
+- [Making a backlog cheap](decisions/shard/backlogs.md) (of an unreleased commit)
+- [Encoding a row once](decisions/shard/encoding-once.md) When is a row encoded?
+- [Finding orphans by number](decisions/shard/finding-orphans.md) How are uncommitted uploads found? (superseded)
+- [Passes on idle nodes](decisions/shard/idle-nodes-take-passes.md) Should idle nodes encode for busy ones? (superseded)
+- [A pass over thousands of partitions](decisions/shard/many-partitions.md) What does a pass over thousands of partitions hold? (superseded)
+- [One scheduler, by deadline](decisions/shard/one-scheduler.md) What goes first?
+- [Overload that ends](decisions/shard/overload.md) Why did a node that fell behind stay behind? (superseded in part)
+- [Queue order in a burst](decisions/shard/queue-order.md) Which table goes first? (superseded)
+- [When rows become columns](decisions/shard/rows-to-columns.md) Can a burst copy pages? (superseded)
+- [Stuck work, and state that only grows](decisions/shard/stalls-and-state.md) How is stuck work shown, and state bounded?
+- [The last 150 ms of a burst with a node dead](decisions/shard/standing-back.md) Should background work pause for a burst? (superseded)
 
-## Bursts
+### Changing and publishing tables
 
-| entry | question | superseded |
-| --- | --- | --- |
-| [one-scheduler](one-scheduler.md) | What goes first? | |
-| [reading-after-a-burst](reading-after-a-burst.md) | What does it cost when every job then reads? | |
-| [first-burst](first-burst.md) | Why is a first burst slow, and what still keeps it over 1 s? | |
-| [cold-jvm](cold-jvm.md) | What does uncompiled code cost? | in part, by first-burst |
-| [node-threads](node-threads.md) | How do appends stay quick while passes take every core? | in part, by one-scheduler |
-| [burst-overheads](burst-overheads.md) | What did a burst spend besides merging? | in part, by one-connection and store-connections |
-| [queue-order](queue-order.md) | Which table goes first? | by one-scheduler |
-| [standing-back](standing-back.md) | Should background work pause for a burst? | by one-scheduler |
-| [idle-nodes-take-passes](idle-nodes-take-passes.md) | Should idle nodes encode for busy ones? | by encoding-once |
+- [Fewer PUTs for a merge](decisions/table/fewer-puts.md) Can a commit take under four PUTs?
+- [Keeping hours of snapshots without paying for them at each commit](decisions/table/history-by-time.md) How are hours of snapshots kept cheaply?
+- [Publishing background merges lazily](decisions/table/lazy-publishing.md) Why do background merges share a version? (superseded)
+- [Removing rows](decisions/table/removing-rows.md) (of an unreleased commit)
+- [The rows since a receipt](decisions/table/rows-since-a-receipt.md) (of an unreleased commit)
+- [Schema drift](decisions/table/schema-drift.md) (of an unreleased commit)
+- [Sealing from the home](decisions/table/sealing-from-the-home.md) (of an unreleased commit)
+- [A folder for each table, in any bucket](decisions/table/table-folders.md) Where do a table's files lie?
+- [Maintaining 30,000 tables on a request budget](decisions/table/table-maintenance.md) When are files compacted? (superseded in part)
 
-## The store
+### Membership and placement
 
-| entry | question | superseded |
-| --- | --- | --- |
-| [store-connections](store-connections.md) | How does a node connect to S3? | |
-| [losing-a-bucket](losing-a-bucket.md) | What if one node cannot write to a bucket? | |
-| [hedging-and-throttling](hedging-and-throttling.md) | How are slow and throttled requests handled? | in part, by store-connections |
-| [striping](striping.md) | Which bucket does a key go to? | in part, by table-folders |
+- [Why a cold restart took minutes](decisions/control/cold-restart.md) Why did restarting every node take minutes? (superseded in part)
+- [Membership at 300 nodes](decisions/control/membership-at-scale.md) Can 300 nodes all ping each other? (superseded)
+- [One rule for placement](decisions/control/offered-load.md) When does a shard move, and who watches whom?
+- [Placing shards by load](decisions/control/placement.md) How is load evened out? (superseded)
+- [What kept a recovery from ending](decisions/control/recovering.md) What kept a recovery from ending?
+- [A placement that comes to rest](decisions/control/resting-placement.md) (of an unreleased commit)
+- [A slow node looked like an idle one](decisions/control/shedding.md) Why did a slow node look idle? (superseded)
+- [Thirty nodes, and four that never caught up](decisions/control/slow-links.md) Why did four nodes of thirty never catch up? (superseded in part)
+- [Thirty nodes on separate machines](decisions/control/thirty-nodes.md) What did it do on thirty machines? (superseded)
+- [Thirty nodes with default settings](decisions/control/thirty-nodes-by-default.md) Why did thirty nodes with default settings fall behind?
+- [Thirty nodes that keep up, and their tail](decisions/control/thirty-nodes-under-load.md) (of an unreleased commit)
+- [What a fault adds to a wait](decisions/control/what-a-fault-adds.md) (of an unreleased commit)
 
-## Takeovers and placement
+### Object stores
 
-| entry | question | superseded |
-| --- | --- | --- |
-| [offered-load](offered-load.md) | When does a shard move, and who watches whom? | |
-| [thirty-nodes-by-default](thirty-nodes-by-default.md) | Why did thirty nodes with default settings fall behind? | |
-| [following-the-log](following-the-log.md) | How is a takeover kept short? | |
-| [cold-restart](cold-restart.md) | Why did restarting every node take minutes? | in part, by recovering |
-| [recovering](recovering.md) | What kept a recovery from ending? | |
-| [shards-per-node](shards-per-node.md) | How many logs should a node have? | |
-| [splits](splits.md) | How does a shard split under load? | |
-| [cold-takeover](cold-takeover.md) | Where does a new owner get its rows? | in part, by following-the-log |
-| [slow-links](slow-links.md) | Why did four nodes of thirty never catch up? | in part, by offered-load |
-| [placement](placement.md) | How is load evened out? | by offered-load |
-| [shedding](shedding.md) | Why did a slow node look idle? | by offered-load |
-| [membership-at-scale](membership-at-scale.md) | Can 300 nodes all ping each other? | by offered-load |
+- [The blob service](decisions/store/blob-service.md) How does the stand-in for S3 keep up?
+- [Hedging and throttling](decisions/store/hedging-and-throttling.md) How are slow and throttled requests handled? (superseded in part)
+- [A node that can read a bucket but not write to it](decisions/store/losing-a-bucket.md) What if one node cannot write to a bucket?
+- [Connections to the store](decisions/store/store-connections.md) How does a node connect to S3?
+- [The CPU of a checkpoint's uploads](decisions/store/store-threads.md) (of an unreleased commit)
+- [Striping over buckets](decisions/store/striping.md) Which bucket does a key go to? (superseded)
 
-## The command line
+### Rows, Parquet and Iceberg
 
-| entry | question | superseded |
-| --- | --- | --- |
-| [command-start-up](command-start-up.md) | How does a JVM command start quickly? | |
-| [inferring-schemas](inferring-schemas.md) | How are a text file's types chosen? | |
-| [outside-the-columns](outside-the-columns.md) | What does a file say outside its columns? | |
+- [Commits built in memory](decisions/lake/iceberg-commits.md) Why are commits built in memory?
+- [Large scans against Iceberg's own reader](decisions/lake/large-scans.md) Is a scan as quick as Iceberg's reader? (superseded in part)
+- [Writing and reading Parquet pages ourselves](decisions/lake/parquet-writer.md) Why our own Parquet writer?
+- [The row encoding, and reading Arrow without Arrow's vectors](decisions/lake/row-encoding.md) Why a native row encoding?
+- [Scans that wait, park and move](decisions/lake/scans-that-wait.md) How do scans share threads and memory?
 
-## Checking
+### Stock readers
 
-| entry | question | superseded |
-| --- | --- | --- |
-| [second-review](second-review.md) | What goes wrong where the rebuilt parts meet? | |
-| [simulator](simulator.md) | Why simulate the real classes? | |
-| [history-check](history-check.md) | Do the promises hold, seen from outside? | |
-| [auditing-and-scenarios](auditing-and-scenarios.md) | Can `verify` be trusted? | |
-| [spec-review](spec-review.md) | Does the code follow the specifications? | |
-| [soak](soak.md) | Does anything grow with time? | |
-| [bugs-found](bugs-found.md) | What have the checks found? | |
-| [leads](leads.md) | How was each lead about nodes, the log and the store settled? | |
-| [leads-of-clients](leads-of-clients.md) | And each about clients, values and readers? | |
-| [contradictions](contradictions.md) | Where did the manual disagree with itself, and which side won? | |
-| [reading-the-specifications](reading-the-specifications.md) | Do the catalog and the tables follow Iceberg's specifications? | |
+- [Reading the catalog and the tables against Iceberg's specifications](decisions/readers/reading-the-specifications.md) Do the catalog and the tables follow Iceberg's specifications?
+- [Writing for the readers that exist](decisions/readers/stock-readers.md) What makes Spark, Polars or PyIceberg miss rows?
 
-## Measuring
+### Clients
 
-| entry | question | superseded |
-| --- | --- | --- |
-| [cost-of-the-fixes](cost-of-the-fixes.md) | What did the bugs' fixes cost together? | |
-| [deployed-bench](deployed-bench.md) | What do TLS, partitions and a strict store cost? | |
-| [steady-cpu](steady-cpu.md) | Where does the CPU go between bursts? | |
-| [iceberg-peer](iceberg-peer.md) | How does buffered Iceberg compare? | |
-| [kafka-peer](kafka-peer.md) | How does Kafka with the Iceberg sink compare? | |
-| [blob-service](blob-service.md) | How does the stand-in for S3 keep up? | |
-| [dirty-pages](dirty-pages.md) | Why did the bench's disk stall? | |
-| [baseline](baseline.md) | What did the first working version do? | by first-release |
-| [first-release](first-release.md) | What did release 0.1.0 do? | by [Performance](../docs/performance.md) |
-| [remaining-time](remaining-time.md) | Why did that release miss some targets? | by deployed-bench |
-| [thirty-nodes](thirty-nodes.md) | What did it do on thirty machines? | by [Scaling](../docs/scaling.md) |
+- [How the clients retry, and how they find a new owner](decisions/clients/client-retries.md) How does a client find a new owner? (superseded)
+- [One request for each job](decisions/clients/forwarding-appends.md) Should nodes forward appends? (superseded)
+- [Leads about the clients, the command line, values and readers](decisions/clients/leads-of-clients.md) And each about clients, values and readers?
+- [One connection, with a reply for each call](decisions/clients/one-connection.md) Why one WebSocket, with credits and a reply for each call?
+- [One set of value rules, and how Python follows them without a copy](decisions/clients/value-rules.md) How does Python follow the value rules without a copy?
+
+### The command line and loading files
+
+- [Starting a command in 0.4 s on a JVM](decisions/loading/command-start-up.md) How does a JVM command start quickly?
+- [Inferring a table from a text file](decisions/loading/inferring-schemas.md) How are a text file's types chosen?
+- [What a file says outside its columns](decisions/loading/outside-the-columns.md) What does a file say outside its columns?
+
+### The node's port, threads and monitoring
+
+- [Cheaper handshakes](decisions/server/cheaper-handshakes.md) (of an unreleased commit)
+- [Keeping appends quick while passes take every core](decisions/server/node-threads.md) How do appends stay quick while passes take every core? (superseded in part)
+- [What a node refuses, and where](decisions/server/request-limits.md) What does a node refuse, and where? (superseded in part)
+
+### Speed
+
+- [Towards a one-second burst](decisions/speed/a-one-second-burst.md) (of an unreleased commit)
+- [The append's way from the socket to the log](decisions/speed/append-path.md) (of an unreleased commit)
+- [The baseline](decisions/speed/baseline.md) What did the first working version do? (superseded)
+- [What a burst spent its cores on, besides merging](decisions/speed/burst-overheads.md) What did a burst spend besides merging? (superseded in part)
+- [A burst on a cold JVM](decisions/speed/cold-jvm.md) What does uncompiled code cost? (superseded in part)
+- [What a row costs once it is logged](decisions/speed/cost-of-a-row.md) (of an unreleased commit)
+- [What the fixes cost together](decisions/speed/cost-of-the-fixes.md) What did the bugs' fixes cost together?
+- [Measuring a real deployment](decisions/speed/deployed-bench.md) What do TLS, partitions and a strict store cost?
+- [The first burst](decisions/speed/first-burst.md) Why is a first burst slow, and what still keeps it over 1 s?
+- [The first release's figures](decisions/speed/first-release.md) What did release 0.1.0 do? (superseded)
+- [Against buffered Iceberg](decisions/speed/iceberg-peer.md) How does buffered Iceberg compare?
+- [Against Kafka with the Iceberg sink](decisions/speed/kafka-peer.md) How does Kafka with the Iceberg sink compare?
+- [Reading after a burst](decisions/speed/reading-after-a-burst.md) What does it cost when every job then reads?
+- [Where the remaining time goes](decisions/speed/remaining-time.md) Why did that release miss some targets? (superseded)
+- [Where the steady CPU goes](decisions/speed/steady-cpu.md) Where does the CPU go between bursts?
+
+### Testing
+
+- [Auditing a bucket, and scenarios on real processes](decisions/testing/auditing-and-scenarios.md) Can `verify` be trusted?
+- [Bugs that checks found](decisions/testing/bugs-found.md) What have the checks found?
+- [Where the manual disagreed with itself or with the brief](decisions/testing/contradictions.md) Where did the manual disagree with itself, and which side won?
+- [The disk that stalled every few minutes](decisions/testing/dirty-pages.md) Why did the bench's disk stall?
+- [The history check](decisions/testing/history-check.md) Do the promises hold, seen from outside?
+- [The history check, with deletes and dropped columns](decisions/testing/history-check-with-deletes.md) (of an unreleased commit)
+- [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
+- [Reading the new code against its specifications](decisions/testing/reading-against-the-specifications.md) (of an unreleased commit)
+- [A second reading of the rebuilt core](decisions/testing/second-review.md) What goes wrong where the rebuilt parts meet?
+- [A simulator that runs the real classes](decisions/testing/simulator.md) Why simulate the real classes?
+- [Soaking months into an hour](decisions/testing/soak.md) Does anything grow with time?
+- [The soak as deployed](decisions/testing/soak-as-deployed.md) (of an unreleased commit)
+- [Reading the code against the specifications](decisions/testing/spec-review.md) Does the code follow the specifications?
+- [Checking deletes, positions and the new append path](decisions/testing/third-review.md) (of an unreleased commit)
 
 ## Bugs
 
-Each says who found it, how it showed, its cause, the fix, its test and its cost. Those without an id were found while the others were being fixed.
-[The README](../README.md#known-issues) lists what is still open.
+### The log, its fence and its format
 
-| id | what happened |
-| --- | --- |
-| N1 | [Two clusters became one when a node of one took an address of the other](n1-stranger-at-a-reused-address.md) |
-| N2 | [A node on a copy of the bucket joined the live cluster](n2-copy-joins-the-original.md) |
-| N3 | [A node on a copy deleted the original's live files in an added bucket](n3-copy-deletes-from-added-bucket.md) |
-| N4 | [A backup restored under another name was served, and then opened under neither name](n4-copy-under-another-name.md) |
-| N5 | [A typo in the second bucket's URL was accepted, and served as empty](n5-wrong-second-bucket.md) |
-| N6 | [After a restore two writers held one token, and new rows were acknowledged and dropped](n6-tokens-and-tickets-after-a-restore.md) |
-| N7 | [A missing `cluster` object was made anew, and tables vanished](n7-missing-cluster-object.md) |
-| N8 | [A shard whose folder was lost was served as new](n8-lost-shard-folder.md) |
-| N9 | [`accept-loss` deleted two sound shards over one lost object of their parent](n9-children-of-a-damaged-parent.md) |
-| N10 | [`accept-loss` fenced nobody, so an overlooked node lost rows in every shard](n10-accept-loss-fenced-nobody.md) |
-| N11 | [A split shard's lost snapshot was not named, and `accept-loss` deleted its log and crashed](n11-lost-snapshot-of-a-child.md) |
-| N12 | [After many added columns, maintenance replaced good files with one that could not be read](n12-unreadable-footer.md) |
-| N13 | [Dropping a table broke every other table with its id](n13-tombstone-of-another-table.md) |
-| N14 | [After a signal interrupted Python's `append`, `flush()` returned early](n14-flush-after-an-interrupted-append.md) |
-| N15 | [A file that changed during `append` lost and doubled rows](n15-file-changed-during-load.md) |
-| N16 | [A gzip file that was damaged between members loaded in part](n16-gzip-cut-between-members.md) |
-| N17 | [A load stored every row, failed without saying so, and its retry doubled them](n17-load-ends-without-resume-line.md) |
-| N18 | [Globs loaded `_temporary`, or skipped folders in silence](n18-glob-wrong-files.md) |
-| N19 | [Links in a folder lost rows, or their `dt=` values](n19-folder-links-lose-rows.md) |
-| N20 | [A Delta or Iceberg table's files were loaded, deleted rows too](n20-lake-table-files-loaded.md) |
-| N21 | [A very large row passed the check, so its file was stored in part](n21-oversized-row-loads-in-part.md) |
-| N22 | [A pandas range that was not the first level of its index loaded as nulls](n22-pandas-second-range-level-lost.md) |
-| N23 | [A pandas Series of dicts stored 12:30 as midnight](n23-series-of-dicts.md) |
-| N24 | [With `on_rejected`, a Polars frame with an unknown column was set aside whole](n24-polars-frame-set-aside-whole.md) |
-| N25 | [A receipt let an admin of any namespace read another namespace's rows](n25-receipt-read-across-namespaces.md) |
-| N26 | [Four small requests from a read token ran a node out of memory](n26-large-replies.md) |
-| N27 | [Spark's incremental scan left out a whole commit](n27-incremental-scan-skips-a-commit.md) |
-| N28 | [Spark's `min` and `max` of a wide decimal were values that no row held](n28-min-and-max-from-bounds.md) |
-| N29 | [Spark missed rows that hold -0.0](n29-spark-negative-zero.md) |
-| N30 | [Spark missed rows in a range of uuids](n30-spark-uuid-range.md) |
-| N31 | [Polars gave no rows for a filter on a wide decimal without bounds](n31-polars-skips-decimals.md) |
-| N32 | [PyIceberg's `!=` on an added column returned null rows](n32-pyiceberg-not-equal.md) |
-| N33 | [A failed command exited 0 when its output's pipe closed](n33-closed-pipe-exits-0.md) |
-| N34 | [A shorter `retention` deleted receipts an hour early](n34-shorter-retention-deletes-receipts.md) |
-| N35 | [A node that had not heard of a bucket called a live receipt expired](n35-receipt-in-unheard-bucket.md) |
-| N36 | [An append with no rows was acknowledged, and its cursor was lost](n36-rowless-append-drops-cursor.md) |
-| N37 | [A cursor in unescaped UTF-8 was saved as other text](n37-cursor-in-url.md) |
-| N38 | [`--like` took a comma before milliseconds for a zone, and `1e21` for text](n38-like-picks-wrong-type.md) |
-| N39 | [The row counters counted repeats, and rows in no base table](n39-row-counters.md) |
-| N40 | [Scans of merged rows ran a node out of memory after many added columns](n40-scan-after-added-columns.md) |
-| N41 | [Scans of one small, sparse batch ran a node out of memory](n41-scans-of-sparse-rows.md) |
-| N42 | [A burst of jobs that read their receipt of a wide, often altered table ended a node](n42-readers-of-a-long-schema-history.md) |
-| N43 | [A node could not start on a full disk, or stayed up without serving](n43-no-start-on-a-full-disk.md) |
-| N44 | [`append` ran out of memory on a Parquet file whose large values lay together](n44-parquet-clustered-values-oom.md) |
-| N45 | [With one bucket down, a split shard in another could not change owner](n45-split-shard-needs-its-parents-bucket.md) |
-| N46 | [No node could start while any one bucket was down](n46-no-start-with-a-bucket-down.md) |
-| N47 | [With the first bucket down, a silent owner was never replaced](n47-silent-owner-with-first-bucket-down.md) |
-| N48 | [After a restart, a node wrote to an added bucket that it could not use](n48-restart-uses-untried-bucket.md) |
-| N49, K18 | [A transfer over a slow link was cut off and begun again for ever](n49-slow-transfers-start-again.md) |
-| N50 | [A large batch on a slow link was sent again without end](n50-large-batch-on-a-slow-link.md) |
-| N51 | [A batch that left out a very wide list was never acknowledged](n51-wide-lists-that-are-left-out.md) |
-| N52 | [Creating a deep, wide table had its node counted as dead](n52-deep-schema-stalls-the-node.md) |
-| N53 | [The Spark follower failed for good one `history` after its first run](n53-spark-follower-dies.md) |
-| N54 | [The Spark follower stuck on a table that commits seldom](n54-follower-stuck-on-a-quiet-table.md) |
-| N55 | [A scan did not carry on after an added column, or after six breaks](n55-scan-does-not-carry-on.md) |
-| N56 | [A second look-up of an unserved table waited 89 s](n56-look-ups-wait-twice.md) |
-| N58 | [The Java client could not connect by name while the common pool was busy](n58-look-ups-on-the-common-pool.md) |
-| N59 | [A large call frame was overtaken by the frames behind it](n59-socket-calls-out-of-order.md) |
-| N60 | [Cancelled scans went on retrying](n60-cancelled-scans-retry.md) |
-| N61 | [A count whose response was cut failed with `bad_request`](n61-cut-count.md) |
-| N62 | [A legal cursor got a bare 414](n62-long-cursor-bare-414.md) |
-| N63 | [One call with cut-off Base64 failed its whole request](n63-bad-base64.md) |
-| N64 | [A large frame of booleans was not divided, and failed its stream](n64-frames-of-booleans.md) |
-| N65 | [Polars fails on filters on some fields of structs](n65-polars-struct-filters.md) |
-| N66 | [A row that `addRow` threw on stayed in part](n66-half-a-row.md) |
-| N67 | [A job on `ProcessPoolExecutor` exited 0 without its rows](n67-process-pool-executor.md) |
-| N68 | [Two stray quotes in a TSV swallowed the rows between them](n68-tsv-quotes-swallow-rows.md) |
-| N69 | [A large whole double got other digits in a decimal column](n69-double-into-decimal.md) |
-| N70 | [Uuids of wrong lengths that added up were accepted, and shifted their neighbours](n70-uuid-lengths.md) |
-| N71 | [SIGTERM ended a piped load with rows stored and nothing said](n71-piped-load-stops-in-silence.md) |
-| N72 | [A resumed scan of a wide table gave rows twice, with a clean end](n72-resumed-scan-goes-back.md) |
-| N73 | [Peeking at a Java scan made `readAll()` skip a batch](n73-peek-skips-a-batch.md) |
-| N74 | [A scan that carried on succeeded with the rows of a new table of the same name](n74-scan-moves-to-a-new-table.md) |
-| N75 | [A scan that outlived its version was told `no_such_table`](n75-outlived-scan.md) |
-| K1 | [An owner acknowledged appends into a bucket that was restored under it](k1-writes-into-a-restored-bucket.md) |
-| K2 | [A log that loses its newest objects just as every node dies is served as healthy](k2-a-loss-that-nothing-shows.md) |
-| K3 | [After `accept-loss`, offsets counted rows that were given up](k3-offsets-that-count-lost-rows.md) |
-| K4 | [After `accept-loss` a writer that resumed as told stored rows twice](k4-rows-that-offsets-forgot.md) |
-| K5 | [Trash that a lost part of a log had filed deleted files in use](k5-trash-of-a-lost-part.md) |
-| K6 | [Queued batches were dropped without a word when a client or its process ended](k6-writers-left-open.md) |
-| K7 | [A backup that was copied while nodes ran left every table unreadable, and was called healthy](k7-torn-backups.md) |
-| K8 | [A look-up that could not get its version in 3 s answered with the last one](k8-stale-look-up.md) |
-| K9 | [With every node down, the stored table could be an hour old](k9-stored-table-an-hour-old.md) |
-| K10 | [Stock readers give wrong rows with no error](k10-stock-readers-wrong-rows.md) |
-| K11 | [Some values were treated differently by the way in](k11-values-by-way-in.md) |
-| K12 | [A stale open fenced a live writer](k12-stale-open-fences-live-writer.md) |
-| K13 | [Clocks that differed shortened the life of a receipt](k13-wrong-clocks-shorten-receipts.md) |
-| K14, K15 | [Two failures that never came back](k14-k15-failures-that-never-came-back.md) |
-| K15 | [One history check failed, and its record was lost unread](k15-a-failure-whose-record-was-lost.md) |
-| K16 and N57 | [One survivor took every shard, and a full node was given a dead node's](k16-one-survivor-takes-every-shard.md) |
-| K17 and K22 | [Does trouble end when its cause does?](k22-does-overload-end.md) |
-| K19 | [K19, and parts of K18 and K21: a node that the store served worse than its peers kept its shards](k19-a-node-that-the-store-serves-worse.md) |
-| K20 | [A broken table that was still written to stopped the healthy ones](k20-broken-table-fills-the-backlog.md) |
-| K21 | [At three quarters of capacity, shards went on splitting and moving](k21-placement-does-not-rest.md) |
-| K23 | [Stalls with no fault on were not reproduced](k23-unexplained-stalls.md) |
-| K24 | [A scan with over 64 MiB of unmerged rows could not carry on](k24-scans-of-many-unmerged-rows.md) |
-| K25 | [A node kept the schemas of tables that were long gone](k25-slow-leak.md) |
-| K26 | [Idle connections' stream bindings filled a node's heap](k26-bindings-fill-the-heap.md) |
-| K27 | [A client that pinged held its credit for good, and starved every table](k27-credit-held-by-pings.md) |
-| K28 | [The key of TLS session tickets never changed, and commands mapped their cache at a fixed address](k28-lasting-keys-and-addresses.md) |
-| K29 | [Readers missed files in other buckets and at other endpoints](k29-tables-in-several-places.md) |
-| K30 | [PyIceberg and Polars failed on legal tables](k30-stock-readers-fail-loudly.md) |
-| K31 | [An upload that lands very late is never deleted (open)](k31-late-uploads-stay.md) |
-| K32 | [A WebSocket that broke the rules was closed without a word, and text was ignored](k32-websocket-closed-without-a-word.md) |
-| K33 | [A test's MinIO did not start, and two test clusters could pick one port](k33-test-ports.md) |
-| K34 and K36 | [Tests that had been loosened, deleted or skipped](k34-limits-that-were-loosened.md) |
-| K35 | [In CI the history check met few faults, and judged neither deletion nor waits](k35-history-check-in-ci.md) |
-| X7 | [A Python job that called `exec` lost its queued rows](x7-exec-dropped-queued-rows.md) |
-| X9 | [Loads left out rows of empty cells and hidden names without a word](x9-rows-left-out-in-silence.md) |
-| X17 | [PyIceberg still missed rows in the files of 0.1.0](x17-files-of-the-first-release.md) |
-| X25 | [A `create_table` that came 10,000 drops late made its table again](x25-late-creation.md) |
-| X32 | [A node whose clock was 15 minutes wrong could not use the store](x32-wrong-clock-cut-off.md) |
-| X36 | [Checkpoints from the command line could not trip the alert for slow ones](x36-short-polls-hid-slow-checkpoints.md) |
-| | [Abandoned scans of a silent store hold up other scans](new-abandoned-scans-keep-their-memory.md) |
-| | [A node with an absolute name refused its own certificate](new-absolute-name-refuses-its-certificate.md) |
-| | [`--like --decimal-mark comma` made a long of a column of addresses](new-addresses-taken-for-numbers.md) |
-| | [A node started under a port that cannot exist](new-advertised-port-out-of-range.md) |
-| | [Log writes waited in the queue of scans' reads](new-appends-queue-behind-scans.md) |
-| | [A plain `multiprocessing.Process` could append only five batches a second](new-appends-wait-in-a-plain-process.md) |
-| | [Python stored other instants while Arrow was told to ignore zones](new-arrow-ignores-zones.md) |
-| | [An Arrow stream that was cut between two messages loaded in part](new-arrow-stream-cut-between-messages.md) |
-| | [A future that was wrapped for asyncio and never awaited made a job exit 0 without its rows](new-asyncio-hides-a-failed-stream.md) |
-| | [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](new-bar-passes-for-own-object.md) |
-| | [A JSON call full of rows ended a small node](new-base64-rows-end-a-small-node.md) |
-| | [A node that could not read the store blocked takeovers and hung scans, once its peers had restarted](new-blind-node-holds-every-shard.md) |
-| | [A bucket that is added again after a restore can make a sound log look short](new-bucket-added-again-after-a-restore.md) |
-| | [`bucket add` took a prefix inside the cluster's own](new-bucket-inside-a-bucket.md) |
-| | [What a Python callback appended during the exit was not waited for](new-callback-appends-at-the-exit.md) |
-| | [A done-callback that called `result()` made a Python job exit 0 without its rows](new-callback-hides-a-failed-stream.md) |
-| | [A client waited for ever when another cluster had taken its addresses](new-client-waits-for-a-replaced-cluster.md) |
-| | [Python's `Client.close()` did not wait for what callbacks appended](new-close-drops-callbacks-appends.md) |
-| | [A job that closed its client in an exit handler lost rows with exit 0](new-close-in-an-exit-handler.md) |
-| | [Python's `Client.close()` named only the first of several failed streams](new-close-names-one-stream.md) |
-| | [Nodes that were stopped one just after another left no sign of how long a log was](new-close-stops-forget-positions.md) |
-| | [A Java job whose class loader was closed lost its batches and exited 0](new-closed-class-loader.md) |
-| | [`append -` crashed when standard input was closed](new-closed-standard-input.md) |
-| | [Commands overlooked the heartbeats in other buckets](new-commands-overlook-spare-heartbeats.md) |
-| | [Behind a slow proxy, copies of one log write kept each other from finishing](new-copies-fill-a-slow-link.md) |
-| | [Ctrl-C on a pipeline stored half a line of CSV as a row](new-ctrl-c-stores-half-a-line.md) |
-| | [One damaged object stopped `accept-loss`](new-damage-stops-accept-loss.md) |
-| | [The fix for N31 swells the manifests of very wide tables of decimals](new-decimal-bounds-swell-manifests.md) |
-| | [A data set's description had Parquet files refused as an Iceberg table's](new-description-taken-for-iceberg.md) |
-| | [DuckDB's filters on a receipt missed rows that hold NaN or -0.0](new-duckdb-filters-lose-nan.md) |
-| | [A job that ran a DuckDB `LIMIT` on a receipt never exited](new-duckdb-limit-hangs-the-exit.md) |
-| | [DuckDB read a Python scan as garbage when a column was widened](new-duckdb-misreads-a-widened-scan.md) |
-| | [An `Error` in a step that nobody waited for vanished, and its work hung](new-errors-vanish-in-futures.md) |
-| | [Escaping the dots in Parquet's names changed exports, and made PyIceberg read nulls](new-escaped-dots-went-too-far.md) |
-| | [The Java client's exit hook cost rows in programs that had a hook of their own](new-exit-hook-fights-the-programs-own.md) |
-| | [`System.exit` in a Java callback hung for 30 s and lost its status](new-exit-in-a-callback.md) |
-| | [`os._exit(numpy.uint8(0))` raised once `tidewater` was imported](new-exit-status-of-numpy.md) |
-| | [A log that could not be trimmed, and maintenance that always failed, showed as healthy](new-failing-upkeep-looks-healthy.md) |
-| | [A failure that only ends a Python thread loses its rows with exit 0 (open)](new-failure-ends-a-thread.md) |
-| | [PyIceberg's `in` missed a file in which a float column was all zeros](new-file-of-zeros.md) |
-| | [A 32-bit float's digits in a decimal depended on the columns beside it](new-floats-that-travel-row-by-row.md) |
-| | [A forwarded request with many appends to one stream had no deadline](new-forwarded-appends-have-no-deadline.md) |
-| | [A frozen node's one very large reply left no room for another](new-frozen-peer-holds-a-large-reply.md) |
-| | [Rows from a generator were stored as they stood after its last row](new-generators-read-late.md) |
-| | [Going back in the middle of a roll fenced live writers](new-going-back-fences-writers.md) |
-| | [The fixes for wrong loads refused five kinds of sound input](new-good-inputs-refused.md) |
-| | [A gzip file that was cut to no bytes loaded as no rows](new-gzip-cut-to-nothing.md) |
-| | [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](new-hook-appends-after-a-temporary-file.md) |
-| | [A Java hook that appends under a lock stalls while another adds a temporary file](new-hook-with-a-lock-stalls.md) |
-| | [One Java hook's last appends went unchecked while another added a temporary file](new-hooks-race-past-the-check.md) |
-| | [An Arrow append by HTTP stored null for a pandas index](new-http-arrow-drops-a-range-index.md) |
-| | [One request with a huge text ended a small node](new-huge-text-ends-a-small-node.md) |
-| | [A cache disk that hung stopped packs, large appends and merges](new-hung-cache-disk.md) |
-| | [Python stored a `map()` or a generator as an empty list in a large batch](new-iterators-stored-empty.md) |
-| | [The Java client's exit check blocked a hook's join, and halted a hook in its catch](new-java-hooks-joined-and-halted.md) |
-| | [Arrow or Parquet files that were joined loaded in part](new-joined-files-load-in-part.md) |
-| | [Adding thousands of columns to partitioned tables ran a node out of memory](new-joins-held-swollen-files.md) |
-| | [A JSON batch of too many rows was refused only after it had been built](new-json-over-the-limit-is-refused-slowly.md) |
-| | [A killed `accept-loss --restored`, finished without the flag, left old tickets valid](new-killed-restore-finished-plainly.md) |
-| | [A paused node's snapshot could land beyond a restored log](new-late-snapshot-beyond-the-leap.md) |
-| | [A snapshot's count of left-out rows overflowed](new-left-out-rows-overflow.md) |
-| | [Smaller faults of loading, from a tester's leads](new-loading-leads.md) |
-| | [`table locations` and `manifest --store` read a log that was known to be short](new-locations-of-a-short-log.md) |
-| | [One run with a long `retention` stopped the deletion of all later files](new-long-retention-holds-later-files.md) |
-| | [A long sweep was reported as stalled](new-long-sweep-looks-stalled.md) |
-| | [A look-up that met a hand-over or a split answered without the merged rows](new-look-up-stale-during-hand-over.md) |
-| | [A look-up of a busy table on a slow store chased ever newer merges](new-look-ups-chase-a-busy-table.md) |
-| | [After a loss that only another shard showed, new rows vanished and a live file was deleted](new-loss-that-only-another-shard-shows.md) |
-| | [`accept-loss` said only that a table "keeps rows", though it lost most of them](new-loss-told-as-kept-rows.md) |
-| | [A bucket that no node could use went unreported](new-lost-bucket-looks-healthy.md) |
-| | [A lost `buckets/N` was not named, and `status TABLE` named another table's file](new-lost-bucket-record-unnamed.md) |
-| | [`accept-loss` did not mend a log that had lost an old claim](new-lost-old-claim-unmended.md) |
-| | [Thousands of jobs that added the same column hung the whole shard](new-many-alters-wedge-shard.md) |
-| | [Widenings of many tables at once had no shared bound on memory](new-many-widenings-at-once.md) |
-| | [A node with the wrong certificate or `node` token looked healthy, and gave good tokens a 401](new-misfit-node-looks-healthy.md) |
-| | [Four more filters on which stock readers fail](new-more-filters-that-readers-refuse.md) |
-| | [A node that could send nothing took the sound node out with it](new-mute-peer-outvotes-a-sound-node.md) |
-| | [NaN in a pandas Series of dicts was no longer null](new-nan-in-a-series-of-dicts.md) |
-| | [NaN inside a cell of a pandas frame was not null](new-nan-inside-a-frames-cell.md) |
-| | [`sweep-interval=999999d` kept a node from serving](new-never-as-a-duration.md) |
-| | [After `accept-loss`, a table of several tablets never checkpointed again](new-no-checkpoint-after-accept-loss.md) |
-| | [While the first or second bucket was down, no shard deleted anything](new-no-deletion-with-a-bucket-down.md) |
-| | [A table had 40 commits without a round of maintenance](new-no-maintenance-under-churn.md) |
-| | [A node with one live bucket and one copied bucket joined the cluster, and rows were lost](new-node-on-one-copied-bucket.md) |
-| | [A node started with a key or a name by which nobody could connect](new-node-starts-unreachable.md) |
-| | [A node that was refused only listings was handed shards that it could not open](new-node-that-may-not-list.md) |
-| | [A node that woke before `accept-loss` had ended served a history that the restore had undone](new-node-wakes-during-a-restore.md) |
-| | [PyIceberg's `not like` skips a truncated partition](new-not-like-skips-a-truncated-partition.md) |
-| | [A null struct or map given as a pyarrow scalar was stored as a value](new-null-arrow-struct.md) |
-| | [Python could not append a batch whose lists of structs with a uuid were all null](new-null-lists-of-uuids.md) |
-| | [Spark and PyIceberg gave the rows of a null partition for `!=`](new-null-partition-is-unequal.md) |
-| | [One argument that JSON could not spell hung a Python client for good](new-numpy-integer-hangs-the-client.md) |
-| | [Restoring a backup from before the upgrade hung every running client](new-old-backup-gets-a-new-id.md) |
-| | [A clean restore of an old backup left its trash for ever, as the "last copy" of rows](new-old-trash-called-last-copy.md) |
-| | [Passes that waited for one bucket kept all others out of the pool](new-one-bucket-fills-the-pool.md) |
-| | [One seed of the simulator gave two histories](new-one-seed-two-histories.md) |
-| | [A pandas column of fixed-width bytes was cut at each value's first zero](new-pandas-bytes-cut-at-zero.md) |
-| | [`to_pandas()` failed on a list of uuids](new-pandas-fails-on-lists-of-uuids.md) |
-| | [Large ids in a pandas frame's named index were rounded when one was missing](new-pandas-index-rounds-ids.md) |
-| | [A node that was paused during its second reading of a permit deleted live files](new-pause-in-a-permits-second-reading.md) |
-| | [A trash list that landed while its permit was being dropped left its garbage for ever](new-permit-dropped-under-a-late-list.md) |
-| | [`probes/0` was both an object and a folder](new-probe-hides-marks.md) |
-| | [Python's `add_column` raised `TypeError` when a rival got in first](new-python-type-names-in-a-race.md) |
-| | [A split under a long queue of batches took part of a node's row memory for good](new-queue-behind-large-batch-overflows.md) |
-| | [A quiet table's metadata file grew with every round of a rewrite](new-quiet-table-metadata-grows.md) |
-| | [Python stored null for a pandas index that came in an Arrow table](new-range-index-in-an-arrow-table.md) |
-| | [Python mishandled three rarer layouts of Arrow](new-rare-arrow-layouts.md) |
-| | [A Python reader that had raised ended cleanly when it was read on](new-reader-ends-cleanly-after-an-error.md) |
-| | [An append that was refused in a callback lost its rows with exit 0](new-refused-append-only-logged.md) |
-| | [Refusing `routes` could end a node's own feed of routes](new-refused-routes-end-the-feed.md) |
-| | [A `MultiDict` kept only the last value of a repeated key](new-repeated-keys-in-a-mapping.md) |
-| | [Two fixes overlooked that release 0.1 listed required fields in optional structs](new-required-fields-of-release-01.md) |
-| | [Sound shards waited 30 s behind a claim that the store refused](new-rescue-waits-for-a-refused-claim.md) |
-| | [`accept-loss --restored` accepted a torn copy, and dropped whole tables](new-restored-accepts-a-torn-copy.md) |
-| | [A Java job that timed out and resumed was told that its rows might be lost](new-resume-after-a-deadline.md) |
-| | [A bucket that came back stayed unusable while the first was down](new-returning-bucket-waits-for-the-first.md) |
-| | [After K21's fix, a node that came back to a busy cluster got no shard](new-returning-node-gets-nothing.md) |
-| | [One bucket's outage stopped the maintenance of other buckets' tables](new-round-waits-for-a-lost-log.md) |
-| | [Nodes ignored what release 0.1's heartbeats showed of a short log](new-short-log-unseen-at-the-upgrade.md) |
-| | [On four buckets, one slow bucket could still fill the memory of large passes](new-slow-bucket-fills-the-room-by-many-routes.md) |
-| | [A bucket that was slow, but answered, held up the tables of other buckets](new-slow-bucket-holds-up-the-others.md) |
-| | [A scan of 300 rows waited 18 s behind other readers, if its table had a list](new-small-scans-wait-for-tables-with-lists.md) |
-| | [A split of a shard with over 1 GiB of rows in memory could not be finished](new-snapshot-over-a-gibibyte.md) |
-| | [A deposed owner could store its snapshot over a restored log](new-snapshot-over-anothers-log.md) |
-| | [A running Spark stream gives null for the new digits of a widened decimal](new-spark-stream-nulls-widened-decimals.md) |
-| | [A PySpark job that left its stream open succeeded without its rows](new-spark-task-drops-its-rows.md) |
-| | [One sparse table that could not upload held up every checkpoint by 30 s](new-sparse-pass-holds-up-the-others.md) |
-| | [A burst of checkpoints of sparse, partitioned tables ran a node out of memory](new-sparse-passes-fill-the-heap.md) |
-| | [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](new-split-in-a-heartbeat.md) |
-| | [A split moved sound tables into a bucket that was down](new-split-into-a-lost-bucket.md) |
-| | [A Java stage on `whenReady()`, or of two futures, hid a writer's failure](new-stages-that-hid-a-failure.md) |
-| | [`status TABLE` said `healthy` while that table's merge had stalled](new-stalled-table-is-healthy.md) |
-| | [A starting node refused catalog requests in Tidewater's own form](new-starting-node-catalog-error.md) |
-| | [A stranger with other tokens, at a dead node's address, ended open writers](new-strangers-401-ends-writers.md) |
-| | [A folder's stray copies were loaded beside their files](new-stray-copies-in-a-folder.md) |
-| | [`status` said `healthy` while a large batch could not be stored](new-stuck-large-batch-is-healthy.md) |
-| | [The last survivor of many nodes replayed all their rows at once](new-survivor-replays-everything.md) |
-| | [Five ways in which unusual files changed values, with exit 0](new-text-files-change-values.md) |
-| | [A sound node gave way to a dead or a wrong twin](new-the-wrong-twin-stopped.md) |
-| | [One table that the store throttled held up its namespace's checkpoints for minutes](new-throttled-table-starves-its-namespace.md) |
-| | [With every node down, no example alert paged](new-total-outage-pages-nobody.md) |
-| | [A crash between a snapshot and its trim left an idle shard's old log](new-trim-cut-short.md) |
-| | [A node that nobody could reach took every shard, while another was slow at the store](new-troubled-peer-makes-a-tie.md) |
-| | [Two nodes on one address looked healthy](new-two-nodes-on-one-address.md) |
-| | [One node with a typo in the first bucket's URL damaged the running cluster](new-typo-in-first-bucket.md) |
-| | [A node that nobody could reach was ready and healthy, and inherited shards](new-unreachable-node-looks-healthy.md) |
-| | [Unread replies held up every other large reply of their token](new-unread-replies-hold-up-the-token.md) |
-| | [A change of owner made an unread table miss its version](new-unread-version-skipped-by-restart.md) |
-| | [`verify` found faults that were none](new-verify-finds-false-faults.md) |
-| | [`verify` read none of a table's data while a history segment was missing](new-verify-stops-at-a-history-segment.md) |
-| | [A wait for the first exception made a job exit 0 without its rows](new-wait-hides-a-failed-stream.md) |
-| | [A node that was paused while taking a child served it after a restore had undone the split](new-woken-node-claims-an-undone-child.md) |
-| | [A paused node that woke after a restore or `accept-loss` had live files deleted](new-woken-node-files-trash.md) |
-| | [A woken node stopped a shard whose split a restore had undone](new-woken-node-knows-an-undone-split.md) |
-| | [An owner that woke late said that the store had lost an object](new-woken-owner-blames-the-store.md) |
-| | [A node with a wrong clock emptied a table's history](new-wrong-clock-empties-history.md) |
+- [Nodes that were stopped one just after another left no sign of how long a log was](bugs/log/close-stops-forget-positions.md)
+- [Going back in the middle of a roll fenced live writers](bugs/log/going-back-fences-writers.md)
+- [N45: With one bucket down, a split shard in another could not change owner](bugs/log/n45-split-shard-needs-its-parents-bucket.md)
+- [`probes/0` was both an object and a folder](bugs/log/probe-hides-marks.md)
+- [Nodes ignored what release 0.1's heartbeats showed of a short log](bugs/log/short-log-unseen-at-the-upgrade.md)
+- [A split of a shard with over 1 GiB of rows in memory could not be finished](bugs/log/snapshot-over-a-gibibyte.md)
+- [A deposed owner could store its snapshot over a restored log](bugs/log/snapshot-over-anothers-log.md)
+- [A split moved sound tables into a bucket that was down](bugs/log/split-into-a-lost-bucket.md)
+- [The last survivor of many nodes replayed all their rows at once](bugs/log/survivor-replays-everything.md)
+- [A crash between a snapshot and its trim left an idle shard's old log](bugs/log/trim-cut-short.md)
+
+### A shard's streams, packs and merges
+
+- [K12: a stale open fenced a live writer](bugs/shard/k12-stale-open-fences-live-writer.md)
+- [K20: a broken table that was still written to stopped the healthy ones](bugs/shard/k20-broken-table-fills-the-backlog.md)
+- [K31: an upload that lands very late is never deleted (open)](bugs/shard/k31-late-uploads-stay.md)
+- [While the first or second bucket was down, no shard deleted anything](bugs/shard/no-deletion-with-a-bucket-down.md)
+- [Passes that waited for one bucket kept all others out of the pool](bugs/shard/one-bucket-fills-the-pool.md)
+- [A split under a long queue of batches took part of a node's row memory for good](bugs/shard/queue-behind-large-batch-overflows.md)
+- [On four buckets, one slow bucket could still fill the memory of large passes](bugs/shard/slow-bucket-fills-the-room-by-many-routes.md)
+- [A bucket that was slow, but answered, held up the tables of other buckets](bugs/shard/slow-bucket-holds-up-the-others.md)
+- [One sparse table that could not upload held up every checkpoint by 30 s](bugs/shard/sparse-pass-holds-up-the-others.md)
+- [A burst of checkpoints of sparse, partitioned tables ran a node out of memory](bugs/shard/sparse-passes-fill-the-heap.md)
+
+### Changing and publishing tables
+
+- [K8: a look-up that could not get its version in 3 s answered with the last one](bugs/table/k8-stale-look-up.md)
+- [K9: with every node down, the stored table could be an hour old](bugs/table/k9-stored-table-an-hour-old.md)
+- [K13: clocks that differed shortened the life of a receipt](bugs/table/k13-wrong-clocks-shorten-receipts.md)
+- [One run with a long `retention` stopped the deletion of all later files](bugs/table/long-retention-holds-later-files.md)
+- [A look-up that met a hand-over or a split answered without the merged rows](bugs/table/look-up-stale-during-hand-over.md)
+- [A look-up of a busy table on a slow store chased ever newer merges](bugs/table/look-ups-chase-a-busy-table.md)
+- [Thousands of jobs that added the same column hung the whole shard](bugs/table/many-alters-wedge-shard.md)
+- [N13: dropping a table broke every other table with its id](bugs/table/n13-tombstone-of-another-table.md)
+- [N34: a shorter `retention` deleted receipts an hour early](bugs/table/n34-shorter-retention-deletes-receipts.md)
+- [N56: a second look-up of an unserved table waited 89 s](bugs/table/n56-look-ups-wait-twice.md)
+- [N58: The Java client could not connect by name while the common pool was busy](bugs/table/n58-look-ups-on-the-common-pool.md)
+- [A table had 40 commits without a round of maintenance](bugs/table/no-maintenance-under-churn.md)
+- [A quiet table's metadata file grew with every round of a rewrite](bugs/table/quiet-table-metadata-grows.md)
+- [One bucket's outage stopped the maintenance of other buckets' tables](bugs/table/round-waits-for-a-lost-log.md)
+- [A change of owner made an unread table miss its version](bugs/table/unread-version-skipped-by-restart.md)
+- [A node with a wrong clock emptied a table's history](bugs/table/wrong-clock-empties-history.md)
+- [X25: a `create_table` that came 10,000 drops late made its table again](bugs/table/x25-late-creation.md)
+
+### Membership and placement
+
+- [A node that could not read the store blocked takeovers and hung scans, once its peers had restarted](bugs/control/blind-node-holds-every-shard.md)
+- [Commands overlooked the heartbeats in other buckets](bugs/control/commands-overlook-spare-heartbeats.md)
+- [K16 and N57: one survivor took every shard, and a full node was given a dead node's](bugs/control/k16-one-survivor-takes-every-shard.md)
+- [K19, and parts of K18 and K21: a node that the store served worse than its peers kept its shards](bugs/control/k19-a-node-that-the-store-serves-worse.md)
+- [K21: at three quarters of capacity, shards went on splitting and moving](bugs/control/k21-placement-does-not-rest.md)
+- [K17 and K22: does trouble end when its cause does?](bugs/control/k22-does-overload-end.md)
+- [K23: stalls with no fault on were not reproduced](bugs/control/k23-unexplained-stalls.md)
+- [A node that could send nothing took the sound node out with it](bugs/control/mute-peer-outvotes-a-sound-node.md)
+- [N1: Two clusters became one when a node of one took an address of the other](bugs/control/n1-stranger-at-a-reused-address.md)
+- [N2: A node on a copy of the bucket joined the live cluster](bugs/control/n2-copy-joins-the-original.md)
+- [A node started with a key or a name by which nobody could connect](bugs/control/node-starts-unreachable.md)
+- [Sound shards waited 30 s behind a claim that the store refused](bugs/control/rescue-waits-for-a-refused-claim.md)
+- [After K21's fix, a node that came back to a busy cluster got no shard](bugs/control/returning-node-gets-nothing.md)
+- [A split that `accept-loss` gave up lived on in a heartbeat, and its shard stayed unserved](bugs/control/split-in-a-heartbeat.md)
+- [A sound node gave way to a dead or a wrong twin](bugs/control/the-wrong-twin-stopped.md)
+- [A node that nobody could reach took every shard, while another was slow at the store](bugs/control/troubled-peer-makes-a-tie.md)
+- [Two nodes on one address looked healthy](bugs/control/two-nodes-on-one-address.md)
+- [X32: a node whose clock was 15 minutes wrong could not use the store](bugs/control/x32-wrong-clock-cut-off.md)
+
+### Object stores
+
+- [`bucket add` took a prefix inside the cluster's own](bugs/store/bucket-inside-a-bucket.md)
+- [K28: the key of TLS session tickets never changed, and commands mapped their cache at a fixed address](bugs/store/k28-lasting-keys-and-addresses.md)
+- [A lost `buckets/N` was not named, and `status TABLE` named another table's file](bugs/store/lost-bucket-record-unnamed.md)
+- [N5: a typo in the second bucket's URL was accepted, and served as empty](bugs/store/n5-wrong-second-bucket.md)
+- [N7: a missing `cluster` object was made anew, and tables vanished](bugs/store/n7-missing-cluster-object.md)
+- [N8: A shard whose folder was lost was served as new](bugs/store/n8-lost-shard-folder.md)
+- [N35: a node that had not heard of a bucket called a live receipt expired](bugs/store/n35-receipt-in-unheard-bucket.md)
+- [N46: no node could start while any one bucket was down](bugs/store/n46-no-start-with-a-bucket-down.md)
+- [N47: With the first bucket down, a silent owner was never replaced](bugs/store/n47-silent-owner-with-first-bucket-down.md)
+- [N48: after a restart, a node wrote to an added bucket that it could not use](bugs/store/n48-restart-uses-untried-bucket.md)
+- [N49, K18: a transfer over a slow link was cut off and begun again for ever](bugs/store/n49-slow-transfers-start-again.md)
+- [A node with one live bucket and one copied bucket joined the cluster, and rows were lost](bugs/store/node-on-one-copied-bucket.md)
+- [A node that was refused only listings was handed shards that it could not open](bugs/store/node-that-may-not-list.md)
+- [A bucket that came back stayed unusable while the first was down](bugs/store/returning-bucket-waits-for-the-first.md)
+- [One table that the store throttled held up its namespace's checkpoints for minutes](bugs/store/throttled-table-starves-its-namespace.md)
+- [One node with a typo in the first bucket's URL damaged the running cluster](bugs/store/typo-in-first-bucket.md)
+
+### Rows, Parquet and Iceberg
+
+- [Abandoned scans of a silent store hold up other scans](bugs/lake/abandoned-scans-keep-their-memory.md)
+- [Adding thousands of columns to partitioned tables ran a node out of memory](bugs/lake/joins-held-swollen-files.md)
+- [K24: a scan with over 64 MiB of unmerged rows could not carry on](bugs/lake/k24-scans-of-many-unmerged-rows.md)
+- [A snapshot's count of left-out rows overflowed](bugs/lake/left-out-rows-overflow.md)
+- [Widenings of many tables at once had no shared bound on memory](bugs/lake/many-widenings-at-once.md)
+- [N12: after many added columns, maintenance replaced good files with one that could not be read](bugs/lake/n12-unreadable-footer.md)
+- [N40: scans of merged rows ran a node out of memory after many added columns](bugs/lake/n40-scan-after-added-columns.md)
+- [N41: scans of one small, sparse batch ran a node out of memory](bugs/lake/n41-scans-of-sparse-rows.md)
+- [N51: a batch that left out a very wide list was never acknowledged](bugs/lake/n51-wide-lists-that-are-left-out.md)
+- [N75: A scan that outlived its version was told `no_such_table`](bugs/lake/n75-outlived-scan.md)
+- [A scan of 300 rows waited 18 s behind other readers, if its table had a list](bugs/lake/small-scans-wait-for-tables-with-lists.md)
+
+### Stock readers
+
+- [The fix for N31 swells the manifests of very wide tables of decimals](bugs/readers/decimal-bounds-swell-manifests.md)
+- [DuckDB's filters on a receipt missed rows that hold NaN or -0.0](bugs/readers/duckdb-filters-lose-nan.md)
+- [A job that ran a DuckDB `LIMIT` on a receipt never exited](bugs/readers/duckdb-limit-hangs-the-exit.md)
+- [DuckDB read a Python scan as garbage when a column was widened](bugs/readers/duckdb-misreads-a-widened-scan.md)
+- [K10: stock readers give wrong rows with no error](bugs/readers/k10-stock-readers-wrong-rows.md)
+- [K29: readers missed files in other buckets and at other endpoints](bugs/readers/k29-tables-in-several-places.md)
+- [K30: PyIceberg and Polars failed on legal tables](bugs/readers/k30-stock-readers-fail-loudly.md)
+- [Four more filters on which stock readers fail](bugs/readers/more-filters-that-readers-refuse.md)
+- [N27: Spark's incremental scan left out a whole commit](bugs/readers/n27-incremental-scan-skips-a-commit.md)
+- [N28: Spark's `min` and `max` of a wide decimal were values that no row held](bugs/readers/n28-min-and-max-from-bounds.md)
+- [N29: Spark missed rows that hold -0.0](bugs/readers/n29-spark-negative-zero.md)
+- [N30: Spark missed rows in a range of uuids](bugs/readers/n30-spark-uuid-range.md)
+- [N31: Polars gave no rows for a filter on a wide decimal without bounds](bugs/readers/n31-polars-skips-decimals.md)
+- [N32: PyIceberg's `!=` on an added column returned null rows](bugs/readers/n32-pyiceberg-not-equal.md)
+- [N42: a burst of jobs that read their receipt of a wide, often altered table ended a node](bugs/readers/n42-readers-of-a-long-schema-history.md)
+- [N53: the Spark follower failed for good one `history` after its first run](bugs/readers/n53-spark-follower-dies.md)
+- [N54: the Spark follower stuck on a table that commits seldom](bugs/readers/n54-follower-stuck-on-a-quiet-table.md)
+- [N65: Polars fails on filters on some fields of structs](bugs/readers/n65-polars-struct-filters.md)
+- [PyIceberg's `not like` skips a truncated partition](bugs/readers/not-like-skips-a-truncated-partition.md)
+- [Spark and PyIceberg gave the rows of a null partition for `!=`](bugs/readers/null-partition-is-unequal.md)
+- [Two fixes overlooked that release 0.1 listed required fields in optional structs](bugs/readers/required-fields-of-release-01.md)
+- [A running Spark stream gives null for the new digits of a widened decimal](bugs/readers/spark-stream-nulls-widened-decimals.md)
+- [X17: PyIceberg still missed rows in the files of 0.1.0](bugs/readers/x17-files-of-the-first-release.md)
+
+### Clients
+
+- [A plain `multiprocessing.Process` could append only five batches a second](bugs/clients/appends-wait-in-a-plain-process.md)
+- [Python stored other instants while Arrow was told to ignore zones](bugs/clients/arrow-ignores-zones.md)
+- [A future that was wrapped for asyncio and never awaited made a job exit 0 without its rows](bugs/clients/asyncio-hides-a-failed-stream.md)
+- [What a Python callback appended during the exit was not waited for](bugs/clients/callback-appends-at-the-exit.md)
+- [A done-callback that called `result()` made a Python job exit 0 without its rows](bugs/clients/callback-hides-a-failed-stream.md)
+- [A client waited for ever when another cluster had taken its addresses](bugs/clients/client-waits-for-a-replaced-cluster.md)
+- [Python's `Client.close()` did not wait for what callbacks appended](bugs/clients/close-drops-callbacks-appends.md)
+- [A job that closed its client in an exit handler lost rows with exit 0](bugs/clients/close-in-an-exit-handler.md)
+- [Python's `Client.close()` named only the first of several failed streams](bugs/clients/close-names-one-stream.md)
+- [A Java job whose class loader was closed lost its batches and exited 0](bugs/clients/closed-class-loader.md)
+- [Behind a slow proxy, copies of one log write kept each other from finishing](bugs/clients/copies-fill-a-slow-link.md)
+- [The Java client's exit hook cost rows in programs that had a hook of their own](bugs/clients/exit-hook-fights-the-programs-own.md)
+- [`System.exit` in a Java callback hung for 30 s and lost its status](bugs/clients/exit-in-a-callback.md)
+- [`os._exit(numpy.uint8(0))` raised once `tidewater` was imported](bugs/clients/exit-status-of-numpy.md)
+- [A failure that only ends a Python thread loses its rows with exit 0 (open)](bugs/clients/failure-ends-a-thread.md)
+- [A 32-bit float's digits in a decimal depended on the columns beside it](bugs/clients/floats-that-travel-row-by-row.md)
+- [Rows from a generator were stored as they stood after its last row](bugs/clients/generators-read-late.md)
+- [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](bugs/clients/hook-appends-after-a-temporary-file.md)
+- [A Java hook that appends under a lock stalls while another adds a temporary file](bugs/clients/hook-with-a-lock-stalls.md)
+- [One Java hook's last appends went unchecked while another added a temporary file](bugs/clients/hooks-race-past-the-check.md)
+- [Python stored a `map()` or a generator as an empty list in a large batch](bugs/clients/iterators-stored-empty.md)
+- [The Java client's exit check blocked a hook's join, and halted a hook in its catch](bugs/clients/java-hooks-joined-and-halted.md)
+- [K6: Queued batches were dropped without a word when a client or its process ended](bugs/clients/k6-writers-left-open.md)
+- [K11: some values were treated differently by the way in](bugs/clients/k11-values-by-way-in.md)
+- [N14: After a signal interrupted Python's `append`, `flush()` returned early](bugs/clients/n14-flush-after-an-interrupted-append.md)
+- [N23: A pandas Series of dicts stored 12:30 as midnight](bugs/clients/n23-series-of-dicts.md)
+- [N24: With `on_rejected`, a Polars frame with an unknown column was set aside whole](bugs/clients/n24-polars-frame-set-aside-whole.md)
+- [N36: an append with no rows was acknowledged, and its cursor was lost](bugs/clients/n36-rowless-append-drops-cursor.md)
+- [N37: a cursor in unescaped UTF-8 was saved as other text](bugs/clients/n37-cursor-in-url.md)
+- [N50: a large batch on a slow link was sent again without end](bugs/clients/n50-large-batch-on-a-slow-link.md)
+- [N55: A scan did not carry on after an added column, or after six breaks](bugs/clients/n55-scan-does-not-carry-on.md)
+- [N60: Cancelled scans went on retrying](bugs/clients/n60-cancelled-scans-retry.md)
+- [N61: A count whose response was cut failed with `bad_request`](bugs/clients/n61-cut-count.md)
+- [N62: a legal cursor got a bare 414](bugs/clients/n62-long-cursor-bare-414.md)
+- [N64: A large frame of booleans was not divided, and failed its stream](bugs/clients/n64-frames-of-booleans.md)
+- [N66: A row that `addRow` threw on stayed in part](bugs/clients/n66-half-a-row.md)
+- [N67: A job on `ProcessPoolExecutor` exited 0 without its rows](bugs/clients/n67-process-pool-executor.md)
+- [N69: A large whole double got other digits in a decimal column](bugs/clients/n69-double-into-decimal.md)
+- [N70: Uuids of wrong lengths that added up were accepted, and shifted their neighbours](bugs/clients/n70-uuid-lengths.md)
+- [N72: A resumed scan of a wide table gave rows twice, with a clean end](bugs/clients/n72-resumed-scan-goes-back.md)
+- [N73: Peeking at a Java scan made `readAll()` skip a batch](bugs/clients/n73-peek-skips-a-batch.md)
+- [N74: A scan that carried on succeeded with the rows of a new table of the same name](bugs/clients/n74-scan-moves-to-a-new-table.md)
+- [NaN in a pandas Series of dicts was no longer null](bugs/clients/nan-in-a-series-of-dicts.md)
+- [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
+- [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
+- [One argument that JSON could not spell hung a Python client for good](bugs/clients/numpy-integer-hangs-the-client.md)
+- [A pandas column of fixed-width bytes was cut at each value's first zero](bugs/clients/pandas-bytes-cut-at-zero.md)
+- [`to_pandas()` failed on a list of uuids](bugs/clients/pandas-fails-on-lists-of-uuids.md)
+- [Large ids in a pandas frame's named index were rounded when one was missing](bugs/clients/pandas-index-rounds-ids.md)
+- [Python's `add_column` raised `TypeError` when a rival got in first](bugs/clients/python-type-names-in-a-race.md)
+- [Python stored null for a pandas index that came in an Arrow table](bugs/clients/range-index-in-an-arrow-table.md)
+- [A Python reader that had raised ended cleanly when it was read on](bugs/clients/reader-ends-cleanly-after-an-error.md)
+- [An append that was refused in a callback lost its rows with exit 0](bugs/clients/refused-append-only-logged.md)
+- [Refusing `routes` could end a node's own feed of routes](bugs/clients/refused-routes-end-the-feed.md)
+- [A `MultiDict` kept only the last value of a repeated key](bugs/clients/repeated-keys-in-a-mapping.md)
+- [A Java job that timed out and resumed was told that its rows might be lost](bugs/clients/resume-after-a-deadline.md)
+- [A PySpark job that left its stream open succeeded without its rows](bugs/clients/spark-task-drops-its-rows.md)
+- [A Java stage on `whenReady()`, or of two futures, hid a writer's failure](bugs/clients/stages-that-hid-a-failure.md)
+- [A stranger with other tokens, at a dead node's address, ended open writers](bugs/clients/strangers-401-ends-writers.md)
+- [A wait for the first exception made a job exit 0 without its rows](bugs/clients/wait-hides-a-failed-stream.md)
+- [X7: a Python job that called `exec` lost its queued rows](bugs/clients/x7-exec-dropped-queued-rows.md)
+
+### The command line and loading files
+
+- [`--like --decimal-mark comma` made a long of a column of addresses](bugs/loading/addresses-taken-for-numbers.md)
+- [An Arrow stream that was cut between two messages loaded in part](bugs/loading/arrow-stream-cut-between-messages.md)
+- [`append -` crashed when standard input was closed](bugs/loading/closed-standard-input.md)
+- [Ctrl-C on a pipeline stored half a line of CSV as a row](bugs/loading/ctrl-c-stores-half-a-line.md)
+- [A data set's description had Parquet files refused as an Iceberg table's](bugs/loading/description-taken-for-iceberg.md)
+- [Escaping the dots in Parquet's names changed exports, and made PyIceberg read nulls](bugs/loading/escaped-dots-went-too-far.md)
+- [PyIceberg's `in` missed a file in which a float column was all zeros](bugs/loading/file-of-zeros.md)
+- [The fixes for wrong loads refused five kinds of sound input](bugs/loading/good-inputs-refused.md)
+- [A gzip file that was cut to no bytes loaded as no rows](bugs/loading/gzip-cut-to-nothing.md)
+- [An Arrow append by HTTP stored null for a pandas index](bugs/loading/http-arrow-drops-a-range-index.md)
+- [Arrow or Parquet files that were joined loaded in part](bugs/loading/joined-files-load-in-part.md)
+- [Smaller faults of loading, from a tester's leads](bugs/loading/loading-leads.md)
+- [N15: a file that changed during `append` lost and doubled rows](bugs/loading/n15-file-changed-during-load.md)
+- [N16: a gzip file that was damaged between members loaded in part](bugs/loading/n16-gzip-cut-between-members.md)
+- [N17: a load stored every row, failed without saying so, and its retry doubled them](bugs/loading/n17-load-ends-without-resume-line.md)
+- [N18: globs loaded `_temporary`, or skipped folders in silence](bugs/loading/n18-glob-wrong-files.md)
+- [N19: links in a folder lost rows, or their `dt=` values](bugs/loading/n19-folder-links-lose-rows.md)
+- [N20: a Delta or Iceberg table's files were loaded, deleted rows too](bugs/loading/n20-lake-table-files-loaded.md)
+- [N21: a very large row passed the check, so its file was stored in part](bugs/loading/n21-oversized-row-loads-in-part.md)
+- [N22: a pandas range that was not the first level of its index loaded as nulls](bugs/loading/n22-pandas-second-range-level-lost.md)
+- [N33: a failed command exited 0 when its output's pipe closed](bugs/loading/n33-closed-pipe-exits-0.md)
+- [N38: `--like` took a comma before milliseconds for a zone, and `1e21` for text](bugs/loading/n38-like-picks-wrong-type.md)
+- [N44: `append` ran out of memory on a Parquet file whose large values lay together](bugs/loading/n44-parquet-clustered-values-oom.md)
+- [N68: two stray quotes in a TSV swallowed the rows between them](bugs/loading/n68-tsv-quotes-swallow-rows.md)
+- [N71: SIGTERM ended a piped load with rows stored and nothing said](bugs/loading/n71-piped-load-stops-in-silence.md)
+- [A null struct or map given as a pyarrow scalar was stored as a value](bugs/loading/null-arrow-struct.md)
+- [Python mishandled three rarer layouts of Arrow](bugs/loading/rare-arrow-layouts.md)
+- [A folder's stray copies were loaded beside their files](bugs/loading/stray-copies-in-a-folder.md)
+- [Five ways in which unusual files changed values, with exit 0](bugs/loading/text-files-change-values.md)
+- [X9: loads left out rows of empty cells and hidden names without a word](bugs/loading/x9-rows-left-out-in-silence.md)
+
+### The node's port, threads and monitoring
+
+- [A node with an absolute name refused its own certificate](bugs/server/absolute-name-refuses-its-certificate.md)
+- [A node started under a port that cannot exist](bugs/server/advertised-port-out-of-range.md)
+- [Log writes waited in the queue of scans' reads](bugs/server/appends-queue-behind-scans.md)
+- [A JSON call full of rows ended a small node](bugs/server/base64-rows-end-a-small-node.md)
+- [An `Error` in a step that nobody waited for vanished, and its work hung](bugs/server/errors-vanish-in-futures.md)
+- [A log that could not be trimmed, and maintenance that always failed, showed as healthy](bugs/server/failing-upkeep-looks-healthy.md)
+- [A forwarded request with many appends to one stream had no deadline](bugs/server/forwarded-appends-have-no-deadline.md)
+- [A frozen node's one very large reply left no room for another](bugs/server/frozen-peer-holds-a-large-reply.md)
+- [One request with a huge text ended a small node](bugs/server/huge-text-ends-a-small-node.md)
+- [A cache disk that hung stopped packs, large appends and merges](bugs/server/hung-cache-disk.md)
+- [A JSON batch of too many rows was refused only after it had been built](bugs/server/json-over-the-limit-is-refused-slowly.md)
+- [K14, K15: two failures that never came back](bugs/server/k14-k15-failures-that-never-came-back.md)
+- [K25: a node kept the schemas of tables that were long gone](bugs/server/k25-slow-leak.md)
+- [K26: idle connections' stream bindings filled a node's heap](bugs/server/k26-bindings-fill-the-heap.md)
+- [K27: a client that pinged held its credit for good, and starved every table](bugs/server/k27-credit-held-by-pings.md)
+- [K32: a WebSocket that broke the rules was closed without a word, and text was ignored](bugs/server/k32-websocket-closed-without-a-word.md)
+- [A long sweep was reported as stalled](bugs/server/long-sweep-looks-stalled.md)
+- [A bucket that no node could use went unreported](bugs/server/lost-bucket-looks-healthy.md)
+- [A node with the wrong certificate or `node` token looked healthy, and gave good tokens a 401](bugs/server/misfit-node-looks-healthy.md)
+- [N25: a receipt let an admin of any namespace read another namespace's rows](bugs/server/n25-receipt-read-across-namespaces.md)
+- [N26: four small requests from a read token ran a node out of memory](bugs/server/n26-large-replies.md)
+- [N39: the row counters counted repeats, and rows in no base table](bugs/server/n39-row-counters.md)
+- [N43: a node could not start on a full disk, or stayed up without serving](bugs/server/n43-no-start-on-a-full-disk.md)
+- [N52: creating a deep, wide table had its node counted as dead](bugs/server/n52-deep-schema-stalls-the-node.md)
+- [N59: a large call frame was overtaken by the frames behind it](bugs/server/n59-socket-calls-out-of-order.md)
+- [N63: one call with cut-off Base64 failed its whole request](bugs/server/n63-bad-base64.md)
+- [`sweep-interval=999999d` kept a node from serving](bugs/server/never-as-a-duration.md)
+- [`status TABLE` said `healthy` while that table's merge had stalled](bugs/server/stalled-table-is-healthy.md)
+- [A starting node refused catalog requests in Tidewater's own form](bugs/server/starting-node-catalog-error.md)
+- [`status` said `healthy` while a large batch could not be stored](bugs/server/stuck-large-batch-is-healthy.md)
+- [With every node down, no example alert paged](bugs/server/total-outage-pages-nobody.md)
+- [A node that nobody could reach was ready and healthy, and inherited shards](bugs/server/unreachable-node-looks-healthy.md)
+- [Unread replies held up every other large reply of their token](bugs/server/unread-replies-hold-up-the-token.md)
+
+### Backups, restores and lost objects
+
+- [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](bugs/repair/bar-passes-for-own-object.md)
+- [A bucket that is added again after a restore can make a sound log look short](bugs/repair/bucket-added-again-after-a-restore.md)
+- [One damaged object stopped `accept-loss`](bugs/repair/damage-stops-accept-loss.md)
+- [K1: an owner acknowledged appends into a bucket that was restored under it](bugs/repair/k1-writes-into-a-restored-bucket.md)
+- [K2: a log that loses its newest objects just as every node dies is served as healthy](bugs/repair/k2-a-loss-that-nothing-shows.md)
+- [K3: after `accept-loss`, offsets counted rows that were given up](bugs/repair/k3-offsets-that-count-lost-rows.md)
+- [K4: after `accept-loss` a writer that resumed as told stored rows twice](bugs/repair/k4-rows-that-offsets-forgot.md)
+- [K5: trash that a lost part of a log had filed deleted files in use](bugs/repair/k5-trash-of-a-lost-part.md)
+- [K7: a backup that was copied while nodes ran left every table unreadable, and was called healthy](bugs/repair/k7-torn-backups.md)
+- [A killed `accept-loss --restored`, finished without the flag, left old tickets valid](bugs/repair/killed-restore-finished-plainly.md)
+- [A paused node's snapshot could land beyond a restored log](bugs/repair/late-snapshot-beyond-the-leap.md)
+- [`table locations` and `manifest --store` read a log that was known to be short](bugs/repair/locations-of-a-short-log.md)
+- [After a loss that only another shard showed, new rows vanished and a live file was deleted](bugs/repair/loss-that-only-another-shard-shows.md)
+- [`accept-loss` said only that a table "keeps rows", though it lost most of them](bugs/repair/loss-told-as-kept-rows.md)
+- [`accept-loss` did not mend a log that had lost an old claim](bugs/repair/lost-old-claim-unmended.md)
+- [N3: a node on a copy deleted the original's live files in an added bucket](bugs/repair/n3-copy-deletes-from-added-bucket.md)
+- [N4: a backup restored under another name was served, and then opened under neither name](bugs/repair/n4-copy-under-another-name.md)
+- [N6: after a restore two writers held one token, and new rows were acknowledged and dropped](bugs/repair/n6-tokens-and-tickets-after-a-restore.md)
+- [N9: `accept-loss` deleted two sound shards over one lost object of their parent](bugs/repair/n9-children-of-a-damaged-parent.md)
+- [N10: `accept-loss` fenced nobody, so an overlooked node lost rows in every shard](bugs/repair/n10-accept-loss-fenced-nobody.md)
+- [N11: a split shard's lost snapshot was not named, and `accept-loss` deleted its log and crashed](bugs/repair/n11-lost-snapshot-of-a-child.md)
+- [After `accept-loss`, a table of several tablets never checkpointed again](bugs/repair/no-checkpoint-after-accept-loss.md)
+- [A node that woke before `accept-loss` had ended served a history that the restore had undone](bugs/repair/node-wakes-during-a-restore.md)
+- [Restoring a backup from before the upgrade hung every running client](bugs/repair/old-backup-gets-a-new-id.md)
+- [A clean restore of an old backup left its trash for ever, as the "last copy" of rows](bugs/repair/old-trash-called-last-copy.md)
+- [A node that was paused during its second reading of a permit deleted live files](bugs/repair/pause-in-a-permits-second-reading.md)
+- [A trash list that landed while its permit was being dropped left its garbage for ever](bugs/repair/permit-dropped-under-a-late-list.md)
+- [`accept-loss --restored` accepted a torn copy, and dropped whole tables](bugs/repair/restored-accepts-a-torn-copy.md)
+- [`verify` found faults that were none](bugs/repair/verify-finds-false-faults.md)
+- [`verify` read none of a table's data while a history segment was missing](bugs/repair/verify-stops-at-a-history-segment.md)
+- [A node that was paused while taking a child served it after a restore had undone the split](bugs/repair/woken-node-claims-an-undone-child.md)
+- [A paused node that woke after a restore or `accept-loss` had live files deleted](bugs/repair/woken-node-files-trash.md)
+- [A woken node stopped a shard whose split a restore had undone](bugs/repair/woken-node-knows-an-undone-split.md)
+- [An owner that woke late said that the store had lost an object](bugs/repair/woken-owner-blames-the-store.md)
+
+### Testing
+
+- [K15: one history check failed, and its record was lost unread](bugs/testing/k15-a-failure-whose-record-was-lost.md)
+- [K33: a test's MinIO did not start, and two test clusters could pick one port](bugs/testing/k33-test-ports.md)
+- [K34 and K36: tests that had been loosened, deleted or skipped](bugs/testing/k34-limits-that-were-loosened.md)
+- [K35: in CI the history check met few faults, and judged neither deletion nor waits](bugs/testing/k35-history-check-in-ci.md)
+- [One seed of the simulator gave two histories](bugs/testing/one-seed-two-histories.md)
+- [X36: checkpoints from the command line could not trip the alert for slow ones](bugs/testing/x36-short-polls-hid-slow-checkpoints.md)

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Plays bursts of checkpoints against a scratch node in this process. A JVM's first checkpoints load classes on the event
- * loops, and throw away compiled code that appends share. A real burst has no time for that. See journal/first-burst.md.
+ * loops, and throw away compiled code that appends share. A real burst has no time for that. See journal/decisions/speed/first-burst.md.
  */
 final class WarmUp implements AutoCloseable {
     private static final Logger LOG = LoggerFactory.getLogger(WarmUp.class);

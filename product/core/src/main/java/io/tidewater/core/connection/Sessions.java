@@ -123,7 +123,7 @@ public final class Sessions {
     /**
      * A write to each of a node's sockets costs as much as a second of their appends. If every node made one for every
      * change, a few moves would swamp a large cluster. So there only the new owner does, and the others tell a writer
-     * with its next acknowledgement (journal/thirty-nodes-by-default.md).
+     * with its next acknowledgement (journal/decisions/control/thirty-nodes-by-default.md).
      */
     @SuppressWarnings("ReferenceEquality") // The feed keeps one object until something changes.
     private void announce() {

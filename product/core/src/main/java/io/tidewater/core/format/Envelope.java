@@ -47,7 +47,7 @@ public enum Envelope {
 
     /**
      * A log object lives for seconds and every row is in one, so it is compressed lightly: this level looks for matches
-     * only here and there, and codes no entropy. See journal/steady-cpu.md.
+     * only here and there, and codes no entropy. See journal/decisions/speed/steady-cpu.md.
      */
     private static final int LOG_LEVEL = -200;
 

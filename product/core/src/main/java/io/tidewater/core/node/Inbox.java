@@ -9,7 +9,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 /**
  * Hands calls to the loop in the order of their arrival. Waking a thread costs more than serving an append, which will
  * wait for its log object anyway, so appends are handed over a few milliseconds' worth at a time. That saves
- * a fifth of the request path (journal/one-connection.md). Thread-safe.
+ * a fifth of the request path (journal/decisions/clients/one-connection.md). Thread-safe.
  */
 final class Inbox {
     private static final Duration LINGER = Duration.ofMillis(3);

@@ -12,7 +12,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Has an event loop of a crowded node look at its sockets at intervals, and not be woken for each message. Waking with
  * cold caches costs about as much as serving an append, which then waits for its log object anyway. A task, such as a
- * reply to send, ends the pause. See journal/steady-cpu.md.
+ * reply to send, ends the pause. See journal/decisions/speed/steady-cpu.md.
  */
 final class PacedPolling implements IoHandler {
     private static final long INTERVAL_NANOS = 4_000_000;

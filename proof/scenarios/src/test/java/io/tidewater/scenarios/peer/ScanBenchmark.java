@@ -21,7 +21,7 @@ import java.util.function.LongSupplier;
 
 /**
  * Times whole scans through the Java client against Iceberg's own reader, on one node's tables. Everything shares the
- * cores of this process. journal/large-scans.md has the command and the figures.
+ * cores of this process. journal/decisions/lake/large-scans.md has the command and the figures.
  */
 final class ScanBenchmark {
     private static final int ROUNDS = 4;

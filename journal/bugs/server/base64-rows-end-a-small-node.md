@@ -1,0 +1,18 @@
+# A JSON call full of rows ended a small node
+
+**Found by** an independent model-run test of [the limit on texts](huge-text-ends-a-small-node.md).
+
+**How it showed.** A node with a heap of 256 MiB ran out of memory on 63 MiB of Base64 under `rows`, on `/v1/calls`. If `rows` came before `op`, a valid batch of 30 MiB was enough.
+
+**Cause.** The parser held the text as characters, two bytes each, and copied it before it decoded it.
+
+**Fix.** In a JSON body of over 16 MiB, `StrictReader` decodes `rows` straight from the body into an array of the right size.
+
+**Rejected.** Refusing by the size of the heap. What a body cost depended on the order of its fields, so any limit would have refused batches that worked.
+
+**Tests.** `test_a_json_call_full_of_rows_is_refused` in `test_huge_bodies.py`, whose requests ended the node before. `StrictReaderTest` holds that escapes are read, and that bad Base64 still spoils only its own call.
+
+**Cost.** Such rows are decoded twice, the first time to count them.
+
+**Still open.** JSON Lines may decode to 128 MiB whatever the heap, and are then encoded into as much again. That ends the same node, as `test_known_bodies.py` shows, and so did 63 MiB of long strings sent in CBOR.
+A limit that followed the heap would make one node refuse what another takes, and was not tried.

@@ -1,62 +1,0 @@
-# What the fixes cost together
-
-`./tidewater bench --workload workloads/dense.json --deployed`, on a quiet 32-core AMD EPYC VM. The released build (81eacd9e) and db9cc4d2 ran alternately, three
-times each, with a fresh seed for each run. Every run passed its checks. Nothing was tuned.
-
-| | released | with the fixes |
-| --- | --- | --- |
-| checkpoint p50, ms | 1,260, 1,403, 1,202 | 1,345, 1,529, 1,223 |
-| checkpoint p99 | 1,715, 2,054, 1,993 | 1,976, 2,011, 1,630 |
-| the hot table's checkpoint | 1,691, 1,943, 1,856 | 1,852, 2,253, 1,369 |
-| append p50 | 145, 144, 145 | 150, 149, 148 |
-| append p99 | 333, 319, 327 | 340, 346, 319 |
-| append p99 in the burst | 383, 404, 338 | 395, 614, 348 |
-| nodes' cores before the burst | 3.00, 3.05, 2.98 | 3.15, 3.17, 3.20 |
-| PUTs | 17,235, 17,327, 17,306 | 23,591, 23,671, 23,883 |
-| GETs | 7,080, 7,206, 7,143 | 17,451, 17,600, 17,592 |
-| dollars an hour before the burst | 3.82, 3.87, 3.85 | 6.74, 6.79, 6.85 |
-
-Checkpoints wait as long as before. Appends take 4 ms more, nodes use 6% more CPU, and **the steady bill is 76% higher**. The fixes were not timed one by one. By arithmetic
-the PUTs are mostly [K9](k9-stored-table-an-hour-old.md)'s versions and the second copy of heartbeats, and the GETs mostly the reads beside each log write, for K1.
-
-In the first released run the stand-in store's cores were full for half a second of the burst. The timed commit has the fixes to buckets, peers, budgets, restores and publishing. It lacks the later
-ones, to stock readers, receipts, opens, placement and the log's read-backs.
-
-## With the later fixes
-
-The same method, on another such VM, with 5fdd109c. Every run passed its checks. The host kept each run's cores waiting for 13 to 38 s in all, of about 1,500 s used.
-
-| | released | with the fixes |
-| --- | --- | --- |
-| checkpoint p50, ms | 1,292, 1,264, 1,514 | 1,577, 1,250, 1,312 |
-| checkpoint p99 | 1,925, 2,109, 2,273 | 2,460, 1,780, 1,935 |
-| the hot table's checkpoint | 1,833, 2,057, 2,070 | 2,279, 1,850, 1,862 |
-| append p50 | 146, 148, 146 | 150, 149, 150 |
-| append p99 | 350, 365, 362 | 372, 333, 364 |
-| append p99 in the burst | 416, 623, 416 | 537, 467, 465 |
-| nodes' cores before the burst | 3.28, 3.47, 3.43 | 3.52, 3.42, 3.31 |
-| PUTs | 17,099, 17,105, 17,328 | 23,914, 23,836, 23,912 |
-| GETs | 7,148, 7,154, 7,139 | 17,625, 17,677, 17,548 |
-| dollars an hour before the burst | 3.80, 3.79, 3.85 | 6.92, 6.86, 6.87 |
-
-**The steady bill is 81% higher** than the release's, and appends take 4 ms more. The medians of the other waits and of CPU lie within the release's range, though the worst checkpoints of all six runs were
-with the fixes. This load adds no column and meets no fault, so it does not measure the rewriting of older files, nor the changes to takeovers.
-
-## With all of them
-
-The same method, with 0a96f8c3, after which only one condition in a takeover changed. Every run passed its checks. The host kept each run's cores waiting for 2 to 13 s in all.
-
-| | released | with the fixes |
-| --- | --- | --- |
-| checkpoint p50, ms | 2,064, 1,356, 1,308 | 1,742, 1,511, 1,225 |
-| checkpoint p99 | 2,282, 1,924, 1,944 | 2,703, 2,386, 1,888 |
-| the hot table's checkpoint | 2,585, 1,927, 1,768 | 2,552, 2,433, 1,803 |
-| append p50 | 149, 147, 146 | 153, 152, 149 |
-| append p99 | 729, 330, 323 | 436, 393, 367 |
-| nodes' cores before the burst | 3.59, 3.31, 3.32 | 3.68, 3.91, 3.42 |
-| PUTs | 17,112, 17,330, 17,381 | 24,159, 24,022, 23,996 |
-| GETs | 7,031, 7,167, 7,256 | 17,525, 17,546, 17,694 |
-| dollars an hour before the burst | 3.87, 3.87, 3.86 | 7.03, 7.00, 6.95 |
-
-**The median checkpoint p99 is 23% longer, the nodes use 11% more CPU, and the steady bill is 81% higher.** The ranges of the first two overlap, and the earlier comparisons showed less, so three runs cannot say how much of that
-is the fixes'. In the first released run the stand-in store's cores were full for half of the burst. Only the hot table has several tablets, and so waits for [the mark before an offer](new-loss-that-only-another-shard-shows.md).

@@ -1,15 +1,0 @@
-# K15: one history check failed, and its record was lost unread
-
-**Found by** a run of [the history check](history-check.md#the-fifth-checker) on separate machines, with a build from before the last release.
-
-**Its cause cannot be known,** since neither the record nor the failed check's name was kept. The next checker searched for it under the same kinds of fault. It found two failures
-that the lost run could have met, and both were mended before the last release. Each still has its test:
-
-| candidate | how often it showed | test |
-| --- | --- | --- |
-| The check left out requests that were still open at its end, and then took their rows for invented ones | in three of the first eight records that could show it | `test_a_request_that_is_still_open_at_the_end_is_recorded_as_unknown` |
-| A schema change deadlocked with forwarded calls | in one record of 42 | `ForwardedCallsTest` |
-
-The first is a fault of the check, and the second a stall. Neither loses a row. A third cause is not ruled out.
-
-**Nothing was changed for it now,** and it was not run again: it took separate machines that lose power. No test can be expected to fail for an unknown fault. A run that fails keeps its record, logs and bucket.
