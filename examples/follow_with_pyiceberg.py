@@ -22,7 +22,9 @@ def rows_since(table: Table, position: int | None) -> tuple[pa.Table, int | None
         return table.scan().to_arrow(), newest
     last = table.snapshot_by_id(position)
     if last is None:
-        raise LookupError(f"snapshot {position} has expired: start again from the whole table")
+        raise LookupError(
+            f"snapshot {position} has expired, or the table was made again: start again from the whole table"
+        )
     added = [
         FileScanTask(entry.data_file)
         for snapshot in table.snapshots()

@@ -11,7 +11,25 @@ from pyspark.sql import SparkSession
 from read_with_spark import start_spark
 
 
+def save(path: Path, text: str) -> None:
+    """In one step, so that a kill cannot leave half of it."""
+    draft = path.with_suffix(".new")
+    draft.write_text(text)
+    draft.replace(path)
+
+
+def require_same_table(spark: SparkSession, table: str, saved: Path) -> None:
+    """Spark would take a table that was dropped and filled again, or restored, for more rows of the old one."""
+    table_id = spark.sql(f"show tblproperties {table} ('tidewater.table-id')").collect()[0].value
+    if not saved.exists():
+        save(saved, table_id)
+    if saved.read_text() != table_id:
+        raise LookupError(f"{table} was made again since {saved.parent} was begun: start again in an empty folder")
+
+
 def follow(spark: SparkSession, table: str, folder: Path) -> None:
+    folder.mkdir(parents=True, exist_ok=True)
+    require_same_table(spark, table, folder / "table-id")
     start = folder / "start"
     if not start.exists():
         snapshots = spark.sql(f"select snapshot_id, unix_millis(committed_at) millis from {table}.snapshots")
@@ -21,11 +39,10 @@ def follow(spark: SparkSession, table: str, folder: Path) -> None:
         whole = spark.read.option("versionAsOf", newest.snapshot_id).table(table)
         whole.write.parquet(str(folder / "rows" / "first"), mode="overwrite")
         # No two snapshots of a table have the same time.
-        draft = folder / "start.new"
-        draft.write_text(str(newest.millis + 1))
-        # In one step, so that a kill cannot leave half a position.
-        draft.replace(start)
+        save(start, str(newest.millis + 1))
     later = spark.readStream.format("iceberg").option("stream-from-timestamp", start.read_text()).load(table)
+    # Once it has loaded the table, the stream notices another by itself.
+    require_same_table(spark, table, folder / "table-id")
     # With availableNow, Iceberg looks up the query's first snapshot at every start, and that one expires.
     sink = later.writeStream.trigger(once=True).option("checkpointLocation", str(folder / "state"))
     sink.start(str(folder / "rows" / "later"), "parquet").awaitTermination()

@@ -258,6 +258,38 @@ def test_a_stream_that_resumes_on_a_replaced_table_fails_or_gets_all_of_it(
     assert copied(spark, tmp_path) == [0, 1, 2]
 
 
+@pytest.mark.parametrize("streamed", [False, True])
+def test_the_spark_recipe_refuses_a_table_that_was_made_again(
+    usual: Cluster, spark: SparkSession, tmp_path: Path, streamed: bool
+) -> None:
+    """Neither a stream that has read nothing, nor one that meets an empty table, has a snapshot to miss."""
+    table = f"history.remade_{streamed}"
+    commit(usual, table, range(1))
+    follow(spark, f"usual.{table}", tmp_path)
+    if streamed:
+        commit(usual, table, range(1, 2))
+        follow(spark, f"usual.{table}", tmp_path)
+    before = copied(spark, tmp_path)
+
+    replace(usual, table, 0 if streamed else 2)
+
+    with pytest.raises(LookupError, match="made again"):
+        follow(spark, f"usual.{table}", tmp_path)
+    assert copied(spark, tmp_path) == before
+
+
+def test_a_receipt_has_the_history_that_its_table_had(usual: Cluster, spark: SparkSession) -> None:
+    commit(usual, "history.pinned", range(36))
+    with tidewater.connect(usual.env["TIDEWATER_URL"]) as client:
+        pinned = "usual.history.`" + client.checkpoint("history.pinned").pinned_name.split(".", 1)[1] + "`"
+    commit(usual, "history.pinned", range(36, 38))
+    first = spark.sql("select min(unix_millis(committed_at)) from usual.history.pinned.snapshots").collect()[0][0]
+
+    since = spark.read.option("start-timestamp", first + 1).table(f"{pinned}.changes")
+    assert sorted(row.n for row in since.collect()) == [*range(1, 36)]
+    assert sorted(row.n for row in spark.table(f"{pinned}.changes").collect()) == [*range(36)]
+
+
 @pytest.fixture(scope="module")
 def changed(forgetful: Cluster) -> int:
     """The rows of a table whose first commit has expired."""
@@ -274,6 +306,21 @@ def test_changes_gives_the_newest_commits_without_a_gap(spark: SparkSession, cha
     found = changes(spark)
 
     assert found and found == [*range(found[0], changed)]
+
+
+def test_changes_since_a_time_that_has_expired_are_refused(spark: SparkSession, changed: int) -> None:
+    with pytest.raises(Exception, match="Cannot find snapshot older than"):
+        spark.read.option("start-timestamp", 1).table("forgetful.history.changed.changes").collect()
+
+
+def test_a_stream_can_do_without_the_rows_that_have_expired(spark: SparkSession, changed: int, tmp_path: Path) -> None:
+    options = {"stream-from-timestamp": "1", "streaming-skip-overwrite-snapshots": "true"}
+    rows = spark.readStream.format("iceberg").options(**options).load("forgetful.history.changed")
+    sink = rows.writeStream.trigger(once=True).option("checkpointLocation", str(tmp_path / "state"))
+    sink.start(str(tmp_path / "rows"), "parquet").awaitTermination()
+
+    found = copied(spark, tmp_path)
+    assert found == [*range(found[0], changed)]
 
 
 @known("no manifest lists rows as added by the first overwrite")

@@ -55,7 +55,7 @@ def lost_claim_commits_nothing(facts: Facts) -> Cases:
 
 def _commit_of(snapshot: Json) -> int:
     """The overwrite that stands for an expired history has its last commit's id, with one bit flipped."""
-    stands_in = snapshot["parent"] is None and snapshot["operation"] == "overwrite"
+    stands_in: bool = snapshot["operation"] == "overwrite"
     return int(snapshot["id"]) ^ (stands_in << 51)
 
 

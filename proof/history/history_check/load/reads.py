@@ -137,7 +137,7 @@ def _loaded(content: bytes) -> Json:
 def _snapshot(snapshot: Json) -> Json:
     """`rows` and `added` are absent where the summary is a short one."""
     summary = snapshot["summary"]
-    stands_in = summary["operation"] == "overwrite" and "parent-snapshot-id" not in snapshot
+    stands_in = summary["operation"] == "overwrite"
     short = {
         "id": snapshot["snapshot-id"],
         "parent": snapshot.get("parent-snapshot-id"),

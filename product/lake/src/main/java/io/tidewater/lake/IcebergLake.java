@@ -264,9 +264,8 @@ public final class IcebergLake implements Lake {
     }
 
     /** That file's JSON as {@link WholeHistory#of} gives it. The file holds only the newest snapshots. */
-    public CompletableFuture<List<byte[]>> withHistory(
-            String metadataKey, byte[] stored, boolean older, boolean onlyCurrent) {
-        return wholeHistory.of(Metadata.parse(metadataKey, stored), older, onlyCurrent);
+    public CompletableFuture<List<byte[]>> withHistory(String metadataKey, byte[] stored, boolean onlyCurrent) {
+        return wholeHistory.of(Metadata.parse(metadataKey, stored), onlyCurrent);
     }
 
     /**

@@ -239,7 +239,7 @@ final class TestTable {
     /** The current version as the catalog gives it. */
     byte[] served() {
         var json = new ByteArrayOutputStream();
-        Futures.await(lake.withHistory(base.metadataKey(), store.objects.get(base.metadataKey()), true, false))
+        Futures.await(lake.withHistory(base.metadataKey(), store.objects.get(base.metadataKey()), false))
                 .forEach(json::writeBytes);
         return json.toByteArray();
     }

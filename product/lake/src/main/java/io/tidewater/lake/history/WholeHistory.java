@@ -13,6 +13,7 @@ import io.tidewater.lake.object.LakeStore;
 import java.io.ByteArrayOutputStream;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -23,6 +24,9 @@ import java.util.concurrent.Executor;
  * is given in parts which all its readers, and those of later versions, share. Thread-safe.
  */
 public final class WholeHistory {
+    /** Spark's SQL shows a table's properties but not its UUID, by which a follower knows a table that was made again. */
+    private static final String TABLE_ID = "tidewater.table-id";
+
     /** Some snapshots: the first two apart, and then the rest of each array as JSON, with a comma before each item. */
     private record Run(List<Snapshot> first, byte[] laterSnapshots, byte[] laterLog) {
         static Run of(List<Snapshot> snapshots) {
@@ -67,25 +71,32 @@ public final class WholeHistory {
     /**
      * The history starts after the last damaged segment, if there is one, so that the rows can still be read.
      *
-     * @param older whether to read the segments at all
      * @param onlyCurrent leaves out the other snapshots. The log stays whole, for readers that fetch them later
      */
-    public CompletableFuture<List<byte[]>> of(Metadata table, boolean older, boolean onlyCurrent) {
+    public CompletableFuture<List<byte[]>> of(Metadata table, boolean onlyCurrent) {
         if (table.snapshots().isEmpty()) {
-            return CompletableFuture.completedFuture(List.of(table.toJson()));
+            return CompletableFuture.completedFuture(List.of(asServed(table).toJson()));
         }
         Run newest = Run.of(table.snapshots());
-        List<SegmentRef> wanted = older ? SegmentRef.allIn(table) : List.of();
-        return Futures.all(wanted.stream().map(this::fetch).toList()).thenApply(found -> {
-            var runs = new ArrayList<Run>();
-            found.forEach(run -> run.ifPresentOrElse(runs::add, runs::clear));
-            runs.add(newest);
-            runs.set(0, runs.getFirst().asOldest());
-            return join(
-                    table,
-                    runs,
-                    onlyCurrent ? List.of(Run.of(List.of(table.snapshots().getLast()))) : runs);
-        });
+        return Futures.all(SegmentRef.allIn(table).stream().map(this::fetch).toList())
+                .thenApply(found -> {
+                    var runs = new ArrayList<Run>();
+                    found.forEach(run -> run.ifPresentOrElse(runs::add, runs::clear));
+                    runs.add(newest);
+                    runs.set(0, runs.getFirst().asOldest());
+                    return join(
+                            table,
+                            runs,
+                            onlyCurrent
+                                    ? List.of(Run.of(List.of(table.snapshots().getLast())))
+                                    : runs);
+                });
+    }
+
+    private static Metadata asServed(Metadata table) {
+        var properties = new HashMap<>(SegmentRef.listedIn(table, List.of()));
+        properties.put(TABLE_ID, table.tableUuid());
+        return table.with(table.location(), properties);
     }
 
     private CompletableFuture<Optional<Run>> fetch(SegmentRef segment) {
@@ -117,8 +128,7 @@ public final class WholeHistory {
             parts.add(run.laterLog);
         }
         parts.add("]".getBytes(UTF_8));
-        byte[] rest = table.with(table.location(), SegmentRef.listedIn(table, List.of()))
-                .toJsonWithoutSnapshots();
+        byte[] rest = asServed(table).toJsonWithoutSnapshots();
         // Its fields carry on the object that is already open.
         rest[0] = ',';
         parts.add(rest);

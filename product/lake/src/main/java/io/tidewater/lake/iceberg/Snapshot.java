@@ -17,12 +17,15 @@ public record Snapshot(
                 sequenceNumber, snapshotId, parentSnapshotId, timestampMs, other.entries(), manifestList, schemaId);
     }
 
-    /** A first snapshot that holds what this one does. It is not this commit, so it does not answer to this id. */
+    /**
+     * An oldest snapshot that holds what this one does. It is not this commit, so it does not answer to this id. Its parent
+     * is one that nobody has seen: a reader that goes back further then fails, where without one it would stop in silence.
+     */
     public Snapshot squashed() {
         return new Snapshot(
                 sequenceNumber,
                 SnapshotIds.ofSquashed(snapshotId),
-                null,
+                SnapshotIds.beforeSquashed(snapshotId),
                 timestampMs,
                 Summary.of(this).squashed().entries(),
                 manifestList,

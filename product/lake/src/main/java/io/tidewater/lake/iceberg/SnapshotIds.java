@@ -32,6 +32,11 @@ public final class SnapshotIds {
         return snapshotId ^ (REWRITE_BIT >> 1);
     }
 
+    /** Not the id of an earlier squashed snapshot, from which an incremental scan would then be let start. */
+    static long beforeSquashed(long snapshotId) {
+        return snapshotId ^ (REWRITE_BIT >> 2);
+    }
+
     private static long at(Metadata table, long sequenceNumber, long nowMillis) {
         String commit = table.tableUuid() + "/" + table.currentSnapshotId() + "/" + nowMillis;
         long hash = UUID.nameUUIDFromBytes(commit.getBytes(UTF_8)).getMostSignificantBits() >>> Integer.SIZE;

@@ -56,7 +56,7 @@ final class LookUps {
         Name name = nameIn(exchange.parameters());
         if (name.pin() != null) {
             var version = pinned.fetch(exchange, name.table(), name.pin());
-            return loaded(exchange, version.base().metadataKey(), version.metadataJson(), false);
+            return loaded(exchange, version.base().metadataKey(), version.metadataJson());
         }
         Optional<String> missing = Optional.empty();
         while (true) {
@@ -66,7 +66,7 @@ final class LookUps {
                             .receipt();
             String key = PinnedName.metadataKey(receipt);
             try {
-                return loaded(exchange, key, exchange.await(files.share(key, () -> lake.metadataJson(key))), true);
+                return loaded(exchange, key, exchange.await(files.share(key, () -> lake.metadataJson(key))));
             } catch (TidewaterException e) {
                 // A version may expire while a node stands still. It is lost only if the table still names it.
                 Optional<String> missed = MissingObjectException.keyBehind(e);
@@ -88,7 +88,7 @@ final class LookUps {
         return Answer.NO_CONTENT;
     }
 
-    private Answer loaded(Exchange exchange, String key, byte[] stored, boolean withHistory) {
+    private Answer loaded(Exchange exchange, String key, byte[] stored) {
         boolean onlyCurrent = switch (exchange.parameters().text("snapshots").orElse("all")) {
             case "all" -> false;
             case "refs" -> true;
@@ -107,7 +107,7 @@ final class LookUps {
             parts.addAll(exchange.await(MetadataFiles.inTurn(
                     key,
                     small ? 0 : (long) PARSED_GROWTH * stored.length,
-                    () -> lake.withHistory(key, stored, withHistory, onlyCurrent))));
+                    () -> lake.withHistory(key, stored, onlyCurrent))));
             parts.add(new byte[] {'}'});
             return answerOf(exchange, parts);
         } finally {
