@@ -64,11 +64,11 @@ final class DefinitionPropagator {
         }
         (home.isDropped() ? remove(home) : install(home)).whenComplete((_, failure) -> {
             if (failure == null) {
-                context.mended(home);
+                context.failures().mended(home);
                 step(home, 0);
             } else {
-                context.report("changing " + home.ref().table(), home, failure);
-                context.retry(failures, () -> step(home, failures + 1));
+                context.failures().report("changing " + home.ref().table(), home, failure);
+                context.chores().retry(failures, () -> step(home, failures + 1));
             }
         });
     }
@@ -119,7 +119,7 @@ final class DefinitionPropagator {
             if (cause.code() != ErrorCode.CORRUPT) {
                 throw cause;
             }
-            context.report("listing the files of " + home.ref().table(), failure);
+            context.failures().report("listing the files of " + home.ref().table(), failure);
             return List.of();
         });
     }

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
@@ -8,7 +9,6 @@ import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.ingest.Backlog;
 import io.tidewater.core.shard.ingest.DecodeQueue;
 import io.tidewater.core.shard.ingest.RowChecker;
-import io.tidewater.core.shard.pack.GenerationReader;
 import io.tidewater.core.shard.pack.ReadAhead;
 import io.tidewater.protocol.routing.Caller;
 import java.util.function.BooleanSupplier;

@@ -56,7 +56,7 @@ final class Reinstaller {
         if (mayBeHeldBack(ref, schemaId)) {
             level(ref).whenComplete((_, failure) -> {
                 if (failure != null) {
-                    context.report("installing a tablet of " + ref.table(), failure);
+                    context.failures().report("installing a tablet of " + ref.table(), failure);
                 }
             });
         } else if (manifest.find(ref) == null) {

@@ -93,7 +93,7 @@ final class Scrubber {
     /** Starts a round of the base tables that are still to be read, which ends with those that must be read again. */
     private void readSoon() {
         if (!unread.isEmpty()) {
-            context.after(context.settings().sweepInterval(), () -> readNext(unread.size()));
+            context.chores().after(context.settings().sweepInterval(), () -> readNext(unread.size()));
         }
     }
 
@@ -103,7 +103,7 @@ final class Scrubber {
             return;
         }
         Duration pause = context.settings().sweepInterval().dividedBy(TABLES_PER_SWEEP_INTERVAL);
-        read(unread.remove()).thenRun(() -> context.after(pause, () -> readNext(left - 1)));
+        read(unread.remove()).thenRun(() -> context.chores().after(pause, () -> readNext(left - 1)));
     }
 
     /** A file is rightly deleted once a later version has replaced it, so a lack counts only in the current one. */
@@ -144,7 +144,7 @@ final class Scrubber {
                         missing.remove(need);
                     }
                     if (failure != null || missing.containsKey(need)) {
-                        context.after(context.settings().sweepInterval(), () -> {
+                        context.chores().after(context.settings().sweepInterval(), () -> {
                             unseen.add(need);
                             lookOn();
                         });

@@ -69,7 +69,7 @@ public final class Shard {
         packer.start();
         new TrashCollector(context).start();
         new OrphanSweeper(context).start();
-        context.repeat(context.settings().sweepInterval(), context::lookForSuccessor);
+        context.chores().repeat(context.settings().sweepInterval(), context::lookForSuccessor);
         new AncestorCleaner(context).start();
         new StallMonitor(context, merger, waiting).start();
         lacks = new Scrubber(context);

@@ -40,7 +40,7 @@ final class StallMonitor {
 
     void start() {
         context.log().onClose(() -> debts.values().forEach(debt -> debt.work().end()));
-        context.repeat(INTERVAL, this::look);
+        context.chores().repeat(INTERVAL, this::look);
     }
 
     private CompletableFuture<Void> look() {
@@ -64,7 +64,9 @@ final class StallMonitor {
                                 + tablet.ref().table(),
                         tablet.ref().table(),
                         tablet.home().installedSchemas(),
-                        context.failureOf(tablet).orElse("it waits for the shards of the table's other tablets"));
+                        context.failures()
+                                .causeOf(tablet)
+                                .orElse("it waits for the shards of the table's other tablets"));
             }
             if (retired < tablet.generations().sealedThrough() && !merger.isResting(tablet)) {
                 owe("merging " + tablet, tablet.ref().table(), retired, whyUnmerged(tablet, retired + 1));
@@ -77,7 +79,7 @@ final class StallMonitor {
     private String whyUnmerged(Tablet tablet, long generation) {
         Reply.Progress progress = merger.progressOf(tablet, generation);
         return Optional.ofNullable(progress.cause())
-                .or(() -> context.failureOf(tablet))
+                .or(() -> context.failures().causeOf(tablet))
                 .orElseGet(() -> switch (progress.state()) {
                     case QUEUED -> "it is queued behind " + progress.place() + " tablets";
                     case RUNNING -> "a worker is still reading and encoding it";

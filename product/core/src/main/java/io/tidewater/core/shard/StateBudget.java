@@ -34,7 +34,7 @@ public final class StateBudget {
     void include(ShardContext context) {
         manifests.add(context.manifest());
         context.log().onClose(() -> manifests.remove(context.manifest()));
-        context.repeat(INTERVAL, () -> ration(context));
+        context.chores().repeat(INTERVAL, () -> ration(context));
     }
 
     private CompletableFuture<Void> ration(ShardContext context) {

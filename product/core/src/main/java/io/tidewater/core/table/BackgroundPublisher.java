@@ -34,7 +34,7 @@ final class BackgroundPublisher {
         Duration interval =
                 Collections.min(List.of(LONGEST_INTERVAL, context.settings().mergeAge()));
         // Not at once, since a takeover has more pressing reads.
-        context.after(interval, () -> context.repeat(interval, this::walk));
+        context.chores().after(interval, () -> context.chores().repeat(interval, this::walk));
     }
 
     /** Each table has periods with a phase of its own, so tables fall due evenly and no time need be stored. */

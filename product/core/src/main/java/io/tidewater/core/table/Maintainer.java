@@ -125,8 +125,9 @@ public final class Maintainer {
                                             "maintaining " + home.ref().table(),
                                             home.ref().table())
                             : stall;
-                    stall.blame(context.report("maintenance of " + home.ref().table(), failure));
-                    context.retry(failures++, () -> queue(this));
+                    stall.blame(context.failures()
+                            .report("maintenance of " + home.ref().table(), failure));
+                    context.chores().retry(failures++, () -> queue(this));
                 }
                 Queue<Round> line = Objects.requireNonNull(lines.get(bucket));
                 line.remove();

@@ -285,10 +285,10 @@ public final class Publisher {
             line.failures = 0;
             line.offered.keySet().removeIf(merge -> isPublished(home, merge));
         } else {
-            line.cause = context.report("publishing " + home.ref().table(), failure);
+            line.cause = context.failures().report("publishing " + home.ref().table(), failure);
             line.appendDue = true;
             waiters.changed(home);
-            context.retry(line.failures++, () -> {
+            context.chores().retry(line.failures++, () -> {
                 line.appendDue = false;
                 publishMerged(home);
             });
@@ -351,7 +351,7 @@ public final class Publisher {
             waiters.changed(home);
             if (!added.isEmpty()) {
                 // In a turn of its own, so that the checkpoints which waited for this version are answered first.
-                context.after(Duration.ZERO, () -> onAppend.accept(home));
+                context.chores().after(Duration.ZERO, () -> onAppend.accept(home));
             }
         });
     }

@@ -4,9 +4,9 @@ import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.table.Generation;
+import io.tidewater.core.pack.CheckedRange;
+import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.BlockCodec;
-import io.tidewater.core.shard.pack.CheckedRange;
-import io.tidewater.core.shard.pack.UnmergedRows;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.PackReferences;
 import io.tidewater.core.shard.state.Tablet;

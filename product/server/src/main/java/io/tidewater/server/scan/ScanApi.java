@@ -8,7 +8,7 @@ import io.tidewater.api.scan.ScanStream;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.shard.pack.GenerationReader;
+import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.table.ScanFailures;
 import io.tidewater.core.table.ScanPlan;
 import io.tidewater.formats.FileFormat;

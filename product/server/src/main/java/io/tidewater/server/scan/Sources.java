@@ -4,7 +4,7 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
-import io.tidewater.core.shard.pack.GenerationReader;
+import io.tidewater.core.pack.GenerationReader;
 import java.util.List;
 
 /**

@@ -2,8 +2,8 @@ package io.tidewater.simulator.check;
 
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.port.PackCache;
-import io.tidewater.core.shard.pack.GenerationReader;
 import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.simulator.lake.Rows;
 import io.tidewater.simulator.lake.ToyBlocks;

@@ -15,7 +15,7 @@ import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
-import io.tidewater.core.shard.pack.GenerationReader;
+import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.table.ScanFailures;
 import io.tidewater.core.table.ScanPlan;
 import io.tidewater.protocol.routing.Caller;

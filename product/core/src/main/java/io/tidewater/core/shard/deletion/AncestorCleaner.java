@@ -20,11 +20,13 @@ public final class AncestorCleaner {
 
     public void start() {
         if (!context.manifest().estates().isEmpty()) {
-            context.repeat(
-                    context.settings().sweepInterval(),
-                    () -> Futures.allOf(context.manifest().estates().stream()
-                            .map(estate -> settle(estate, estate.ancestor().start()))
-                            .toArray(CompletableFuture[]::new)));
+            context.chores()
+                    .repeat(
+                            context.settings().sweepInterval(),
+                            () -> Futures.allOf(context.manifest().estates().stream()
+                                    .map(estate ->
+                                            settle(estate, estate.ancestor().start()))
+                                    .toArray(CompletableFuture[]::new)));
         }
     }
 

@@ -45,7 +45,7 @@ public final class OrphanSweeper {
     }
 
     public void start() {
-        context.repeatInSteps(context.settings().sweepInterval(), this::round);
+        context.chores().repeatInSteps(context.settings().sweepInterval(), this::round);
     }
 
     private CompletableFuture<Void> round(Runnable onStep) {

@@ -61,9 +61,9 @@ public final class TrashCollector {
     }
 
     public void start() {
-        context.repeat(context.settings().sweepInterval(), this::file);
+        context.chores().repeat(context.settings().sweepInterval(), this::file);
         if (shard.startsItsRoot()) {
-            context.repeatInSteps(context.settings().sweepInterval(), this::emptyAllDue);
+            context.chores().repeatInSteps(context.settings().sweepInterval(), this::emptyAllDue);
         }
     }
 

@@ -35,8 +35,11 @@ public final class MergeTrigger {
         this.maintainer = new Maintainer(context, pool, publisher);
         // A table can have dozens of commits between two walks, or under owners that last for none.
         publisher.onAppend(maintainer::consider);
-        context.repeat(
-                Collections.min(List.of(LONGEST_INTERVAL, context.settings().mergeAge())), this::walk);
+        context.chores()
+                .repeat(
+                        Collections.min(
+                                List.of(LONGEST_INTERVAL, context.settings().mergeAge())),
+                        this::walk);
     }
 
     /** Called after each append, because a hot tablet would overshoot its size between walks. */

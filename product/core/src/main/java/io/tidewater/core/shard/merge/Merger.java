@@ -3,10 +3,10 @@ package io.tidewater.core.shard.merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply.Progress;
 import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.pack.GenerationReader;
 import io.tidewater.core.shard.pack.ReadAhead;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Tablet;
@@ -300,11 +300,11 @@ public final class Merger {
                 return;
             }
             state = Progress.State.FAILING;
-            cause = context.report("a pass over " + tablet, failure);
+            cause = context.failures().report("a pass over " + tablet, failure);
             context.counters().increment(Counters.Count.PASSES_FAILED);
             // The cause may be that a successor has deleted what this node still believes in (rule R6).
             context.log().barrier(ShardLog.Pace.GATHER);
-            context.retry(failures++, this::enqueue);
+            context.chores().retry(failures++, this::enqueue);
         }
     }
 }

@@ -48,11 +48,11 @@ final class Offerer {
                 .thenCompose(_ -> offer(tablet.definition(), merges))
                 .whenComplete((_, failure) -> {
                     if (failure != null) {
-                        context.report("offering " + tablet, tablet, failure);
-                        context.retry(failures, () -> offerAfter(tablet, published, failures + 1));
+                        context.failures().report("offering " + tablet, tablet, failure);
+                        context.chores().retry(failures, () -> offerAfter(tablet, published, failures + 1));
                         return;
                     }
-                    context.mended(tablet);
+                    context.failures().mended(tablet);
                     context.log()
                             .commit(new LogRecord.Retired(tablet.ref(), through), waiters.paceFor(tablet))
                             .thenRun(() -> waiters.changed(tablet));

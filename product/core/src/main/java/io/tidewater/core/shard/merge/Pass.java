@@ -6,6 +6,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.runtime.Counters;
@@ -13,7 +14,6 @@ import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.pack.ReadAhead;
-import io.tidewater.core.shard.pack.UnmergedRows;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.table.Publisher;
 import io.tidewater.store.Due;
@@ -149,7 +149,7 @@ final class Pass {
 
     private void watch(CompletableFuture<Void> upload, WorkerPool.Worker worker, DecodingMemory.Lease memory) {
         if (!upload.isDone() && memory.isHeld()) {
-            context.after(WorkerPool.PATIENCE, () -> {
+            context.chores().after(WorkerPool.PATIENCE, () -> {
                 if (!upload.isDone()) {
                     worker.isHeldUpWith(memory);
                     watch(upload, worker, memory);

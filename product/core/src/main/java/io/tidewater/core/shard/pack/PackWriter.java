@@ -2,6 +2,7 @@ package io.tidewater.core.shard.pack;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.DecodingMemory;

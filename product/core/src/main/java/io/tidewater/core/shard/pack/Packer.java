@@ -7,6 +7,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Trimmer;
+import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.WorkerPool;
@@ -79,8 +80,8 @@ public final class Packer {
         shortUntilNanos = env.loop().nanoTime();
         // Shards that start together must not pack together. Rows that came with the shard have waited already.
         Duration first = manifest.holdings().loggedBytes() > 0 ? interval.dividedBy(2) : interval;
-        dueNanos = env.loop().nanoTime() + context.spread(first).toNanos();
-        context.repeat(interval.dividedBy(CHECKS_PER_INTERVAL), this::packIfDue);
+        dueNanos = env.loop().nanoTime() + context.chores().spread(first).toNanos();
+        context.chores().repeat(interval.dividedBy(CHECKS_PER_INTERVAL), this::packIfDue);
     }
 
     public long snapshotPosition() {
@@ -217,7 +218,7 @@ public final class Packer {
                 shortUntilNanos = env.loop().nanoTime()
                         + 2 * context.settings().packInterval().toNanos() / CHECKS_PER_INTERVAL;
             } else {
-                work.blame(context.report("a snapshot", failure));
+                work.blame(context.failures().report("a snapshot", failure));
             }
         });
     }

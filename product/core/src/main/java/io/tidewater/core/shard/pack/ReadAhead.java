@@ -2,6 +2,8 @@ package io.tidewater.core.shard.pack;
 
 import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.core.pack.CheckedRange;
+import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.port.PackCache;
 import java.time.Duration;
 import java.util.HashMap;

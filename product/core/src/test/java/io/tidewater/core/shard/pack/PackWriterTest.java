@@ -12,6 +12,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.PackCache;

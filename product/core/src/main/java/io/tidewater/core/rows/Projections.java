@@ -1,4 +1,4 @@
-package io.tidewater.core.shard.pack;
+package io.tidewater.core.rows;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;

@@ -1,4 +1,4 @@
-package io.tidewater.core.shard.pack;
+package io.tidewater.core.pack;
 
 import io.tidewater.core.runtime.Environment;
 import java.util.List;

@@ -1,4 +1,4 @@
-package io.tidewater.core.shard.pack;
+package io.tidewater.core.pack;
 
 import io.tidewater.api.table.Generation.LoggedRows;
 import io.tidewater.api.table.TableDefinition;
@@ -27,7 +27,7 @@ public final class PackBuilder {
     private PackBuilder() {}
 
     /** The {@code DecodingMemory} that {@link #build} needs. */
-    static long decodingBytes(List<Source> sources, BlockCodec codec) {
+    public static long decodingBytes(List<Source> sources, BlockCodec codec) {
         return sources.stream()
                 .mapToLong(source -> UnmergedRows.decodingBytes(
                         source.definition(), UnmergedRows.blocksOf(List.of(), source.logged()), codec, 0))

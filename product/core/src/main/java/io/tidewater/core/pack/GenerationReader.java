@@ -1,4 +1,4 @@
-package io.tidewater.core.shard.pack;
+package io.tidewater.core.pack;
 
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Generation;
@@ -48,7 +48,7 @@ public final class GenerationReader {
         return fetch(ranges, Map.of());
     }
 
-    CompletableFuture<List<CheckedRange>> fetch(
+    public CompletableFuture<List<CheckedRange>> fetch(
             List<PackRange> ranges, Map<PackRange, CompletableFuture<CheckedRange>> begun) {
         if (ranges.isEmpty()) {
             return Futures.completed(List.of());
@@ -62,7 +62,7 @@ public final class GenerationReader {
     }
 
     /** Reads the disk on the caller's thread if the range is cached. */
-    CompletableFuture<CheckedRange> fetch(PackRange range) {
+    public CompletableFuture<CheckedRange> fetch(PackRange range) {
         Optional<byte[]> cached = cache.read(range.key(), range.offset(), range.length());
         if (cached.isPresent()) {
             try {

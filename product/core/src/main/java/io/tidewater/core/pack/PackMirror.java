@@ -1,4 +1,4 @@
-package io.tidewater.core.shard.pack;
+package io.tidewater.core.pack;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.runtime.Counters;

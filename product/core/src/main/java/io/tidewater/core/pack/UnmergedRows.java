@@ -1,4 +1,4 @@
-package io.tidewater.core.shard.pack;
+package io.tidewater.core.pack;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
@@ -15,6 +15,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
+import io.tidewater.core.rows.Projections;
 import io.tidewater.core.runtime.Iterators;
 import java.util.ArrayList;
 import java.util.Arrays;
