@@ -21,7 +21,7 @@
     <module>product/blob</module>
     <module>proof/simulator</module>
     <module>product/cluster</module>
-    <module>proof/bench</module>
+    <module>product/bench</module>
     <module>product/cli</module>
     <module>proof/scenarios</module>
   </modules>

@@ -8,7 +8,7 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>tidewater-bench</artifactId>
-  <description>Load generation and checks</description>
+  <description>The load generator and its checks, behind `tidewater bench` and `tidewater demo`</description>
 
   <dependencies>
     <dependency>
