@@ -15,6 +15,7 @@ import io.tidewater.lake.audit.Auditor;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
 import io.tidewater.lake.commit.VersionCache.Contents;
+import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.history.WholeHistory;
 import io.tidewater.lake.iceberg.Manifest;
@@ -26,7 +27,6 @@ import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.maintenance.Policy;
 import io.tidewater.lake.maintenance.Rewriter;
-import io.tidewater.lake.maintenance.StaleManifests;
 import io.tidewater.lake.merge.BlockJoiner;
 import io.tidewater.lake.merge.PartitionedBlocks;
 import io.tidewater.lake.object.LakeStore;
@@ -169,7 +169,8 @@ public final class IcebergLake implements Lake {
                     // A new column may have taken the name of a partition field, which is better refused now than at a
                     // merge.
                     specs.of(table);
-                    return commit.finish(parent.wantsMaintenance() || Policy.hasStale(table, commit.manifests()));
+                    return commit.finish(
+                            parent.wantsMaintenance() || StaleManifests.anyAmong(commit.manifests(), table));
                 });
         if (parent.manifestListKey() == null) {
             return onlySchema.get();

@@ -4,7 +4,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
-import io.tidewater.lake.iceberg.FileSchemas;
+import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestEntry;
 import io.tidewater.lake.iceberg.Manifests;

@@ -7,7 +7,7 @@ import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
-import io.tidewater.lake.iceberg.DisputedPartitions;
+import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.object.CheckedKeys;
 import java.math.BigDecimal;
 import java.nio.charset.StandardCharsets;

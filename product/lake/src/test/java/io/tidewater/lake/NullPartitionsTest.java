@@ -3,7 +3,7 @@ package io.tidewater.lake;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.Merge;
-import io.tidewater.lake.iceberg.DisputedPartitions;
+import io.tidewater.lake.compat.DisputedPartitions;
 import java.util.Arrays;
 import org.apache.iceberg.DataFile;
 import org.junit.jupiter.api.Test;

@@ -3,6 +3,7 @@ package io.tidewater.lake.iceberg;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.DataFile;
+import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.parquet.ColumnSummary;
 import io.tidewater.lake.parquet.FileSummary;
 import java.io.ByteArrayOutputStream;

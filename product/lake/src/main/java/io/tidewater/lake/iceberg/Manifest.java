@@ -1,8 +1,6 @@
 package io.tidewater.lake.iceberg;
 
 import java.util.List;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 import org.apache.iceberg.ManifestContent;
 import org.apache.iceberg.ManifestFile;
 
@@ -25,11 +23,6 @@ public record Manifest(
     /** The sequence number of a manifest that no snapshot holds yet. */
     static final long UNASSIGNED = -1;
 
-    public static final int UNNAMED_SCHEMA = -1;
-
-    private static final Pattern SCHEMA_IN_NAME =
-            Pattern.compile("[mu](\\d{1,9})(?:-s\\d+)?-\\p{XDigit}{8}\\.[a-z]+\\.avro$");
-
     /** Where a manifest stands in maintenance. Its extension says so. */
     public enum Kind {
         /** Written by an append. The next round folds it into the working manifest. */
@@ -48,12 +41,6 @@ public record Manifest(
 
     public boolean is(Kind kind) {
         return path.endsWith(kind.extension);
-    }
-
-    /** The schema that it was written in, which its name says so that maintenance need not read it. */
-    public int schemaId() {
-        Matcher named = SCHEMA_IN_NAME.matcher(path).region(path.lastIndexOf('/') + 1, path.length());
-        return named.find() ? Integer.parseInt(named.group(1)) : UNNAMED_SCHEMA;
     }
 
     public int files() {

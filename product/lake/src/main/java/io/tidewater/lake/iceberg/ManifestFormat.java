@@ -4,6 +4,7 @@ import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 
 import io.tidewater.core.runtime.Iterators;
+import io.tidewater.lake.compat.ListedStatistics;
 import java.util.Iterator;
 import java.util.Map;
 import org.apache.iceberg.DataFile;

@@ -4,6 +4,8 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.runtime.Iterators;
+import io.tidewater.lake.compat.DisputedPartitions;
+import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.iceberg.ManifestEntry.Status;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;

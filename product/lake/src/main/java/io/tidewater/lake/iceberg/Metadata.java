@@ -12,6 +12,8 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.compat.DisputedPartitions;
+import io.tidewater.lake.compat.RequiredFields;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -170,7 +172,7 @@ public record Metadata(
                 List.of());
     }
 
-    /** Release 0.1 listed schemas as they are, and not {@link IcebergSchemas#asReadersSee as readers should see them}. */
+    /** Release 0.1 listed schemas as they are, and not {@link RequiredFields#relaxed as readers should see them}. */
     public Metadata withSchemasListedAgain() {
         List<JsonNode> listed = IntStream.range(0, schemas.size())
                 .mapToObj(id -> tree(SchemaParser.toJson(IcebergSchemas.convert(id, Schema.fromJson(schemas.get(id))))))

@@ -8,6 +8,7 @@ import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.compat.DisputedPartitions;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -106,17 +107,8 @@ public final class PartitionSpecs {
         }
     }
 
-    /** A manifest list must give each partition field's range, and Java orders UUIDs as signed numbers, not as bytes. */
     private static void addIdentity(PartitionSpec.Builder spec, Field column) {
-        if (column.type().kind() == Type.Kind.UUID) {
-            throw new IllegalArgumentException(
-                    "Iceberg's readers disagree on the order of UUIDs, so some would skip rows; use bucket");
-        }
-        if (column.type().kind() == Type.Kind.DOUBLE || column.type().kind() == Type.Kind.FLOAT) {
-            // A float column can be widened to a double.
-            throw new IllegalArgumentException(
-                    "PyIceberg and Polars round such partition values, and would skip rows; use another column");
-        }
+        DisputedPartitions.requireFitForIdentity(column);
         spec.identity(column.name());
     }
 

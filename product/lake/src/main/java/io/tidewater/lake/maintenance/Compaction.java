@@ -6,12 +6,10 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Sink;
-import io.tidewater.core.runtime.Iterators;
-import io.tidewater.lake.iceberg.FileSchemas;
+import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.maintenance.Policy.Plan;
 import io.tidewater.lake.merge.DataFileEncoder;
 import io.tidewater.lake.object.LakeStore;
-import io.tidewater.lake.parquet.ParquetReader;
 import io.tidewater.lake.scan.OpenFile;
 import java.util.ArrayList;
 import java.util.HashSet;
@@ -24,7 +22,7 @@ import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 import org.apache.iceberg.DataFile;
 
-/** One round's work on data files: it joins small ones, and writes again those that stock readers misread. Used once. */
+/** Which of a round's data files go through the {@link FileRewriter}, and what a failure there means. Used once. */
 final class Compaction {
     /**
      * @param stored the keys of added files that were stored on the way
@@ -78,85 +76,75 @@ final class Compaction {
 
     /** Takes seconds, once the files are fetched. It is called on the executor, and completes there. */
     CompletableFuture<Result> run(DataFileEncoder encoder, Sink sink, Executor executor) {
-        var widths = new Widths(file ->
-                table.schemaId() == 0 ? 0 : FileSchemas.widthOf(open(file).storedSchema()));
-        var uploads = new EarlyUploads(encoder, sink);
+        var rewriter = new FileRewriter(table, encoder, sink, executor);
+        var widths = new Widths(file -> table.schemaId() == 0
+                ? 0
+                : FileSchemas.widthOf(held(file).parseFooter().storedSchema()));
         CompletableFuture<Void> joined = Futures.done();
         for (List<DataFile> planned : plan.groups()) {
             for (List<DataFile> group : widths.divide(planned)) {
-                joined =
-                        joined.thenCompose(_ -> uploads.storeHeld()).thenRunAsync(() -> join(group, encoder), executor);
+                joined = joined.thenComposeAsync(_ -> join(group, rewriter), executor);
             }
         }
-        return joined.thenCompose(_ -> {
-            boolean more = plan.more() && !removed.isEmpty();
-            return renewTheRest(new Renewal(table, encoder, uploads, executor), executor)
-                    .thenApply(_ -> {
+        return joined.thenComposeAsync(
+                _ -> {
+                    boolean more = plan.more() && !removed.isEmpty();
+                    return renewTheRest(rewriter, executor).thenApply(_ -> {
                         contents.clear();
                         return new Result(removed, encoder.finish(), encoder.taken(), encoder.wasted(), unfit, more);
                     });
-        });
+                },
+                executor);
     }
 
-    private CompletableFuture<Void> renewTheRest(Renewal renewal, Executor executor) {
+    /** Files whose rows prove too large stay as they are. */
+    private CompletableFuture<Void> join(List<DataFile> files, FileRewriter rewriter) {
+        return rewriter.rewrite(files.stream().map(this::held).toList())
+                .thenRun(() -> removed.addAll(files))
+                .exceptionally(failure -> {
+                    TidewaterException cause = TidewaterException.from(failure);
+                    if (cause.code() != ErrorCode.LIMIT_EXCEEDED) {
+                        throw cause;
+                    }
+                    return null;
+                });
+    }
+
+    private CompletableFuture<Void> renewTheRest(FileRewriter rewriter, Executor executor) {
         var chosen = new HashSet<>(renewed);
         chosen.addAll(plan.inputs());
         removed.forEach(chosen::remove);
         CompletableFuture<Void> done = Futures.done();
         for (DataFile file : outdated.stream().filter(chosen::contains).toList()) {
-            done = done.thenCompose(_ -> renew(file, renewal, executor));
+            done = done.thenCompose(_ -> renew(file, rewriter, executor));
         }
         return done;
     }
 
-    private void join(List<DataFile> files, DataFileEncoder encoder) {
-        FileSchemas.Shape shape = table.schemaId() == 0
-                ? new FileSchemas.Shape(table.schema(), table.schema())
-                : FileSchemas.shapeOf(
-                        table,
-                        files.stream()
-                                .map(file -> open(file).storedSchema())
-                                .distinct()
-                                .toList());
-        DataFileEncoder.Output output = encoder.begin(Policy.partitionOf(files.getFirst()), shape);
-        try {
-            output.write(
-                    Iterators.flatMap(files.iterator(), file -> open(file).batches(shape.filled(), bytesOf(file))));
-            output.end();
-            removed.addAll(files);
-        } catch (TidewaterException e) {
-            if (e.code() != ErrorCode.LIMIT_EXCEEDED) {
-                throw e;
-            }
-            output.abandon();
-        }
-    }
-
-    private CompletableFuture<Void> renew(DataFile file, Renewal renewal, Executor executor) {
-        byte[] whole = contents.remove(file.location());
-        if (whole == null && Policy.isReadWhole(file)) {
+    private CompletableFuture<Void> renew(DataFile file, FileRewriter rewriter, Executor executor) {
+        boolean isHeld = contents.containsKey(file.location());
+        if (!isHeld && Policy.isReadWhole(file)) {
             unfit.add(file);
             return Futures.done();
         }
-        return (whole == null
-                        ? OpenFile.withFooter(store, file)
-                        : CompletableFuture.completedFuture(new OpenFile(store, keyOf(file), file, whole)))
-                .thenComposeAsync(renewal::renew, executor)
-                .whenCompleteAsync((_, failure) -> (failure == null ? removed : unfit).add(file), executor)
+        return (isHeld ? CompletableFuture.completedFuture(held(file)) : OpenFile.withFooter(store, file))
+                .thenComposeAsync(open -> rewriter.rewrite(List.of(open)), executor)
+                .whenCompleteAsync(
+                        (_, failure) -> {
+                            contents.remove(file.location());
+                            (failure == null ? removed : unfit).add(file);
+                        },
+                        executor)
                 .exceptionally(failure -> {
-                    if (!Renewal.isUnfit(failure)) {
+                    if (!FileRewriter.isUnfit(failure)) {
                         throw TidewaterException.from(failure);
                     }
                     return null;
                 });
     }
 
-    private ParquetReader open(DataFile file) {
-        return ParquetReader.ofDataFile(keyOf(file), file.recordCount(), bytesOf(file));
-    }
-
-    private byte[] bytesOf(DataFile file) {
-        return Objects.requireNonNull(contents.get(file.location()));
+    private OpenFile held(DataFile file) {
+        return new OpenFile(store, keyOf(file), file, Objects.requireNonNull(contents.get(file.location())));
     }
 
     private String keyOf(DataFile file) {

@@ -1,6 +1,7 @@
 package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
 import java.util.ArrayList;
@@ -52,12 +53,7 @@ public final class Policy {
                 + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
         return merges >= period * table.tablets()
                 || countFresh(ofBusiestSpec(manifests)) >= period
-                || hasStale(table, manifests);
-    }
-
-    public static boolean hasStale(TableDefinition table, List<Manifest> manifests) {
-        return !StaleManifests.among(manifests, table).isEmpty()
-                || !StaleManifests.withOutdatedFiles(manifests, table).isEmpty();
+                || StaleManifests.anyAmong(manifests, table);
     }
 
     /** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */

@@ -10,6 +10,7 @@ import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.commit.Commit;
+import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Summary.Amount;
@@ -68,7 +69,7 @@ record PreparedRewrite(
                         commit.parentSummary().afterRewrite(added, removed, replacedKeys));
             }
             commit.apply(history);
-            return commit.finish(more || Policy.isDue(table, kept, 0) || Policy.hasStale(table, newManifests));
+            return commit.finish(more || Policy.isDue(table, kept, 0) || StaleManifests.anyAmong(newManifests, table));
         });
     }
 }

@@ -5,8 +5,9 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.Iterators;
-import io.tidewater.lake.iceberg.DisputedPartitions;
-import io.tidewater.lake.iceberg.FileSchemas;
+import io.tidewater.lake.compat.DisputedPartitions;
+import io.tidewater.lake.compat.FileSchemas;
+import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifest.Kind;
 import io.tidewater.lake.iceberg.ManifestEntry;
@@ -97,16 +98,10 @@ final class Relister {
                 file -> ManifestEntry.kept(file, Objects.requireNonNull(addedBy.get(file.location()))));
         CompletableFuture<Void> others =
                 store(entries.apply(false), sources.getFirst().partitionSpecId(), sources);
-        return sources.stream().anyMatch(Relister::mayListDisputed)
+        return sources.stream().anyMatch(StaleManifests::mayListDisputed)
                 ? others.thenComposeAsync(
                         _ -> store(entries.apply(true), DisputedPartitions.SPEC_ID, sources), executor)
                 : others;
-    }
-
-    private static boolean mayListDisputed(Manifest manifest) {
-        return DisputedPartitions.listsNull(manifest)
-                || (manifest.schemaId() == Manifest.UNNAMED_SCHEMA
-                        && !manifest.partitions().isEmpty());
     }
 
     private CompletableFuture<Void> store(Iterator<ManifestEntry> entries, int specId, List<Manifest> sources) {

@@ -7,8 +7,9 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.runtime.Iterators;
+import io.tidewater.lake.compat.RequiredFields;
+import io.tidewater.lake.compat.StoredNames;
 import io.tidewater.lake.iceberg.FileDetails;
-import io.tidewater.lake.iceberg.IcebergSchemas;
 import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.parquet.PageBlocks;
 import java.nio.ByteBuffer;
@@ -96,7 +97,7 @@ public final class PartitionedBlocks implements BlockCodec {
     /** The schema of blocks and files, which differs from the table's only inside nested columns and in its {@link StoredNames}. */
     static Schema writtenSchema(Schema schema) {
         boolean nested = schema.fields().stream().anyMatch(field -> field.type().isNested());
-        return StoredNames.of(nested ? IcebergSchemas.asReadersSee(schema) : schema);
+        return StoredNames.of(nested ? RequiredFields.relaxed(schema) : schema);
     }
 
     static RowBatch asWritten(RowBatch rows) {

@@ -4,7 +4,7 @@ import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Times;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.lake.iceberg.DisputedPartitions;
+import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.IcebergValues;
 import java.util.ArrayList;

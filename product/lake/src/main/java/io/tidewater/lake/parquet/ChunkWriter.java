@@ -1,11 +1,10 @@
 package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.Varint;
-import io.tidewater.api.schema.Type;
+import io.tidewater.lake.compat.ParquetStatistics;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
-import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.ColumnMetaData;
@@ -168,16 +167,10 @@ final class ChunkWriter {
             encodings.add(Encoding.RLE_DICTIONARY);
             chunk.setDictionary_page_offset(offset);
         }
-        if (readersAgreeOnOrder()) {
+        if (ParquetStatistics.mayCountPages(leaf.type())) {
             chunk.setEncoding_stats(pageCounts());
         }
         return chunk.setStatistics(statistics());
-    }
-
-    /** Iceberg's Java library searches a dictionary with -0.0 below 0.0 and with UUIDs signed. Its engines do neither. */
-    private boolean readersAgreeOnOrder() {
-        Type.Kind kind = leaf.type().kind();
-        return kind != Type.Kind.FLOAT && kind != Type.Kind.DOUBLE && kind != Type.Kind.UUID;
     }
 
     Bounds bounds() {
@@ -197,7 +190,6 @@ final class ChunkWriter {
         return counts;
     }
 
-    /** Few engines read the count of NaNs, and those that sort NaN highest would prune by bounds that omit it. */
     private Statistics statistics() {
         var statistics = new Statistics().setNull_count(nulls);
         if (bounds.nans() != ColumnSummary.UNCOUNTED) {
@@ -205,7 +197,7 @@ final class ChunkWriter {
         }
         byte[] lower = bounds.lower();
         byte[] upper = bounds.upper();
-        if (lower != null && upper != null && bounds.nans() <= 0 && !(isZero(lower) && isZero(upper))) {
+        if (lower != null && upper != null && ParquetStatistics.mayBound(leaf.type(), lower, upper, bounds.nans())) {
             boolean exact = leaf.width() != Leaf.VARIABLE;
             statistics
                     .setMin_value(lower)
@@ -214,15 +206,5 @@ final class ChunkWriter {
                     .setIs_max_value_exact(exact);
         }
         return statistics;
-    }
-
-    /** Zeros lie between -0.0 and 0.0. Arrow takes equal bounds for the one value, and then finds no 0.0 in a set. */
-    private boolean isZero(byte[] bound) {
-        ByteBuffer bits = ByteBuffer.wrap(bound).order(ByteOrder.LITTLE_ENDIAN);
-        return switch (leaf.type().kind()) {
-            case FLOAT -> bits.getFloat() == 0;
-            case DOUBLE -> bits.getDouble() == 0;
-            default -> false;
-        };
     }
 }

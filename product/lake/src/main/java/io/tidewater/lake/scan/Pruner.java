@@ -1,7 +1,7 @@
 package io.tidewater.lake.scan;
 
 import io.tidewater.api.filter.Filter;
-import io.tidewater.lake.iceberg.DisputedPartitions;
+import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.parquet.RowGroupReader;

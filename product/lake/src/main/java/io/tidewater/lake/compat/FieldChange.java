@@ -1,4 +1,4 @@
-package io.tidewater.lake.iceberg;
+package io.tidewater.lake.compat;
 
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;

@@ -1,4 +1,4 @@
-package io.tidewater.lake.merge;
+package io.tidewater.lake.compat;
 
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
@@ -11,10 +11,10 @@ import java.util.List;
  * The names of a data file's columns. PyIceberg's filters take a dot in one for a step into a struct, so it is escaped as
  * Iceberg does. Names inside lists and maps stay as they are: no filter reaches them, and PyIceberg matches some by name.
  */
-final class StoredNames {
+public final class StoredNames {
     private StoredNames() {}
 
-    static Schema of(Schema schema) {
+    public static Schema of(Schema schema) {
         return haveDots(schema.fields()) ? new Schema(escaped(schema.fields())) : schema;
     }
 

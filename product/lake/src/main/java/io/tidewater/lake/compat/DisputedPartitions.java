@@ -1,10 +1,13 @@
-package io.tidewater.lake.iceberg;
+package io.tidewater.lake.compat;
 
 import io.tidewater.api.rows.Layout;
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Type.Kind;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.util.function.BiPredicate;
 import java.util.stream.IntStream;
+import org.apache.iceberg.ManifestFile;
 import org.apache.iceberg.ManifestFile.PartitionFieldSummary;
 import org.apache.iceberg.PartitionField;
 import org.apache.iceberg.PartitionSpec;
@@ -69,8 +72,21 @@ public final class DisputedPartitions {
         return testFor(field).test(value, transformed) && transformed.longValue() == place.longValue();
     }
 
+    /** A manifest list must give each partition field's range, and Java orders UUIDs as signed numbers, not as bytes. */
+    public static void requireFitForIdentity(Field column) {
+        if (column.type().kind() == Kind.UUID) {
+            throw new IllegalArgumentException(
+                    "Iceberg's readers disagree on the order of UUIDs, so some would skip rows; use bucket");
+        }
+        if (column.type().kind() == Kind.DOUBLE || column.type().kind() == Kind.FLOAT) {
+            // A float column can be widened to a double.
+            throw new IllegalArgumentException(
+                    "PyIceberg and Polars round such partition values, and would skip rows; use another column");
+        }
+    }
+
     /** Only earlier releases listed such files under their partitions. */
-    public static boolean listsNull(Manifest manifest) {
+    public static boolean listsNull(ManifestFile manifest) {
         return manifest.partitions().stream().anyMatch(PartitionFieldSummary::containsNull);
     }
 

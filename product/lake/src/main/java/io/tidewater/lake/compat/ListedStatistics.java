@@ -1,4 +1,4 @@
-package io.tidewater.lake.iceberg;
+package io.tidewater.lake.compat;
 
 import io.tidewater.api.rows.Layout;
 import io.tidewater.api.schema.Type.Kind;
@@ -17,7 +17,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * A file's statistics as a manifest lists them. Each bound is true, but need not be a value of the file: one by which a
  * stock reader would skip matching rows is left out, or is the type's own where the reader takes an absent one for zero.
- * {@link Metadata#with} tells engines not to answer from them.
+ * {@code Metadata.with} tells engines not to answer from them.
  */
 public record ListedStatistics(
         Map<Integer, Long> nullCounts,
@@ -35,7 +35,7 @@ public record ListedStatistics(
                         .count();
     }
 
-    static ListedStatistics of(DataFile file, Schema schema) {
+    public static ListedStatistics of(DataFile file, Schema schema) {
         var listed = new ListedStatistics(
                 copyOf(file.nullValueCounts()),
                 copyOf(file.nanValueCounts()),

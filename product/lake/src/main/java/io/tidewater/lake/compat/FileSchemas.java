@@ -1,4 +1,4 @@
-package io.tidewater.lake.iceberg;
+package io.tidewater.lake.compat;
 
 import static java.util.stream.Collectors.partitioningBy;
 

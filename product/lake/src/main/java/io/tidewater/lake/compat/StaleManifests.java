@@ -1,0 +1,83 @@
+package io.tidewater.lake.compat;
+
+import io.tidewater.api.table.TableDefinition;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.iceberg.ManifestFile;
+
+/** The manifests that stock readers misread, or whose files they do. Pure. */
+public final class StaleManifests {
+    private static final Pattern SCHEMA_IN_NAME =
+            Pattern.compile("[mu](\\d{1,9})(?:-s\\d+)?-\\p{XDigit}{8}\\.[a-z]+\\.avro$");
+
+    private StaleManifests() {}
+
+    /** Whether stock readers misread any of these manifests, or of their files. */
+    public static boolean anyAmong(List<? extends ManifestFile> manifests, TableDefinition table) {
+        return !among(manifests, table).isEmpty()
+                || !withOutdatedFiles(manifests, table).isEmpty();
+    }
+
+    /** Whether it may list files under a partition that they must be listed without. */
+    public static boolean mayListDisputed(ManifestFile manifest) {
+        return DisputedPartitions.listsNull(manifest)
+                || (schemaIdOf(manifest) == FileSchemas.UNNAMED
+                        && !manifest.partitions().isEmpty());
+    }
+
+    /** The schema that it was written in, which its name says so that maintenance need not read it. */
+    private static int schemaIdOf(ManifestFile manifest) {
+        String path = manifest.path();
+        Matcher named = SCHEMA_IN_NAME.matcher(path).region(path.lastIndexOf('/') + 1, path.length());
+        return named.find() ? Integer.parseInt(named.group(1)) : FileSchemas.UNNAMED;
+    }
+
+    /** A manifest lists bounds as the schema that it was written in needs them, which will not do once a column is widened. */
+    public static <M extends ManifestFile> List<M> among(List<M> manifests, TableDefinition table) {
+        int widened = FieldChange.lastIn(table, FieldChange::isWidening);
+        // A manifest that names no schema may lack a decimal's bounds, or list a partition that wrapped round.
+        int needed = widened > 0 || hasDecimals(table) || isTruncated(table) ? widened : FileSchemas.UNNAMED;
+        return manifests.stream()
+                .filter(manifest -> schemaIdOf(manifest) < needed || DisputedPartitions.listsNull(manifest))
+                .toList();
+    }
+
+    public static <M extends ManifestFile> List<M> withOutdatedFiles(List<M> manifests, TableDefinition table) {
+        int needed = FileSchemas.oldestThatServes(table);
+        return manifests.stream()
+                .filter(manifest -> FileSchemas.idIn(manifest.path()) < needed)
+                .toList();
+    }
+
+    /** Whether a version from an earlier release may have either kind. It takes one look at each column. */
+    public static boolean mayBeInherited(TableDefinition table) {
+        return table.schemaId() > 0
+                || !table.partitionBy().isEmpty()
+                || hasDecimals(table)
+                || FileSchemas.wereMiswritten(table.schema().fields());
+    }
+
+    /** The most that the manifest gains if it is written again, in bounds for decimals that it has none for. */
+    public static long growthOf(ManifestFile manifest, TableDefinition table) {
+        int own = schemaIdOf(manifest);
+        if (own == table.schemaId()) {
+            return 0;
+        }
+        long had = own == FileSchemas.UNNAMED
+                ? 0
+                : ListedStatistics.mostAddedBytes(table.schemas().get(own));
+        return (manifest.addedFilesCount() + manifest.existingFilesCount())
+                * (ListedStatistics.mostAddedBytes(table.schema()) - had);
+    }
+
+    private static boolean isTruncated(TableDefinition table) {
+        return table.partitionBy().stream()
+                .anyMatch(term -> term.toLowerCase(Locale.ROOT).contains("truncate"));
+    }
+
+    private static boolean hasDecimals(TableDefinition table) {
+        return ListedStatistics.mostAddedBytes(table.schema()) > 0;
+    }
+}

@@ -1,0 +1,98 @@
+package io.tidewater.lake.maintenance;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.Lake.Sink;
+import io.tidewater.lake.compat.FileSchemas;
+import io.tidewater.lake.merge.DataFileEncoder;
+import io.tidewater.lake.parquet.RowGroupReader;
+import io.tidewater.lake.scan.OpenFile;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * The one way by which rows go from some data files of a partition into others: many small files to join them, or one to
+ * give it the current schema. It reads a row group at a time and stores what it has made as it goes, so memory is bounded
+ * however large the files are and however much added columns swell them. One call must end before the next begins.
+ */
+final class FileRewriter {
+    /** Less than this goes up with the round's other objects. */
+    private static final long HELD_BYTES = 16 << 20;
+
+    private final TableDefinition table;
+    private final DataFileEncoder encoder;
+    private final Sink sink;
+    private final Executor executor;
+
+    FileRewriter(TableDefinition table, DataFileEncoder encoder, Sink sink, Executor executor) {
+        this.table = table;
+        this.encoder = encoder;
+        this.sink = sink;
+        this.executor = executor;
+    }
+
+    /** Whether files that fail so would fail again. */
+    static boolean isUnfit(Throwable failure) {
+        ErrorCode code = TidewaterException.from(failure).code();
+        return code == ErrorCode.CORRUPT || code == ErrorCode.LIMIT_EXCEEDED;
+    }
+
+    /** To be called on the executor. If it fails, the encoder has none of these files' rows. */
+    CompletableFuture<Void> rewrite(List<OpenFile> files) {
+        FileSchemas.Shape shape = shapeOf(files);
+        DataFileEncoder.Output output =
+                encoder.begin(Policy.partitionOf(files.getFirst().file()), shape);
+        CompletableFuture<Void> copied = storeHeld();
+        for (OpenFile file : files) {
+            copied = copied.thenComposeAsync(
+                    _ -> copy(file, file.parseFooter().rowGroups(shape.filled()), output), executor);
+        }
+        return copied.thenRunAsync(output::end, executor).whenComplete((_, failure) -> {
+            if (failure != null) {
+                output.abandon();
+            }
+        });
+    }
+
+    private FileSchemas.Shape shapeOf(List<OpenFile> files) {
+        return table.schemaId() == 0
+                ? new FileSchemas.Shape(table.schema(), table.schema())
+                : FileSchemas.shapeOf(
+                        table,
+                        files.stream()
+                                .map(file -> file.parseFooter().storedSchema())
+                                .distinct()
+                                .toList());
+    }
+
+    private CompletableFuture<Void> copy(
+            OpenFile file, Iterator<RowGroupReader> groups, DataFileEncoder.Output output) {
+        if (!groups.hasNext()) {
+            return Futures.done();
+        }
+        return file.fetch(groups.next(), Runnable::run)
+                .thenComposeAsync(
+                        batches -> {
+                            output.write(batches.get());
+                            return storeHeld();
+                        },
+                        executor)
+                .thenComposeAsync(_ -> copy(file, groups, output), executor);
+    }
+
+    /** A failed upload must fail the round whatever its code, since it may be of an earlier call's rows. */
+    private CompletableFuture<Void> storeHeld() {
+        return encoder.heldBytes() < HELD_BYTES
+                ? Futures.done()
+                : sink.store(encoder.take()).exceptionally(failure -> {
+                    TidewaterException cause = TidewaterException.from(failure);
+                    throw isUnfit(cause)
+                            ? new TidewaterException(ErrorCode.UNAVAILABLE, String.valueOf(cause.getMessage()), cause)
+                            : cause;
+                });
+    }
+}
