@@ -69,6 +69,7 @@ class Cluster:
         self._restarting = threading.Lock()
         self._closed = threading.Event()
 
+        self.blob_profile = shape.blob_profile
         self._store_flags = [f"--listen={HOST}:{store_port}", f"--profile={shape.blob_profile}"]
         self._security: list[str] = []
         if shape.tls:

@@ -37,10 +37,11 @@ QUICK = [
     "copy",
     "other settings",
     "clock behind",
+    "false successes",
 ]
 # A shard's heir starts to follow it only once ownership has been still for some seconds.
 AFTER_A_CALM = ["stutter and kill", "outrun the heirs", "old disk", "stutter", "freeze", "torn disk", "cut", "stop"]
-NOT_FOR_OLD_BUILDS = {"stranger", "copy", "clock ahead", "clock behind", "other settings"}
+NOT_FOR_OLD_BUILDS = {"false successes", "stranger", "copy", "clock ahead", "clock behind", "other settings"}
 CALM_SECONDS = 10
 RECOVERY_SECONDS = 60
 # More than the quick `retention` and `history`, so that a node that trusted its clock would delete at once.
@@ -139,6 +140,10 @@ class Faults:
                 self._tell_store("PUT", f"cuts/{node}")  # a node's name is its access key id
                 self._client.stopping.wait(random.choice([3, 6, 12]))
                 self._tell_store("DELETE", f"cuts/{node}")
+            case "false successes":
+                self._tell_store("PUT", "profile/false-200")
+                self._client.stopping.wait(random.choice([3, 6]))
+                self._tell_store("PUT", f"profile/{self._cluster.blob_profile}")
             case "wipe":
                 with self._cluster.down(signal.SIGKILL, [node]):
                     shutil.rmtree(self._folder / node, ignore_errors=True)

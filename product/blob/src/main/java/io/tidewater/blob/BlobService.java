@@ -9,6 +9,7 @@ import io.tidewater.blob.s3.S3Reply;
 import io.tidewater.blob.s3.S3Request;
 import io.tidewater.blob.s3.SignatureV4;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
@@ -17,6 +18,8 @@ import org.jspecify.annotations.Nullable;
 final class BlobService {
     private static final Pattern LOCAL_HOST =
             Pattern.compile("(localhost|[\\d.]+|\\[[\\p{XDigit}:.]+])(:\\d+)?", Pattern.CASE_INSENSITIVE);
+
+    private static final Duration LOOK_TO_WRITE = Duration.ofMillis(200);
 
     private final @Nullable SignatureV4 signature;
     private final Clients clients = new Clients();
@@ -40,7 +43,7 @@ final class BlobService {
         String client = SignatureV4.accessKeyId(request);
         clients.stayUnheardIfCut(client);
         String bucket = request.bucket();
-        Operation operation = api.receive(request);
+        Operation operation = profile() == Profile.NOT_ATOMIC ? receiveAfterALook(request) : api.receive(request);
         clients.countRequest(client, operation.verb());
         S3Reply reply = conditions.run(bucket, operation, arrivalNanos);
         if (reply.status() == 503) {
@@ -53,6 +56,14 @@ final class BlobService {
             throw e;
         }
         return reply;
+    }
+
+    private Operation receiveAfterALook(S3Request request) throws IOException, InterruptedException {
+        if (!request.method().equals("PUT") || request.header("if-none-match").isEmpty() || api.holds(request)) {
+            return api.receive(request);
+        }
+        Thread.sleep(LOOK_TO_WRITE);
+        return api.receive(request.without("if-none-match"));
     }
 
     Profile profile() {

@@ -53,7 +53,7 @@ final class Conditions {
     S3Reply run(String bucket, Operation operation, long arrivalNanos) throws IOException, InterruptedException {
         Profile now = profile;
         Verb verb = operation.verb();
-        Fault fault = !now.limitsRate() || admits(bucket, operation, now.allowance())
+        Fault fault = !now.isLikeS3() || admits(bucket, operation, now.allowance())
                 ? now.drawFault(verb, operation.conditional(), ThreadLocalRandom.current())
                 : Fault.SLOW_DOWN;
         if (fault == Fault.LANDS_LATE) {
@@ -71,6 +71,12 @@ final class Conditions {
                             arrivalNanos,
                             new S3Error(409, "ConditionalRequestConflict", "Another write of this key is under way."));
                 case SERVER_ERROR, LANDS_LATE -> refuse(now, verb, arrivalNanos, injectedError());
+                case ERROR_IN_200 ->
+                    refuse(
+                            now,
+                            verb,
+                            arrivalNanos,
+                            new S3Error(200, "InternalError", "The profile made this request fail late."));
                 case STORED_BUT_FAILED -> {
                     write(now, operation, arrivalNanos).close();
                     yield injectedError().reply();

@@ -4,6 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.blob.s3.Operation.Verb;
 import java.time.Duration;
+import java.util.Arrays;
 import java.util.Locale;
 import java.util.random.RandomGenerator;
 
@@ -17,7 +18,11 @@ public enum Profile {
     /** The same, with nothing that S3 does not promise: little saved-up allowance, and connections that do not last. */
     S3_STRICT(new Latency(40, 150), new Latency(20, 90)),
     /** S3 on a very bad day. */
-    S3_BAD(new Latency(80, 1000), new Latency(40, 500));
+    S3_BAD(new Latency(80, 1000), new Latency(40, 500)),
+    /** Quick, but one write or listing in ten has no effect, and is answered with a 200 whose body is an error. */
+    FALSE_200(new Latency(0, 0), new Latency(0, 0)),
+    /** A gateway that imitates put-if-absent by a look and then a plain write. No node may start on it. */
+    NOT_ATOMIC(new Latency(0, 0), new Latency(0, 0));
 
     private static final double BYTES_PER_MILLI = 80_000;
     private static final double STALL_CHANCE = 0.001;
@@ -34,6 +39,7 @@ public enum Profile {
         CONFLICT,
         STORED_BUT_FAILED,
         CUT_SHORT,
+        ERROR_IN_200,
         LANDS_LATE
     }
 
@@ -59,7 +65,7 @@ public enum Profile {
         }
         throw new TidewaterException(
                 ErrorCode.BAD_REQUEST,
-                "there is no blob profile \"" + name + "\": choose none, s3, s3-strict or s3-bad");
+                "there is no blob profile \"" + name + "\": choose one of " + Arrays.toString(values()));
     }
 
     @Override
@@ -67,8 +73,9 @@ public enum Profile {
         return name().toLowerCase(Locale.ROOT).replace('_', '-');
     }
 
-    boolean limitsRate() {
-        return this != NONE;
+    /** Only these have delays, rate limits and S3's everyday errors. */
+    boolean isLikeS3() {
+        return slowVerbs.medianMillis() > 0;
     }
 
     /** How much of its rate a quiet bucket can save up. */
@@ -87,7 +94,7 @@ public enum Profile {
     }
 
     Duration drawDelay(Verb verb, long bytes, RandomGenerator random) {
-        if (this == NONE) {
+        if (!isLikeS3()) {
             return Duration.ZERO;
         }
         Latency latency = verb == Verb.GET || verb == Verb.HEAD ? fastVerbs : slowVerbs;
@@ -113,11 +120,12 @@ public enum Profile {
         double bad = this == S3_BAD ? 0.01 : 0;
         return switch (fault) {
             case NONE -> 0;
-            case SERVER_ERROR -> this == NONE ? 0 : 0.0001 + bad;
+            case SERVER_ERROR -> isLikeS3() ? 0.0001 + bad : 0;
             case SLOW_DOWN -> bad;
             case CONFLICT -> conditional ? bad : 0;
             case STORED_BUT_FAILED -> verb.writes() ? bad : 0;
             case CUT_SHORT -> verb == Verb.GET ? bad : 0;
+            case ERROR_IN_200 -> !verb.writes() && verb != Verb.LIST ? 0 : this == FALSE_200 ? 0.1 : bad;
             case LANDS_LATE -> verb.writes() ? bad / 10 : 0;
         };
     }

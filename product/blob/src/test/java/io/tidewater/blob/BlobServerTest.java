@@ -9,7 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.time.ThreadScheduler;
+import io.tidewater.store.BlockingBucket;
 import io.tidewater.store.RetryingStore;
+import io.tidewater.store.StoreProbe;
 import io.tidewater.store.s3.S3Store;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -84,6 +86,38 @@ class BlobServerTest {
                     .containsExactlyElementsOf(
                             sizes.stream().map(Fixtures::randomBytes).toList());
             assertThat(store.counts().failures()).isPositive();
+        }
+    }
+
+    @Test
+    void writesThatAreAnsweredWithAnErrorInA200AreMadeAgain() {
+        try (var server = BlobServer.start(directory, FREE_PORT, Profile.FALSE_200, null);
+                var node = connect(server, "node-0");
+                var scheduler = new ThreadScheduler("store", Throwable::printStackTrace)) {
+            var store = new RetryingStore(node.stripes().getFirst(), scheduler);
+            List<String> keys = IntStream.range(100, 400).mapToObj(i -> "k" + i).toList();
+
+            all(keys.stream()
+                    .map(key -> store.create("log/" + key, new byte[1]))
+                    .toList());
+            all(keys.stream()
+                    .map(key -> store.upload("file/" + key, new byte[1]))
+                    .toList());
+
+            assertThat(store.list("").join()).hasSize(2 * keys.size());
+            assertThat(store.counts().failures()).isPositive();
+        }
+    }
+
+    @Test
+    void theProbeRefusesAGatewayThatLooksAndThenWrites() {
+        try (var server = BlobServer.start(directory, FREE_PORT, Profile.NOT_ATOMIC, null);
+                var node = connect(server, "node-0")) {
+            var bucket = new BlockingBucket(node.stripes().getFirst());
+
+            assertThatThrownBy(() -> StoreProbe.check(bucket, StoreProbe.placeOf(0, 1)))
+                    .hasMessageContaining("is not atomic");
+            assertThat(bucket.firstKeys("")).containsExactly("stripe");
         }
     }
 

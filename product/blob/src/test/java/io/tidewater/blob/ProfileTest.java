@@ -49,7 +49,12 @@ class ProfileTest {
         assertThat(faults(Profile.S3, Verb.PUT).get(Fault.SERVER_ERROR)).isBetween(70L, 130L);
 
         Map<Fault, Long> writes = faults(Profile.S3_BAD, Verb.PUT);
-        assertThat(Stream.of(Fault.SERVER_ERROR, Fault.SLOW_DOWN, Fault.CONFLICT, Fault.STORED_BUT_FAILED)
+        assertThat(Stream.of(
+                                Fault.SERVER_ERROR,
+                                Fault.SLOW_DOWN,
+                                Fault.CONFLICT,
+                                Fault.STORED_BUT_FAILED,
+                                Fault.ERROR_IN_200)
                         .map(writes::get))
                 .allSatisfy(count -> assertThat(count).isBetween(9500L, 10_500L));
         assertThat(writes.get(Fault.LANDS_LATE)).isBetween(900L, 1100L);

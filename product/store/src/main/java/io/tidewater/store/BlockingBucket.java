@@ -9,15 +9,29 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 
 /**
  * One bucket, for the checks that come before its use. Each request is tried a few times, and then throws a {@link
  * TidewaterException} whose cause is the last failure.
  */
-public record BlockingBucket(Bucket bucket) {
+public final class BlockingBucket {
     private static final int ATTEMPTS = 8;
     private static final Duration TIMEOUT = Duration.ofSeconds(5);
+
+    private final Bucket bucket;
+
+    /** So that {@link StoreProbe} tests a bucket once, however often it is asked to. */
+    volatile boolean passedProbe;
+
+    public BlockingBucket(Bucket bucket) {
+        this.bucket = bucket;
+    }
+
+    public Bucket bucket() {
+        return bucket;
+    }
 
     /** Its {@code s3://BUCKET/PREFIX/}. */
     public String url() {
@@ -30,8 +44,20 @@ public record BlockingBucket(Bucket bucket) {
                 () -> bucket.get(key));
     }
 
+    /** After a failure it looks before it writes again, since some stores take only one write a second to a key. */
     public boolean putIfAbsent(String key, byte[] bytes) {
-        return ask("write to it, which needs s3:PutObject", () -> bucket.putIfAbsent(key, bytes));
+        var tried = new AtomicBoolean();
+        return write(() -> !tried.getAndSet(true)
+                ? bucket.putIfAbsent(key, bytes)
+                : bucket.get(key)
+                        .exceptionally(_ -> Optional.empty())
+                        .thenCompose(held -> held.isPresent()
+                                ? CompletableFuture.completedFuture(false)
+                                : bucket.putIfAbsent(key, bytes)));
+    }
+
+    <T> T write(Supplier<CompletableFuture<T>> request) {
+        return ask("write to it, which needs s3:PutObject", request);
     }
 
     /** The first page that is not empty. */
@@ -47,8 +73,8 @@ public record BlockingBucket(Bucket bucket) {
         return List.of();
     }
 
-    public void delete(String key) {
-        ask("delete from it, which needs s3:DeleteObject", () -> bucket.delete(List.of(key)));
+    public void delete(String... keys) {
+        ask("delete from it, which needs s3:DeleteObject", () -> bucket.delete(List.of(keys)));
     }
 
     /** The refusal of a bucket that answers, and must not be used. */

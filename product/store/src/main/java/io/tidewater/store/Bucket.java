@@ -23,6 +23,15 @@ public interface Bucket {
     /** False when the store answers that the key exists (412). A 409 is a failure like any other. */
     CompletableFuture<Boolean> putIfAbsent(String key, byte[] bytes);
 
+    /**
+     * The same with a slow body, for testing a store. {@code pause} is called before the last byte, which is sent when its
+     * future completes. A bucket that sends no bodies never calls it.
+     */
+    default CompletableFuture<Boolean> putIfAbsentSlowly(
+            String key, byte[] bytes, Supplier<CompletableFuture<?>> pause) {
+        return putIfAbsent(key, bytes);
+    }
+
     CompletableFuture<Optional<byte[]>> get(String key);
 
     /** Fewer bytes, or none, when the object ends early. */

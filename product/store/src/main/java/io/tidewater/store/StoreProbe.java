@@ -2,18 +2,23 @@ package io.tidewater.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Optional;
+import java.util.UUID;
 
 /**
  * Tests what safety rests on before a node uses a bucket. Some stores accept {@code If-None-Match} and overwrite anyway,
- * and on those two owners could both acknowledge the same log position.
+ * always or {@linkplain FenceRace in a race}. On those, two owners could both acknowledge the same log position.
  *
- * <p>The test writes one small object, {@code stripe}, which says the bucket's place in the list of buckets. A node that
+ * <p>The test leaves one small object, {@code stripe}, which says the bucket's place in the list of buckets. A node that
  * was given them in another order would see its shards as empty.
  */
 public final class StoreProbe {
     private static final String KEY = "stripe";
     private static final String NEVER_WRITTEN = Striping.PROBES + "absent";
+    private static final String RACES = Striping.PROBES + "race-";
+    private static final String FORGETFUL = "does not show an object that it has just stored";
 
     private StoreProbe() {}
 
@@ -40,17 +45,49 @@ public final class StoreProbe {
 
     /** Gives the bucket its place, or throws and says what is wrong with it. */
     public static void check(BlockingBucket bucket, String place) {
-        byte[] mark = place.getBytes(UTF_8);
-        bucket.putIfAbsent(KEY, mark);
-        if (bucket.putIfAbsent(KEY, mark)) {
-            throw bucket.unfit("ignores put-if-absent (If-None-Match), so it cannot keep two owners of a shard apart");
-        }
         if (!isPlaced(bucket, place)) {
-            throw bucket.unfit("does not show an object that it has just stored");
+            bucket.putIfAbsent(KEY, place.getBytes(UTF_8));
+            if (!isPlaced(bucket, place)) {
+                throw bucket.unfit(FORGETFUL);
+            }
         }
-        // A node that lacked one of these would start, and then never take a shard over or never free any space.
-        bucket.firstKeys(KEY);
-        bucket.get(NEVER_WRITTEN);
-        bucket.delete(NEVER_WRITTEN);
+        if (!bucket.passedProbe) {
+            // A node that lacked a permission would start, and then never take a shard over or never free any space.
+            bucket.firstKeys(KEY);
+            bucket.get(NEVER_WRITTEN);
+            checkFence(bucket);
+            bucket.passedProbe = true;
+        }
+    }
+
+    /** Each try has a key of its own, so nodes that start together do not meet. */
+    private static void checkFence(BlockingBucket bucket) {
+        var keys = new ArrayList<String>();
+        FenceRace.Outcome race = bucket.write(() -> {
+            keys.add(RACES + UUID.randomUUID());
+            return FenceRace.run(bucket.bucket(), keys.getLast());
+        });
+        Optional<String> fault = faultShownBy(race, bucket);
+        bucket.delete(keys.toArray(String[]::new));
+        if (fault.isPresent()) {
+            throw bucket.unfit(fault.get());
+        }
+    }
+
+    private static Optional<String> faultShownBy(FenceRace.Outcome race, BlockingBucket bucket) {
+        byte[] held = bucket.get(race.key()).orElse(null);
+        if (held == null) {
+            return Optional.of(FORGETFUL);
+        }
+        if (bucket.write(() -> bucket.bucket().putIfAbsent(race.key(), held))) {
+            return Optional.of("ignores put-if-absent (If-None-Match), so it cannot keep two owners of a shard apart");
+        }
+        // Bodies differ, so this holds of one winner at most.
+        if (!race.winners().stream().allMatch(body -> Arrays.equals(body, held))) {
+            return Optional.of(
+                    "has a put-if-absent (If-None-Match) that is not atomic: a write replaced another that raced"
+                            + " with it. It cannot keep two owners of a shard apart");
+        }
+        return Optional.empty();
     }
 }

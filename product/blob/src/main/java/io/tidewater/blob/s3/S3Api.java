@@ -25,16 +25,23 @@ public final class S3Api {
             "uploadId",
             "partNumber");
 
+    private final ObjectDisk disk;
     private final Reads reads;
     private final Writes writes;
     private final Listing listing;
     private final Multipart multipart;
 
     public S3Api(ObjectDisk disk) {
+        this.disk = disk;
         reads = new Reads(disk);
         writes = new Writes(disk);
         listing = new Listing(disk);
         multipart = new Multipart(disk, reads, writes);
+    }
+
+    /** Whether the request's key has an object. */
+    public boolean holds(S3Request request) {
+        return disk.objects().containsKey(request.diskKey(request.key()));
     }
 
     /** Reads the request's body to its end. */

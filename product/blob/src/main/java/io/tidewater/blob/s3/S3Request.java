@@ -61,6 +61,12 @@ public record S3Request(
         return Optional.ofNullable(headers.get(name));
     }
 
+    public S3Request without(String header) {
+        var others = new HashMap<>(headers);
+        others.remove(header);
+        return new S3Request(method, path, query, others, rawBody);
+    }
+
     String parameter(String name) {
         return query.getOrDefault(name, "");
     }

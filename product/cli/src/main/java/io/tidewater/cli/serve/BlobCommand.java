@@ -31,7 +31,8 @@ public final class BlobCommand extends Action {
     @Option(
             names = "--profile",
             paramLabel = "NAME",
-            description = "The delays and faults to add: none, s3, s3-strict or s3-bad. Default: none.")
+            description =
+                    "The delays and faults to add: none, s3, s3-strict, s3-bad, false-200 or not-atomic. Default: none.")
     private Profile profile = Profile.NONE;
 
     @Option(

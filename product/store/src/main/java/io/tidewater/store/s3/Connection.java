@@ -24,6 +24,7 @@ import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One HTTP/1.1 connection to the store, which carries one exchange at a time. Runs on its channel's loop. */
@@ -31,8 +32,17 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
     /** A large body goes out in slices, so that little of it is held encrypted and others get a turn between them. */
     static final int SLICE_BYTES = 256 << 10;
 
-    /** A request, and where its answer goes. Cancelling the answer abandons the request. */
-    record Exchange(HttpRequest request, byte[] body, CompletableFuture<Answer> answer, Meter meter) {}
+    /**
+     * A request, and where its answer goes. Cancelling the answer abandons the request.
+     *
+     * @param pause called before the body's last byte, which waits for its future
+     */
+    record Exchange(
+            HttpRequest request,
+            byte[] body,
+            @Nullable Supplier<CompletableFuture<?>> pause,
+            CompletableFuture<Answer> answer,
+            Meter meter) {}
 
     private static final long WORTH_ASKING_NANOS = TimeUnit.SECONDS.toNanos(1);
 
@@ -104,7 +114,9 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
 
     private void write(Exchange sending, int from) {
         movedAt(System.nanoTime());
-        int length = Math.min(SLICE_BYTES, sending.body().length - from);
+        int last = sending.body().length - 1;
+        var pause = from < last ? sending.pause() : null;
+        int length = Math.min(SLICE_BYTES, (pause == null ? last + 1 : last) - from);
         ByteBuf slice = Unpooled.wrappedBuffer(sending.body(), from, length);
         if (from + length == sending.body().length) {
             sentWhole = true;
@@ -112,10 +124,17 @@ final class Connection extends SimpleChannelInboundHandler<HttpObject> {
             return;
         }
         channel.writeAndFlush(new DefaultHttpContent(slice)).addListener(written -> {
+            Runnable rest = () -> {
+                if (carries(sending)) {
+                    write(sending, from + length);
+                }
+            };
             if (!written.isSuccess()) {
                 fail(written.cause());
-            } else if (carries(sending)) {
-                channel.eventLoop().execute(() -> write(sending, from + length));
+            } else if (pause != null && from + length == last) {
+                pause.get().thenRunAsync(rest, channel.eventLoop());
+            } else {
+                channel.eventLoop().execute(rest);
             }
         });
     }

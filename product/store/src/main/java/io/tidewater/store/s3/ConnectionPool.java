@@ -211,7 +211,7 @@ final class ConnectionPool {
         request.headers().set(HttpHeaderNames.HOST, origin.authority());
         var answer = new CompletableFuture<Answer>();
         loop.schedule(() -> answer.cancel(false), IDLE_NANOS, TimeUnit.NANOSECONDS);
-        return new Exchange(request, Answer.NO_BODY, answer, new Meter());
+        return new Exchange(request, Answer.NO_BODY, null, answer, new Meter());
     }
 
     private void onLoop(Runnable task) {

@@ -37,6 +37,7 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.TimeUnit;
@@ -86,12 +87,17 @@ final class ObjectTransport implements AutoCloseable {
 
         /** For what a log or a heartbeat waits on. */
         Transfer<Answer> sendPromptly(Supplier<HttpRequest> request, byte[] body) {
-            return send(prompt, request, body);
+            return send(prompt, request, body, null);
+        }
+
+        /** The same way, but the body's last byte waits for the future that {@code pause} gives. */
+        Transfer<Answer> sendSlowly(Supplier<HttpRequest> request, byte[] body, Supplier<CompletableFuture<?>> pause) {
+            return send(prompt, request, body, pause);
         }
 
         /** A request and its hedge have the same key, and so meet in one pool. */
         Transfer<Answer> sendInBulk(String key, Supplier<HttpRequest> request, byte[] body) {
-            return send(bulk.get(Math.floorMod(key.hashCode(), bulk.size())), request, body);
+            return send(bulk.get(Math.floorMod(key.hashCode(), bulk.size())), request, body, null);
         }
     }
 
@@ -138,13 +144,17 @@ final class ObjectTransport implements AutoCloseable {
     }
 
     /** The request is made on the loop, since its checksum and signature are most of its cost to the caller. */
-    private static Transfer<Answer> send(ConnectionPool pool, Supplier<HttpRequest> request, byte[] body) {
+    private static Transfer<Answer> send(
+            ConnectionPool pool,
+            Supplier<HttpRequest> request,
+            byte[] body,
+            @Nullable Supplier<CompletableFuture<?>> pause) {
         var meter = new Meter();
         var answer = new Transfer<Answer>(meter);
         try {
             pool.loop().execute(() -> {
                 try {
-                    pool.send(new Connection.Exchange(request.get(), body, answer, meter));
+                    pool.send(new Connection.Exchange(request.get(), body, pause, answer, meter));
                 } catch (RuntimeException e) {
                     answer.completeExceptionally(e);
                 }

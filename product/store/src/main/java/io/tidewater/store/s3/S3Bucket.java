@@ -68,42 +68,40 @@ final class S3Bucket implements Bucket {
 
     @Override
     public CompletableFuture<Void> put(String key, byte[] bytes) {
-        return read(host.sendInBulk(key, () -> sign(putting(key, bytes)), bytes), S3Bucket::stored);
+        var put = new Put(key, bytes);
+        return read(host.sendInBulk(key, put::always, bytes), put::stored);
     }
 
     @Override
     public CompletableFuture<Void> overwrite(String key, byte[] bytes) {
-        return read(host.sendPromptly(() -> sign(putting(key, bytes)), bytes), S3Bucket::stored);
+        var put = new Put(key, bytes);
+        return read(host.sendPromptly(put::always, bytes), put::stored);
     }
 
     @Override
     public CompletableFuture<Boolean> putIfAbsent(String key, byte[] bytes) {
-        return read(
-                host.sendPromptly(() -> sign(putting(key, bytes).putHeader("If-None-Match", "*")), bytes), answer -> {
-                    if (answer.status() == 412) {
-                        return false;
-                    }
-                    answer.expect(200);
-                    return true;
-                });
+        var put = new Put(key, bytes);
+        return read(host.sendPromptly(put::ifAbsent, bytes), put::created);
+    }
+
+    @Override
+    public CompletableFuture<Boolean> putIfAbsentSlowly(
+            String key, byte[] bytes, Supplier<CompletableFuture<?>> pause) {
+        var put = new Put(key, bytes);
+        return read(host.sendSlowly(put::ifAbsent, bytes, pause), put::created);
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String key) {
-        return read(host.sendPromptly(() -> sign(object(key)), NO_BODY), answer -> answer.unlessMissing(200));
+        return read(host.sendPromptly(() -> sign(object(key)), NO_BODY), Answer::object);
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> getRange(String key, long offset, int length) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
-        return read(host.sendInBulk(range, () -> sign(object(key).putHeader("Range", range)), NO_BODY), answer -> {
-            if (answer.status() == 416) {
-                return Optional.of(NO_BODY);
-            }
-            // A 200 is the whole object, which some stores send for a range that covers it.
-            boolean whole = answer.status() == 200 && offset == 0 && answer.body().length <= length;
-            return answer.unlessMissing(whole ? 200 : 206);
-        });
+        return read(
+                host.sendInBulk(range, () -> sign(object(key).putHeader("Range", range)), NO_BODY),
+                answer -> answer.range(offset, length));
     }
 
     @Override
@@ -128,8 +126,16 @@ final class S3Bucket implements Bucket {
             if (!truncated.equals("false") && (!truncated.equals("true") || token.isEmpty())) {
                 throw new IOException("the store's listing does not say where it ends");
             }
-            List<String> keys = page.getElementsByName("Contents").stream()
-                    .map(object -> text(object, "Key").substring(url.prefix().length()))
+            List<String> listed = page.getElementsByName("Contents").stream()
+                    .map(object -> text(object, "Key"))
+                    .toList();
+            String asked = url.prefix() + prefix;
+            if (!page.getElementsByName("Error").isEmpty()
+                    || listed.stream().anyMatch(key -> key.isEmpty() || !key.startsWith(asked))) {
+                throw new IOException("the store's listing holds something other than the keys that were asked for");
+            }
+            List<String> keys = listed.stream()
+                    .map(key -> key.substring(url.prefix().length()))
                     .toList();
             return new Page(keys, truncated.equals("true") ? () -> list(prefix, "continuation-token", token) : null);
         });
@@ -190,18 +196,52 @@ final class S3Bucket implements Bucket {
                 .encodedPath(root.encodedPath() + SdkHttpUtils.urlEncodeIgnoreSlashes(url.prefix() + key));
     }
 
-    /** With the checksum, the store refuses a damaged body instead of acknowledging it. Object Lock demands one. */
-    private SdkHttpRequest.Builder putting(String key, byte[] body) {
-        var checksum = new CRC32C();
-        checksum.update(body);
-        byte[] sum = ByteBuffer.allocate(Integer.BYTES)
-                .putInt((int) checksum.getValue())
-                .array();
-        return object(key)
-                .method(SdkHttpMethod.PUT)
-                .putHeader("Content-Type", "application/octet-stream")
-                .putHeader("Content-Length", Integer.toString(body.length))
-                .putHeader("x-amz-checksum-crc32c", Base64.getEncoder().encodeToString(sum));
+    /** One PUT. With its checksum, the store refuses a damaged body instead of acknowledging it. Object Lock demands one. */
+    private final class Put {
+        private final String key;
+        private final byte[] body;
+        private String checksum = "";
+
+        Put(String key, byte[] body) {
+            this.key = key;
+            this.body = body;
+        }
+
+        HttpRequest always() {
+            return sign(unsigned());
+        }
+
+        HttpRequest ifAbsent() {
+            return sign(unsigned().putHeader("If-None-Match", "*"));
+        }
+
+        @SuppressWarnings("NullAway") // Void has no other value.
+        Void stored(Answer answer) throws IOException {
+            answer.expectStored(checksum);
+            return null;
+        }
+
+        boolean created(Answer answer) throws IOException {
+            if (answer.status() == 412) {
+                return false;
+            }
+            stored(answer);
+            return true;
+        }
+
+        private SdkHttpRequest.Builder unsigned() {
+            var crc = new CRC32C();
+            crc.update(body);
+            checksum = Base64.getEncoder()
+                    .encodeToString(ByteBuffer.allocate(Integer.BYTES)
+                            .putInt((int) crc.getValue())
+                            .array());
+            return object(key)
+                    .method(SdkHttpMethod.PUT)
+                    .putHeader("Content-Type", "application/octet-stream")
+                    .putHeader("Content-Length", Integer.toString(body.length))
+                    .putHeader(Answer.CHECKSUM, checksum);
+        }
     }
 
     /** The body is not hashed: TLS guards it on its way, and its checksum is signed. */
@@ -221,12 +261,6 @@ final class S3Bucket implements Bucket {
                 HttpVersion.HTTP_1_1, HttpMethod.valueOf(signed.method().name()), target);
         signed.forEachHeader(request.headers()::add);
         return request;
-    }
-
-    @SuppressWarnings("NullAway") // Void has no other value.
-    private static Void stored(Answer answer) throws IOException {
-        answer.expect(200);
-        return null;
     }
 
     private void signBy(long storeMillis) {

@@ -35,9 +35,11 @@ public final class S3Store implements AutoCloseable {
      *     {@code AWS_ENDPOINT_URL}, and without those, AWS itself
      */
     public static S3Store open(String stores, @Nullable String endpoints) {
-        String chosen = Stream.of(endpoints, System.getenv("AWS_ENDPOINT_URL_S3"), System.getenv("AWS_ENDPOINT_URL"))
+        SignInServices.keepApartFromStore();
+        String chosen = Stream.of(endpoints, System.getenv("AWS_ENDPOINT_URL_S3"))
                 .filter(given -> given != null && !given.isBlank())
                 .findFirst()
+                .or(SignInServices::commonEndpoint)
                 .orElse(null);
         boolean onAws =
                 chosen == null || split(chosen).map(S3Store::parseEndpoint).allMatch(S3Endpoint::isAws);

@@ -23,6 +23,9 @@ import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
+import software.amazon.awssdk.regions.Region;
+import software.amazon.awssdk.services.sso.SsoClient;
+import software.amazon.awssdk.services.sts.StsClient;
 
 @Timeout(value = 60, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
 class CredentialsTest {
@@ -62,6 +65,7 @@ class CredentialsTest {
                 if (!exchange.getRequestURI().getPath().equals("/role")) {
                     signed.complete(exchange.getRequestHeaders().getFirst("Authorization"));
                 }
+                exchange.getResponseHeaders().add("ETag", "\"1\"");
                 exchange.sendResponseHeaders(200, 0);
                 exchange.getResponseBody()
                         .write(
@@ -79,6 +83,34 @@ class CredentialsTest {
             assertThat(signed.join()).contains("Credential=ROLE/");
         } finally {
             server.stop(0);
+        }
+    }
+
+    /** The clients are built as the SDK builds its own, and send nothing. */
+    @Test
+    void theEndpointThatNamesTheStoreIsNotUsedToSignIn() {
+        System.setProperty("aws.endpointUrl", "http://127.0.0.1:1");
+        System.setProperty("aws.accessKeyId", "id");
+        System.setProperty("aws.secretAccessKey", "secret");
+
+        try (var store = S3Store.open("s3://lake", null);
+                var sts = StsClient.builder().region(Region.US_EAST_1).build();
+                var sso = SsoClient.builder().region(Region.US_EAST_1).build()) {
+            assertThat(store.endpoint(0)).contains(URI.create("http://127.0.0.1:1"));
+            assertThat(sts.serviceClientConfiguration().endpointOverride()).isEmpty();
+            assertThat(sso.serviceClientConfiguration().endpointOverride()).isEmpty();
+        }
+    }
+
+    @Test
+    void aStoreWithItsOwnTokenServiceCanStillBeNamedAsThat() {
+        System.setProperty("aws.endpointUrl", "http://127.0.0.1:1");
+        System.setProperty("aws.endpointUrlSts", "http://127.0.0.1:2");
+
+        SignInServices.keepApartFromStore();
+
+        try (var sts = StsClient.builder().region(Region.US_EAST_1).build()) {
+            assertThat(sts.serviceClientConfiguration().endpointOverride()).contains(URI.create("http://127.0.0.1:2"));
         }
     }
 

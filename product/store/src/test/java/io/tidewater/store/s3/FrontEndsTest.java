@@ -326,6 +326,7 @@ class FrontEndsTest {
 
     private static void answer(HttpExchange exchange, int status) throws IOException {
         try (exchange) {
+            exchange.getResponseHeaders().add("ETag", "\"1\"");
             exchange.sendResponseHeaders(status, -1);
         }
     }

@@ -29,13 +29,16 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Answers that AWS documents, and that neither the blob service nor MinIO gives on demand. */
 class S3AnswersTest {
     private static final int HANG_UP = 0;
+    private static final Map<String, String> TAGGED = Map.of("ETag", "\"1\"");
+    private static final String ERROR = "<?xml version=\"1.0\"?>\n<Error><Code>InternalError</Code></Error>";
 
-    private record Answer(int status, String body, Map<String, String> headers) {
+    record Answer(int status, String body, Map<String, String> headers) {
         Answer(int status, String body) {
             this(status, body, Map.of());
         }
@@ -71,13 +74,20 @@ class S3AnswersTest {
         "409, ConditionalRequestConflict, false",
         "404, NoSuchBucket, false",
         "400, RequestTimeout, false",
+        "200, InternalError, false",
+        "200, NoSuchKey, false",
+        "200, SlowDown, true",
+        "206, InternalError, false",
+        "416, InternalError, false",
         HANG_UP + ", none, false"
     })
     void aRefusalIsAFailureThatTheSdkNeverRetries(int status, String code, boolean throttled) {
         List<Supplier<CompletableFuture<?>>> calls = List.of(
                 () -> bucket.put("k", new byte[1]),
+                () -> bucket.overwrite("k", new byte[1]),
                 () -> bucket.putIfAbsent("k", new byte[1]),
                 () -> bucket.get("k"),
+                () -> bucket.getRange("k", 0, 1000),
                 () -> bucket.getRange("k", 1, 1),
                 () -> bucket.list("", ""),
                 () -> bucket.delete(List.of("k")));
@@ -100,6 +110,9 @@ class S3AnswersTest {
                 "<Error><Code>InternalError</Code></Error>",
                 "<ListBucketResult><Contents><Key>a</Key></Contents>",
                 "<ListBucketResult><Contents><Key>a</Key></Contents></ListBucketResult>",
+                "<ListBucketResult><IsTruncated>false</IsTruncated><Contents><Key>a</Key></Contents>",
+                "<ListBucketResult><IsTruncated>false</IsTruncated><Contents></Contents></ListBucketResult>",
+                "<ListBucketResult><IsTruncated>false</IsTruncated><Error><Code>X</Code></Error></ListBucketResult>",
                 "<ListBucketResult><IsTruncated>true</IsTruncated></ListBucketResult>"
             })
     void aSuccessThatIsNoWholePageIsNeverTheEndOfAListing(String body) {
@@ -107,6 +120,57 @@ class S3AnswersTest {
 
         assertThat(catchThrowable(bucket.list("", "")::join)).isNotNull();
         assertThat(requests).hasSize(1);
+    }
+
+    static List<Answer> successesThatProveNoWrite() {
+        return List.of(
+                new Answer(200, ""),
+                new Answer(200, "<html><body>Sign in</body></html>"),
+                new Answer(200, "   " + ERROR, TAGGED),
+                new Answer(200, "<Err", TAGGED),
+                new Answer(200, "", Map.of("ETag", "\"1\"", "x-amz-checksum-crc32c", "AAAAAA==")),
+                new Answer(202, "", TAGGED));
+    }
+
+    @ParameterizedTest
+    @MethodSource("successesThatProveNoWrite")
+    void aWriteThatIsNotProvenIsMadeAgain(Answer unproven) {
+        var stored = new Answer(200, "", TAGGED);
+        script.addAll(List.of(unproven, stored));
+        script.addAll(List.of(unproven, new Answer(404, "<Error><Code>NoSuchKey</Code></Error>"), stored));
+
+        try (var scheduler = new ThreadScheduler("test", Throwable::printStackTrace)) {
+            var retrying = new RetryingStore(bucket, withoutHedges(scheduler));
+
+            retrying.upload("file", new byte[1]).join();
+            assertThat(retrying.create("log", new byte[1]).join()).isEmpty();
+        }
+        assertThat(requests).containsExactly("/lake/file", "/lake/file", "/lake/log", "/lake/log", "/lake/log");
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "bytes 2-5/9, 2345, true",
+        "bytes 2-5/*, 2345, true",
+        "bytes 2-3/4, 23, true",
+        "bytes 2-3/9, 23, false",
+        "bytes 2-5/9, 23, false",
+        "bytes 0-3/9, 0123, false",
+        "bytes 2-8/9, 2345678, false",
+        "'', 2345, false"
+    })
+    void aRangeCountsOnlyIfItIsTheOneAskedFor(String range, String body, boolean counts) {
+        script.add(new Answer(206, body, Map.of("ETag", "\"1\"", "Content-Range", range)));
+
+        assertThat(catchThrowable(bucket.getRange("k", 2, 4)::join) == null).isEqualTo(counts);
+    }
+
+    @ParameterizedTest
+    @ValueSource(strings = {"", "<DeleteResult>", "<DeleteResult><Error><Key>a</Key>"})
+    void aDeleteWhoseAnswerIsCutShortHasNotSucceeded(String body) {
+        script.add(new Answer(200, body));
+
+        assertThat(catchThrowable(bucket.delete(List.of("a"))::join)).isNotNull();
     }
 
     @Test
@@ -133,7 +197,7 @@ class S3AnswersTest {
         List<Supplier<CompletableFuture<?>>> puts = List.of(
                 () -> bucket.put("k", body), () -> bucket.overwrite("k", body), () -> bucket.putIfAbsent("k", body));
         for (var put : puts) {
-            script.add(new Answer(200, ""));
+            script.add(new Answer(200, "", TAGGED));
 
             put.get().join();
 

@@ -1,5 +1,6 @@
 package io.tidewater.store.s3;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -47,6 +48,29 @@ class S3StoreTest {
                 .hasMessageContaining("2 endpoints were given for 3 stores");
         assertThatThrownBy(() -> S3Store.open("s3://one", "localhost:9000", "id", "secret"))
                 .hasMessageContaining("an endpoint must be a URL");
+    }
+
+    @ParameterizedTest
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    @ValueSource(
+            strings = {
+                "Content-Length: 9\r\n\r\nhalf",
+                "Transfer-Encoding: chunked\r\n\r\n4\r\nhalf\r\n",
+                "Connection: close\r\n\r\nhalf",
+                "Content-Le"
+            })
+    void anObjectThatEndsWithItsConnectionIsNotTakenForWhole(String rest) throws IOException {
+        try (var server = new ServerSocket(0, 1, InetAddress.getLoopbackAddress());
+                var store = S3Store.open("s3://lake", "http://127.0.0.1:" + server.getLocalPort(), "id", "secret")) {
+            var reply = store.stripes().getFirst().get("k");
+            try (var connection = server.accept()) {
+                connection.getInputStream().read();
+                connection.getOutputStream().write(("HTTP/1.1 200 OK\r\nETag: \"1\"\r\n" + rest).getBytes(UTF_8));
+                connection.shutdownOutput();
+
+                assertThatThrownBy(reply::join).hasCauseInstanceOf(IOException.class);
+            }
+        }
     }
 
     @Test
