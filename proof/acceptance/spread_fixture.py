@@ -1,8 +1,12 @@
-"""The fixture of a cluster on several buckets: what it holds, and how it is written. Run this file to write it."""
+"""The fixtures of a cluster on several buckets, and of one that has accepted a loss.
+
+`python spread_fixture.py FOLDER [LAUNCHER]` writes one. The folder's name says which kind.
+"""
 
 import json
 import re
 import shutil
+import subprocess
 import sys
 import urllib.request
 from pathlib import Path
@@ -10,13 +14,17 @@ from tempfile import TemporaryDirectory
 from typing import Any
 
 from frail import BUCKET, FrailCluster, StoreRequest
-from harness import PATIENCE_S, answers, wait_for_start, wait_until
+from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, answers, wait_for_start, wait_until
+from repairs import NO_PACKS, TABLE, Writer, delete, post, stop_nodes
 
 STORE = "s3://lake/frail,s3://lake/second"
 TABLES = [f"spread.t{number}" for number in range(9)]
 
 # Each table gets one batch for each stage, so a row's id says how far it had come.
 CHECKPOINTED_FIRST, CHECKPOINTED_AFTER_ADDING, MERGED_WITHOUT_A_VERSION, UNMERGED = range(4)
+
+# With two tablets the first goes to the table's home, and the second does not.
+AT_HOME, AWAY = "job-2", "job-0"
 
 
 def rows_of(table: str, stage: int) -> list[dict[str, Any]]:
@@ -30,8 +38,46 @@ def upload(folder: Path, cluster: FrailCluster) -> None:
         cluster.proxy.ask_store(StoreRequest("PUT", f"{BUCKET}/{file.relative_to(folder)}", {}, file.read_bytes()))
 
 
-def write(folder: Path, cluster: FrailCluster) -> None:
-    def post(path: str, body: str = "", kind: str = "application/json") -> Any:
+def download(folder: Path, cluster: FrailCluster) -> None:
+    shutil.rmtree(folder, ignore_errors=True)
+    listing = cluster.proxy.ask_store(StoreRequest("GET", f"{BUCKET}?list-type=2", {}, b""))[2].decode()
+    for key in re.findall("<Key>(.*?)</Key>", listing):
+        (folder / key).parent.mkdir(parents=True, exist_ok=True)
+        (folder / key).write_bytes(cluster.proxy.ask_store(StoreRequest("GET", f"{BUCKET}/{key}", {}, b""))[2])
+
+
+def start_node(cluster: FrailCluster, *settings: str) -> None:
+    url = cluster.urls[0]
+    # A node that opens the fixture calls the address that it finds there, and nothing can listen at this one.
+    place = ["--listen", url.removeprefix("http://"), "--advertise", "http://127.0.0.1:0", "--dir", cluster.directory]
+    cluster.nodes = [cluster.launch("node", *place, "--shards=2", "--shards-per-node=0", *settings)]
+    wait_for_start(cluster.nodes, lambda: answers(f"{url}/readyz"), "the node", cluster.directory / "node.log")
+
+
+def command(cluster: FrailCluster, *arguments: str) -> None:
+    subprocess.run([cluster.launcher, *arguments], env={**CLEAN_ENV, **cluster.env}, check=True)
+
+
+def write_mended(cluster: FrailCluster) -> None:
+    """A tablet loses its log after a checkpoint, the loss is accepted, and the other tablet's writer carries on."""
+    start_node(cluster, *NO_PACKS)
+    table = {"table": TABLE, "columns": "note string", "tablets": 2}
+    urllib.request.urlopen(f"{cluster.urls[0]}/v1/tables", json.dumps(table).encode(), PATIENCE_S)
+    away = cluster.call({"op": "read_tablet", "table": TABLE, "tablet": 1})["shard"]
+    kept = set(cluster.keys(f"^shards/{away}/log/"))
+    for stream in (AT_HOME, AWAY):
+        Writer(cluster, stream).append(stream)
+    post(cluster, f"{TABLE}/checkpoint")
+    stop_nodes(cluster)
+    delete(cluster, set(cluster.keys(f"^shards/{away}/log/")) - kept)
+    command(cluster, "accept-loss", "--yes")
+    start_node(cluster, *NO_PACKS)
+    Writer(cluster, AT_HOME).append("after the loss")
+    cluster.kill_nodes()
+
+
+def write_spread(cluster: FrailCluster) -> None:
+    def ask(path: str, body: str = "", kind: str = "application/json") -> Any:
         request = urllib.request.Request(f"{url}/v1/tables{path}", body.encode(), {"Content-Type": kind})
         return json.load(urllib.request.urlopen(request, timeout=PATIENCE_S))
 
@@ -39,27 +85,23 @@ def write(folder: Path, cluster: FrailCluster) -> None:
         for table in TABLES:
             lines = "\n".join(map(json.dumps, rows_of(table, stage)))
             query = f"handle={handles[table]}&offset={stage}&cursor={stage}"
-            post(f"/{table}/streams/job/append?{query}", lines, "application/jsonl")
+            ask(f"/{table}/streams/job/append?{query}", lines, "application/jsonl")
             if checkpoint:
-                post(f"/{table}/checkpoint")
+                ask(f"/{table}/checkpoint")
 
     def shards() -> list[dict[str, Any]]:
         return cluster.call({"op": "status"})["nodes"][0]["shards"]
 
     url = cluster.urls[0]
     cluster.env["TIDEWATER_STORE"] = STORE
-    # A node that opens the fixture calls the address that it finds there, and nothing can listen at this one.
-    place = ["--listen", url.removeprefix("http://"), "--advertise", "http://127.0.0.1:0", "--dir", cluster.directory]
-    settings = ["--shards=2", "--shards-per-node=0", "--merge-age=1s", "--merges-per-version=100"]
-    cluster.nodes = [cluster.launch("node", *place, *settings)]
-    wait_for_start(cluster.nodes, lambda: answers(f"{url}/readyz"), "the node", cluster.directory / "node.log")
+    start_node(cluster, "--merge-age=1s", "--merges-per-version=100")
     for table in TABLES:
-        post("", json.dumps({"table": table, "columns": "id long, note string"}))
-    handles = {table: post(f"/{table}/streams/job/open")["handle"] for table in TABLES}
+        ask("", json.dumps({"table": table, "columns": "id long, note string"}))
+    handles = {table: ask(f"/{table}/streams/job/open")["handle"] for table in TABLES}
     append(CHECKPOINTED_FIRST, checkpoint=True)
 
     cluster.call({"op": "split_shard", "position": 0, "shard": "000"})
-    cluster.run("bucket", "add", "s3://lake/added", "--yes")
+    command(cluster, "bucket", "add", "s3://lake/added", "--yes")
     wait_until(lambda: "go to 3 buckets" in cluster.log(), "the node to use the added bucket")
     append(CHECKPOINTED_AFTER_ADDING, checkpoint=True)
 
@@ -70,18 +112,15 @@ def write(folder: Path, cluster: FrailCluster) -> None:
     append(UNMERGED, checkpoint=False)
     cluster.kill_nodes()
 
-    shutil.rmtree(folder, ignore_errors=True)
-    listing = cluster.proxy.ask_store(StoreRequest("GET", f"{BUCKET}?list-type=2", {}, b""))[2].decode()
-    for key in re.findall("<Key>(.*?)</Key>", listing):
-        (folder / key).parent.mkdir(parents=True, exist_ok=True)
-        (folder / key).write_bytes(cluster.proxy.ask_store(StoreRequest("GET", f"{BUCKET}/{key}", {}, b""))[2])
-
 
 if __name__ == "__main__":
     with TemporaryDirectory() as scratch:
         writer = FrailCluster(Path(scratch), on_minio=False)
+        writer.launcher = sys.argv[2] if len(sys.argv) > 2 else LAUNCHER
+        target = Path(sys.argv[1])
         try:
             writer.start()
-            write(Path(sys.argv[1]), writer)
+            {"spread": write_spread, "mended": write_mended}[target.name.partition("-")[0]](writer)
+            download(target, writer)
         finally:
             writer.stop()

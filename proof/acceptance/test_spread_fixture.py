@@ -1,4 +1,4 @@
-"""Every release opens, whole, a cluster that an earlier one left on several buckets."""
+"""Every release opens, whole, a cluster that an earlier one left on several buckets, or after accepting a loss."""
 
 from pathlib import Path
 
@@ -7,7 +7,8 @@ import tidewater
 
 from frail import FrailCluster
 from harness import ROOT
-from spread_fixture import STORE, TABLES, UNMERGED, rows_of, upload
+from repairs import TABLE, Writer, notes, post
+from spread_fixture import AT_HOME, AWAY, STORE, TABLES, UNMERGED, rows_of, upload
 
 
 @pytest.mark.parametrize("folder", sorted((ROOT / "proof/fixtures").glob("spread-*")), ids=lambda folder: folder.name)
@@ -31,3 +32,21 @@ def test_it_opens_whole(frail: FrailCluster, folder: Path):
                 stream.append(rows_of(table, UNMERGED + 1))
             receipt = frail.json("checkpoint", table)
             assert frail.read_receipt(receipt).sort_by("id").to_pylist() == rows + rows_of(table, UNMERGED + 1)
+
+
+@pytest.mark.parametrize("folder", sorted((ROOT / "proof/fixtures").glob("mended-*")), ids=lambda folder: folder.name)
+def test_an_accepted_loss_opens_as_it_was_left(frail: FrailCluster, folder: Path):
+    upload(folder, frail)
+    assert frail.keys("^given-up/")
+    stored = frail.json("verify")
+    assert (stored["sound"], stored["strays"]) == (True, [])
+
+    frail.start_nodes()
+
+    rows = ["after the loss", AWAY, AT_HOME]
+    assert notes(frail) == rows
+    assert "was stopped by accept-loss" in post(frail, f"{TABLE}/streams/{AWAY}/open")["message"]
+    writer = Writer(frail, AT_HOME)
+    assert writer.offset == 2
+    writer.append("now")
+    assert sorted(frail.read_receipt(frail.json("checkpoint", TABLE))["note"].to_pylist()) == [*rows, "now"]
