@@ -1,7 +1,6 @@
 package io.tidewater.api.cluster;
 
 import java.util.List;
-import java.util.Objects;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -33,11 +32,6 @@ public record NodeStatus(
         PoolStatus pool,
         Stalled stalled,
         int format) {
-    public NodeStatus {
-        // A heartbeat in format 1 has none.
-        stalled = Objects.requireNonNullElse(stalled, Stalled.NOTHING);
-    }
-
     /**
      * A shard that the node serves, or is taking over while {@code serving} is false.
      *

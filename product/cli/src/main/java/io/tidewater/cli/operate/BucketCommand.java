@@ -13,7 +13,7 @@ import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.core.control.NewBuckets;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.ClusterFile;
-import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Levels;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.Striping;
 import java.io.IOException;
@@ -76,7 +76,7 @@ public final class BucketCommand implements Group {
                 return Exit.DONE;
             }
             List<String> urls = store.use(terminal, (buckets, objects) -> {
-                if (await(ClusterFile.open(objects)).level() < Envelope.FORMAT_VERSION) {
+                if (await(ClusterFile.open(objects)).level() < Levels.LOWEST) {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "upgrade the cluster's nodes first");
                 }
                 await(new AddedBucket(buckets.admit(url, objects.buckets().added())).addTo(objects));

@@ -80,7 +80,7 @@ final class DuplicateAddressCheck {
         boolean calledByClient = calledSinceLook;
         calledSinceLook = false;
         loop.resume(heartbeats.newest(self.address())).thenAccept(found -> {
-            NodeStatus stored = found.map(Heartbeat::status).orElse(self);
+            NodeStatus stored = found.map(beat -> beat.status().restore()).orElse(self);
             boolean seenBefore = other != null && other.run().equals(stored.run());
             if (stored.run().equals(self.run()) || (other != null && seenBefore && stored.beat() <= other.beat())) {
                 sightings = ++looksInVain < LOOKS_TO_FORGET ? sightings : 0;
@@ -107,7 +107,7 @@ final class DuplicateAddressCheck {
             // One that ran beside this node would have seen it. These may be a dead run's heartbeats, landing late.
             return false;
         }
-        boolean younger = AGE.compare(self, twin.status()) > 0;
+        boolean younger = AGE.compare(self, twin.status().restore()) > 0;
         return sightingsUncalled >= (younger ? SIGHTINGS : 2 * SIGHTINGS)
                 || (younger && twinWouldStop && sightings >= 4 * SIGHTINGS);
     }

@@ -8,6 +8,7 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.HeartbeatCopies;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.SavedStatus;
 import io.tidewater.core.runtime.Copies;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.store.ObjectStore;
@@ -63,7 +64,7 @@ final class Heartbeats {
                         .mapToObj(beatsTaken::get)
                         .toList(),
                 timing.slowHeartbeat().toMillis());
-        byte[] bytes = new Heartbeat(status, restarts, true, reach, contest).encode();
+        byte[] bytes = new Heartbeat(SavedStatus.of(status), restarts, true, reach, contest).encode();
         int buckets = Math.min(READ_COPIES, beatsTaken.length());
         if (loop.nanoTime() - nextFurtherCopiesNanos >= 0) {
             nextFurtherCopiesNanos = loop.nanoTime() + timing.slowHeartbeat().toNanos() / 2;

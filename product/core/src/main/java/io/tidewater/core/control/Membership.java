@@ -10,8 +10,8 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.format.ClusterFile;
-import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Heartbeat;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
@@ -129,11 +129,11 @@ public final class Membership {
         boolean recent = loop.wallMillis() - last.status().startedAtMillis()
                 < timing.deadNodeExpiry().toMillis();
         restarts = recent ? last.restarts() + 1 : 0;
-        formerShards = last.status().shards().stream()
+        formerShards = last.status().restore().shards().stream()
                 .filter(ShardStatus::serving)
                 .map(ShardStatus::id)
                 .toList();
-        return highWater.keep(last.status());
+        return highWater.keep(last.status().restore());
     }
 
     public PeerHandshake handshake() {
@@ -391,7 +391,7 @@ public final class Membership {
 
     /** A peer that is trusted has spoken directly. */
     public void heard(NodeStatus status) {
-        if (!status.address().equals(address) && status.format() >= Envelope.FORMAT_VERSION) {
+        if (!status.address().equals(address) && status.format() >= Levels.LOWEST) {
             Peer peer = peerAt(status.address());
             peer.movedHeartbeats = 0;
             peer.foreignRun = null;
@@ -491,7 +491,7 @@ public final class Membership {
 
     /** A node that does not know the cluster's format is never heard, so it is given no shard and keeps none. */
     private static boolean isNews(Peer peer, NodeStatus status) {
-        return status.format() >= Envelope.FORMAT_VERSION && peer.isNews(status);
+        return status.format() >= Levels.LOWEST && peer.isNews(status);
     }
 
     private void hear(Peer peer, NodeStatus status) {
@@ -608,9 +608,11 @@ public final class Membership {
             }
             if (failure == null) {
                 // One of format 1 is never news, but it too shows how far its logs had come.
-                found.ifPresent(beat -> highWater.saw(beat.status()));
+                found.ifPresent(beat -> highWater.saw(beat.status().restore()));
             }
-            if (failure == null && found.isPresent() && isNews(peer, found.get().status())) {
+            if (failure == null
+                    && found.isPresent()
+                    && isNews(peer, found.get().status().restore())) {
                 heartbeatMoved(peer, found.get());
             } else if (began - peer.aliveNanos > silenceNanos(peer)) {
                 declareDead(peer, "it is silent and its heartbeat has stopped");
@@ -623,7 +625,7 @@ public final class Membership {
      * a heartbeat is no movement at all: it may have been copied here from the store that its node writes to.
      */
     private void heartbeatMoved(Peer peer, Heartbeat beat) {
-        NodeStatus status = beat.status();
+        NodeStatus status = beat.status().restore();
         peer.currentRun = beat.introduces() ? status.run() : null;
         if (status.run().equals(peer.foreignRun) || (++peer.movedHeartbeats < 2 && peer.dead)) {
             declareDead(peer, "it runs on another copy of this store");

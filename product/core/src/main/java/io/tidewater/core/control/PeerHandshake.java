@@ -8,7 +8,6 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Admission;
-import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.protocol.frame.Frame;
 import java.time.Duration;
@@ -199,7 +198,8 @@ public final class PeerHandshake implements Admission {
                 .newest(address)
                 .thenComposeAsync(
                         found -> {
-                            NodeStatus stored = found.map(Heartbeat::status).orElse(null);
+                            NodeStatus stored =
+                                    found.map(beat -> beat.status().restore()).orElse(null);
                             if (stored == null || !stored.run().equals(said.run())) {
                                 throw foreign(address);
                             }

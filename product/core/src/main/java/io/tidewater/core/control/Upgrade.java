@@ -4,9 +4,9 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.ClusterFile;
-import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
 import java.util.List;
@@ -28,10 +28,7 @@ final class Upgrade {
     /** Completes on the loop once the cluster is at this release's level, or fails and says what to do. */
     static CompletableFuture<ClusterFile> ifNeeded(ClusterFile cluster, Environment env, Timing timing) {
         return env.loop()
-                .resume(
-                        cluster.level() == Envelope.FORMAT_VERSION
-                                ? Futures.completed(cluster)
-                                : raise(cluster, env, timing));
+                .resume(cluster.level() == Levels.LOWEST ? Futures.completed(cluster) : raise(cluster, env, timing));
     }
 
     private static CompletableFuture<ClusterFile> raise(ClusterFile cluster, Environment env, Timing timing) {
@@ -44,7 +41,7 @@ final class Upgrade {
                                 + " no row is lost, and clients wait meanwhile");
             }
             LoggerFactory.getLogger(Upgrade.class)
-                    .info("upgrading the cluster to format {}, which older releases refuse", Envelope.FORMAT_VERSION);
+                    .info("upgrading the cluster to format {}, which older releases refuse", Levels.LOWEST);
             return cluster.raise(env.store());
         });
     }
@@ -73,7 +70,7 @@ final class Upgrade {
                     var old = new TreeMap<String, Heartbeat>();
                     found.stream()
                             .flatMap(Optional::stream)
-                            .filter(beat -> beat.status().format() < Envelope.FORMAT_VERSION)
+                            .filter(beat -> beat.status().format() < Levels.LOWEST)
                             .forEach(beat -> old.put(beat.status().address(), beat));
                     return old;
                 });

@@ -1,5 +1,6 @@
 package io.tidewater.core.format;
 
+import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.store.ObjectStore;
@@ -13,9 +14,10 @@ import java.util.concurrent.CompletableFuture;
  *     format writes this one until every node's status shows that it knows the later, and only then raises it
  * @param childrenApart see {@link ShardStriping}
  */
+@JsonIgnoreProperties({"id", "buckets"}) // A copy of the Identity may stand in for a lost one.
 public record ClusterFile(int roots, int level, boolean childrenApart) {
     public static ClusterFile fresh(int roots) {
-        return new ClusterFile(roots, Envelope.FORMAT_VERSION, true);
+        return new ClusterFile(roots, Levels.LOWEST, true);
     }
 
     /**
@@ -39,7 +41,7 @@ public record ClusterFile(int roots, int level, boolean childrenApart) {
 
     /** The object's envelope gets the new version too, so that earlier releases refuse to start. */
     public CompletableFuture<ClusterFile> raise(ObjectStore store) {
-        var raised = new ClusterFile(roots, Envelope.FORMAT_VERSION, childrenApart);
+        var raised = new ClusterFile(roots, Levels.LOWEST, childrenApart);
         return store.upload(Keys.CLUSTER, Envelope.CLUSTER.write(raised)).thenApply(_ -> raised);
     }
 

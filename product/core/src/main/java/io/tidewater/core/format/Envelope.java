@@ -1,19 +1,15 @@
 package io.tidewater.core.format;
 
-import com.fasterxml.jackson.annotation.JsonSetter;
-import com.fasterxml.jackson.annotation.Nulls;
-import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.exc.InvalidTypeIdException;
+import com.fasterxml.jackson.databind.exc.UnrecognizedPropertyException;
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdException;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.wire.Wire;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;
-import java.util.List;
 import java.util.Locale;
-import java.util.Objects;
 import java.util.function.IntFunction;
 
 /**
@@ -29,16 +25,6 @@ public enum Envelope {
     PACK_BLOCK('P'),
     MERGE_LIST('M'),
     TRASH('T');
-
-    /** The version that is written. It and every earlier one are read. */
-    public static final int FORMAT_VERSION = 2;
-
-    /** A field that an earlier version lacks is read as null, zero, false or an empty list. */
-    private static final ObjectMapper CBOR = Wire.CBOR.copy();
-
-    static {
-        CBOR.configOverride(List.class).setSetterInfo(JsonSetter.Value.forValueNulls(Nulls.AS_EMPTY));
-    }
 
     private static final short MAGIC = 'T' << 8 | 'W';
     private static final int HEADER_BYTES = 12;
@@ -57,20 +43,45 @@ public enum Envelope {
         this.kind = (byte) kind;
     }
 
-    /** Stores a value as CBOR. */
+    /** Stores a value that every running cluster allows. */
     public byte[] write(Object value) {
+        return write(value, Levels.LOWEST);
+    }
+
+    /**
+     * Stores a value as CBOR, and throws if it holds something that a cluster at this level does not allow. The envelope names
+     * the lowest version that has all of it.
+     */
+    public byte[] write(Object value, int level) {
         return Scratch.using(scratch -> {
+            int needed;
             try {
-                CBOR.writeValue(scratch, value);
+                needed = Cbor.write(scratch, value);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
-            return wrap(scratch);
+            if (needed > level) {
+                throw new IllegalStateException(
+                        "a " + noun() + " object needs level " + needed + ", and the cluster is at " + level);
+            }
+            return wrap(scratch, Math.max(needed, Math.min(level, Levels.LOWEST)));
         });
     }
 
-    /** The value in the object {@code key}, or {@link ErrorCode#CORRUPT} naming it. */
+    /**
+     * The value in the object {@code key}, or {@link ErrorCode#CORRUPT} naming it. A record or a field that this release does
+     * not know is refused, since passing over it could lose rows. Only formats 1 and 2 have fields that have been dropped.
+     */
     public <T> T read(String key, byte[] stored, Class<T> type) {
+        return read(key, stored, type, versionAt(ByteBuffer.wrap(stored)) >= Levels.LOWEST);
+    }
+
+    /** The same for a type that has only some of the object's fields. */
+    public <T> T readPart(String key, byte[] stored, Class<T> type) {
+        return read(key, stored, type, false);
+    }
+
+    private <T> T read(String key, byte[] stored, Class<T> type, boolean whole) {
         return Scratch.using(scratch -> {
             var buffer = ByteBuffer.wrap(stored);
             ByteBuffer payload = open(key, buffer, scratch::room);
@@ -78,8 +89,11 @@ public enum Envelope {
                 throw corrupt(key, "has bytes after its end");
             }
             try {
-                return Objects.requireNonNull(
-                        CBOR.readValue(payload.array(), payload.arrayOffset(), payload.limit(), type));
+                return Cbor.read(payload, type, whole);
+            } catch (UnrecognizedPropertyException e) {
+                throw unknown(key, "field", e.getPropertyName());
+            } catch (InvalidTypeIdException e) {
+                throw unknown(key, "record", e.getTypeId());
             } catch (IOException | RuntimeException e) {
                 throw unreadable(key, e);
             }
@@ -112,13 +126,13 @@ public enum Envelope {
         }
         return Scratch.using(scratch -> {
             scratch.writeBytes(payload);
-            return wrap(scratch);
+            return wrap(scratch, Levels.LOWEST);
         });
     }
 
-    private byte[] wrap(Scratch payload) {
+    private byte[] wrap(Scratch payload, int version) {
         byte[] out = payload.compress(this == LOG ? LOG_LEVEL : 1, HEADER_BYTES, CHECKSUM_BYTES);
-        seal(out, 0, out.length - OVERHEAD_BYTES, payload.size());
+        seal(out, 0, out.length - OVERHEAD_BYTES, payload.size(), version);
         return out;
     }
 
@@ -128,17 +142,17 @@ public enum Envelope {
         out.position(start + HEADER_BYTES);
         payload.run();
         int length = out.position() - start - HEADER_BYTES;
-        out.position(seal(out.array(), out.arrayOffset() + start, length, length) - out.arrayOffset());
+        out.position(seal(out.array(), out.arrayOffset() + start, length, length, Levels.LOWEST) - out.arrayOffset());
     }
 
     /** Fills in the header and the checksum, and gives where the envelope ends. */
-    private int seal(byte[] out, int start, int stored, int length) {
+    private int seal(byte[] out, int start, int stored, int length, int version) {
         int end = start + HEADER_BYTES + stored;
         ByteBuffer.wrap(out)
                 .position(start)
                 .putShort(MAGIC)
                 .put(kind)
-                .put((byte) FORMAT_VERSION)
+                .put((byte) version)
                 .putInt(stored)
                 .putInt(length)
                 .putInt(end, Checksums.crc32c(out, start, end - start));
@@ -177,14 +191,13 @@ public enum Envelope {
         if (buffer.remaining() < HEADER_BYTES + CHECKSUM_BYTES
                 || buffer.getShort(start) != MAGIC
                 || buffer.get(start + 2) != kind) {
-            throw corrupt(
-                    key, "is not a Tidewater " + name().toLowerCase(Locale.ROOT).replace('_', ' ') + " object");
+            throw corrupt(key, "is not a Tidewater " + noun() + " object");
         }
         int version = versionAt(buffer);
-        if (version < 1 || version > FORMAT_VERSION) {
+        if (version < 1 || version > Levels.NEWEST) {
             throw corrupt(
                     key,
-                    "has format version " + version + ", and this release reads versions 1 to " + FORMAT_VERSION
+                    "has format version " + version + ", and this release reads versions 1 to " + Levels.NEWEST
                             + ": upgrade Tidewater");
         }
         int stored = buffer.getInt(start + 4);
@@ -197,6 +210,14 @@ public enum Envelope {
         }
         buffer.position(end + CHECKSUM_BYTES);
         return stored;
+    }
+
+    private String noun() {
+        return name().toLowerCase(Locale.ROOT).replace('_', ' ');
+    }
+
+    private static TidewaterException unknown(String key, String what, String name) {
+        return corrupt(key, "has a " + what + " \"" + name + "\" that this release does not know: upgrade Tidewater");
     }
 
     private static TidewaterException corrupt(String key, String how) {

@@ -1,6 +1,5 @@
 package io.tidewater.core.format;
 
-import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.store.ObjectStore;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -15,7 +14,7 @@ import org.jspecify.annotations.Nullable;
  * @param contest present while the node has another process in sight under its address
  */
 public record Heartbeat(
-        NodeStatus status,
+        SavedStatus status,
         int restarts,
         boolean introduces,
         @Nullable HeartbeatCopies reach,

@@ -14,6 +14,8 @@ import java.util.Optional;
 public record Identity(String id, List<String> buckets, int roots, int level, boolean childrenApart) {
     public static final String KEY = "identity";
 
+    private static final int FIRST_LEVEL = 2;
+
     public static Identity of(String id, List<String> buckets, ClusterFile cluster) {
         return new Identity(id, buckets, cluster.roots(), cluster.level(), cluster.childrenApart());
     }
@@ -24,7 +26,8 @@ public record Identity(String id, List<String> buckets, int roots, int level, bo
 
     /** Gives the identity that the bucket then has, which may be a rival's. */
     public Identity offerTo(BlockingBucket bucket) {
-        bucket.putIfAbsent(KEY, Envelope.CLUSTER.write(this));
+        // A node that is about to refuse an upgrade must leave nothing that the running release cannot read.
+        bucket.putIfAbsent(KEY, Envelope.CLUSTER.write(this, Math.max(level, FIRST_LEVEL)));
         return in(bucket).orElseThrow(() -> bucket.unfit("does not show an object that it has just stored"));
     }
 

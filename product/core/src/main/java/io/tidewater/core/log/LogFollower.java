@@ -1,8 +1,8 @@
 package io.tidewater.core.log;
 
 import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.shard.state.Manifest;
-import io.tidewater.core.shard.state.PackReferences;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
@@ -16,7 +16,7 @@ public final class LogFollower {
     private final Replay replay;
     private final ShardId shard;
     private @Nullable CompletableFuture<Replay.Result> state;
-    private List<PackReferences.Pack> packs = List.of();
+    private List<Snapshot.Pack> packs = List.of();
     private long heldBytes;
     private long begunAtSnapshot = -1;
 
@@ -26,7 +26,7 @@ public final class LogFollower {
     }
 
     /** The shard's packs as last seen, oldest first. */
-    public List<PackReferences.Pack> packs() {
+    public List<Snapshot.Pack> packs() {
         return packs;
     }
 

@@ -4,10 +4,10 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
@@ -43,7 +43,7 @@ public final class ShardLog {
     }
 
     /** A record, or without one a request for proof of ownership. */
-    private record Entry(@Nullable LogRecord record, Pace pace, long bytes, CompletableFuture<Reply> outcome) {}
+    private record Entry(@Nullable LogRecord record, Pace pace, long bytes, CompletableFuture<Outcome> outcome) {}
 
     private final Manifest manifest;
     private final Environment env;
@@ -82,15 +82,15 @@ public final class ShardLog {
      * Gives the record's outcome once its object is stored and applied. Fails as {@link ErrorCode#MOVED} if the log
      * closes first, and the record may then have been stored or not.
      */
-    public CompletableFuture<Reply> submit(LogRecord record, Pace pace) {
+    public CompletableFuture<Outcome> submit(LogRecord record, Pace pace) {
         return enqueue(record, pace);
     }
 
     /** Like {@link #submit}, but a record that is refused fails the future. */
     public CompletableFuture<Void> commit(LogRecord record, Pace pace) {
         return submit(record, pace).thenAccept(outcome -> {
-            if (outcome instanceof Reply.Failure failure) {
-                throw failure.toException();
+            if (outcome instanceof Outcome.Refused refused) {
+                throw refused.toException();
             }
         });
     }
@@ -110,11 +110,11 @@ public final class ShardLog {
      *
      * @param rowsAreFinal runs, before the seal is sent, as soon as no rows for the tablet are ahead of it
      */
-    public CompletableFuture<Reply> sealFirst(TabletRef tablet, Runnable rowsAreFinal) {
+    public CompletableFuture<Outcome> sealFirst(TabletRef tablet, Runnable rowsAreFinal) {
         if (!isOpen()) {
             return Futures.failed(moved());
         }
-        CompletableFuture<Reply> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
+        CompletableFuture<Outcome> sealed = enqueue(new LogRecord.Seal(tablet), Pace.NOW);
         waiting.addFirst(waiting.removeLast());
         sending.stream()
                 .filter(entry -> entry.record() instanceof LogRecord.OfTablet rows
@@ -189,7 +189,7 @@ public final class ShardLog {
         return new TidewaterException(ErrorCode.MOVED, "this node no longer owns shard " + manifest.shard());
     }
 
-    private CompletableFuture<Reply> enqueue(@Nullable LogRecord record, Pace pace) {
+    private CompletableFuture<Outcome> enqueue(@Nullable LogRecord record, Pace pace) {
         if (!isOpen()) {
             return Futures.failed(moved());
         }
@@ -301,7 +301,7 @@ public final class ShardLog {
     }
 
     private void counted(LogObject object) {
-        Iterator<Reply> outcomes = manifest.apply(object).iterator();
+        Iterator<Outcome> outcomes = manifest.apply(object).iterator();
         readableUntilMillis = object.writtenAtMillis() + Objects.requireNonNull(object.retentionMillis());
         promisedUntilMillis = Math.max(promisedUntilMillis, readableUntilMillis);
         counters.increment(Counters.Count.LOG_OBJECTS);
@@ -309,7 +309,7 @@ public final class ShardLog {
         sending = List.of();
         for (Entry entry : stored) {
             heldBytes -= entry.bytes();
-            entry.outcome().complete(entry.record() == null ? new Reply.Done() : outcomes.next());
+            entry.outcome().complete(entry.record() == null ? Outcome.DONE : outcomes.next());
         }
         if (stored.getFirst().record() instanceof LogRecord.Fence) {
             close("its log has ended");

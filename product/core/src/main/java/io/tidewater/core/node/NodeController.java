@@ -14,8 +14,8 @@ import io.tidewater.core.control.Directory;
 import io.tidewater.core.control.Handicaps;
 import io.tidewater.core.control.Membership;
 import io.tidewater.core.control.Standing;
-import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
@@ -150,7 +150,7 @@ final class NodeController implements Claims.Listener {
                 shards,
                 node.pool().status(failing),
                 node.stalls().found().after(membership.isolation()).after(membership.twin()),
-                Envelope.FORMAT_VERSION);
+                Levels.NEWEST);
     }
 
     Reply.Status clusterStatus() {

@@ -6,6 +6,7 @@ import io.tidewater.core.control.Heirs;
 import io.tidewater.core.control.Membership;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.LogFollower;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.pack.CacheSweeper;
@@ -13,7 +14,6 @@ import io.tidewater.core.pack.PackMirror;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.NodeResources;
 import io.tidewater.core.shard.Shard;
-import io.tidewater.core.shard.state.PackReferences;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -56,7 +56,7 @@ final class Standby {
         @Nullable
         LogFollower start;
 
-        List<PackReferences.Pack> packs = List.of();
+        List<Snapshot.Pack> packs = List.of();
 
         Watch(String owner, long now) {
             this.owner = owner;
@@ -147,7 +147,7 @@ final class Standby {
         sweeper.sweep(Stream.concat(
                         watches.values().stream().flatMap(watch -> watch.packs.stream()),
                         served.stream().flatMap(shard -> shard.manifest().holdings().packs().stream()))
-                .map(PackReferences.Pack::key)
+                .map(Snapshot.Pack::key)
                 .collect(Collectors.toSet()));
     }
 

@@ -1,9 +1,9 @@
 package io.tidewater.core.pack;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.shard.state.PackReferences;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -35,8 +35,8 @@ public final class PackMirror {
 
     private final Map<String, Long> seenNanos = new HashMap<>();
     private final List<byte[]> pieces = new ArrayList<>();
-    private List<PackReferences.Pack> wanted = List.of();
-    private PackReferences.@Nullable Pack current;
+    private List<Snapshot.Pack> wanted = List.of();
+    private Snapshot.@Nullable Pack current;
     private boolean busy;
 
     public PackMirror(Environment env, Counters counters, BooleanSupplier mustWait) {
@@ -46,9 +46,9 @@ public final class PackMirror {
     }
 
     /** Names the packs to copy, in order. */
-    public void keep(List<PackReferences.Pack> packs) {
+    public void keep(List<Snapshot.Pack> packs) {
         wanted = packs;
-        Set<String> keys = packs.stream().map(PackReferences.Pack::key).collect(Collectors.toSet());
+        Set<String> keys = packs.stream().map(Snapshot.Pack::key).collect(Collectors.toSet());
         tried.retainAll(keys);
         seenNanos.keySet().retainAll(keys);
         long now = env.loop().nanoTime();
@@ -66,7 +66,7 @@ public final class PackMirror {
         }
         pieces.clear();
         long now = env.loop().nanoTime();
-        PackReferences.Pack next = wanted.stream()
+        Snapshot.Pack next = wanted.stream()
                 .filter(pack -> !tried.contains(pack.key())
                         && now - seenNanos.getOrDefault(pack.key(), now) >= LEAST_AGE.toNanos())
                 .findFirst()
@@ -78,7 +78,7 @@ public final class PackMirror {
     }
 
     /** A pack that fails is left to be read in ranges, by a reader that can report what is wrong with it. */
-    private void await(PackReferences.Pack pack, CompletableFuture<Boolean> finished) {
+    private void await(Snapshot.Pack pack, CompletableFuture<Boolean> finished) {
         busy = true;
         finished.whenComplete((done, failure) -> {
             busy = false;
@@ -91,7 +91,7 @@ public final class PackMirror {
         });
     }
 
-    private CompletableFuture<Boolean> copyPiece(PackReferences.Pack pack) {
+    private CompletableFuture<Boolean> copyPiece(Snapshot.Pack pack) {
         int offset = pieces.size() * PIECE_BYTES;
         int length = Math.min(PIECE_BYTES, pack.sizeBytes() - offset);
         return env.loop()

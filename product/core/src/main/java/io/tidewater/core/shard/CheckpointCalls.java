@@ -8,12 +8,13 @@ import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.Reply.Progress;
+import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog.Pace;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.merge.MergeList;
 import io.tidewater.core.shard.merge.Merger;
+import io.tidewater.core.shard.merge.StoredOffers;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
@@ -61,15 +62,15 @@ final class CheckpointCalls {
     CompletableFuture<Reply> seal(Call.Seal call) {
         context.counters().increment(Counters.Count.SEALS);
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
-        CompletableFuture<Reply> logged = context.log().sealFirst(ref, () -> {
+        CompletableFuture<Outcome> logged = context.log().sealFirst(ref, () -> {
             Tablet known = context.manifest().find(ref);
             if (call.trigger() && known != null) {
                 merger.triggerAheadOfSeal(known);
             }
         });
         return logged.thenCompose(outcome -> {
-            if (!(outcome instanceof Reply.Sealed sealed)) {
-                return Futures.completed(outcome);
+            if (!(outcome instanceof Outcome.Sealed sealed)) {
+                return Futures.completed(Replies.of(outcome));
             }
             return lookup.expected(
                             new TabletRef(call.table(), sealed.tableId(), call.tablet()), tablet -> !tablet.hasIntent())
@@ -155,7 +156,7 @@ final class CheckpointCalls {
         var ref = new TabletRef(call.table(), call.tableId(), 0);
         return lookup.expected(ref, _ -> true)
                 .thenCompose(
-                        home -> MergeList.fetch(context, call).thenCompose(merges -> publisher.offer(home, merges)))
+                        home -> StoredOffers.fetch(context, call).thenCompose(merges -> publisher.offer(home, merges)))
                 .thenApply(_ -> {
                     lookup.existing(ref);
                     return new Reply.Done();

@@ -53,6 +53,7 @@ final class Opens {
         }
         return context.log()
                 .submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), ShardLog.Pace.NOW)
-                .whenComplete((_, _) -> settled.complete(null));
+                .whenComplete((_, _) -> settled.complete(null))
+                .thenApply(Replies::of);
     }
 }

@@ -60,7 +60,7 @@ final class Reinstaller {
                 }
             });
         } else if (manifest.find(ref) == null) {
-            return Manifest.noSuchTable(ref);
+            return Replies.of(Manifest.noSuchTable(ref));
         }
         return new Reply.Done();
     }

@@ -6,6 +6,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog.Pace;
 import io.tidewater.core.runtime.Counters;
@@ -100,7 +101,9 @@ final class StreamCalls {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
         Tablet tablet = context.manifest().find(ref);
         long token = tablet == null ? call.token() : tablet.streams().counterOf(call.stream(), call.token());
-        return context.log().submit(new LogRecord.Delete(ref, call.stream(), token), Pace.NOW);
+        return context.log()
+                .submit(new LogRecord.Delete(ref, call.stream(), token), Pace.NOW)
+                .thenApply(Replies::of);
     }
 
     /** @param checked the record, if the rows were checked before the call reached the loop */
@@ -153,12 +156,13 @@ final class StreamCalls {
                 sent.rows(),
                 sent.batch());
         return batches.submit(record, tablet).thenApply(outcome -> {
-            if (outcome instanceof Reply.Appended) {
-                context.counters().increment(Counters.Count.APPENDS);
-                countNewRows();
-                mergeTrigger.checkSize(tablet);
+            if (!(outcome instanceof Outcome.Done)) {
+                return Replies.of(outcome);
             }
-            return outcome;
+            context.counters().increment(Counters.Count.APPENDS);
+            countNewRows();
+            mergeTrigger.checkSize(tablet);
+            return new Reply.Appended(record.offset() + record.rows());
         });
     }
 

@@ -175,7 +175,8 @@ final class TableCalls {
                         waiters.changed(home);
                         return intents.finish(home).thenApply(_ -> new Reply.Done());
                     }
-                    return Futures.completed(manifest.hasTombstone(call.tableId()) ? new Reply.Done() : outcome);
+                    return Futures.completed(
+                            manifest.hasTombstone(call.tableId()) ? new Reply.Done() : Replies.of(outcome));
                 });
     }
 

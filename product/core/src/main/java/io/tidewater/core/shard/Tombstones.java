@@ -46,7 +46,8 @@ final class Tombstones {
     CompletableFuture<Void> commit(LogRecord.Create create) {
         String id = create.definition().id();
         if (manifest.hasTombstone(id)) {
-            return Futures.failed(Manifest.wasDropped(create.definition()).toException());
+            return Futures.failed(
+                    Manifest.wasDropped(create.definition().restore()).toException());
         }
         if (manifest.tombstones().size() < Manifest.MOST_TOMBSTONES) {
             return context.log().commit(create, Pace.NOW);
@@ -55,7 +56,7 @@ final class Tombstones {
         return context.resume(context.env().store().find(Keys.tombstone(manifest.shard(), id)))
                 .thenCompose(found -> {
                     if (found.isPresent()) {
-                        throw Manifest.wasDropped(create.definition()).toException();
+                        throw Manifest.wasDropped(create.definition().restore()).toException();
                     }
                     // Otherwise its tombstone may have come and gone during the read.
                     return manifest.hasTombstone(newest) ? context.log().commit(create, Pace.NOW) : commit(create);

@@ -221,7 +221,7 @@ public final class Publisher {
     public CompletableFuture<Void> commitMerge(
             Tablet tablet, LogRecord.Merged record, CompletableFuture<Void> stored, Due due) {
         var merges = new ArrayList<>(tablet.generations().merges());
-        merges.add(record.merge());
+        merges.add(record.merge().restore());
         if (!tablet.isHome() || lines.containsKey(tablet) || !isDue(tablet, merges)) {
             return stored.thenCompose(_ -> context.log().commit(record, paceOf(tablet)));
         }

@@ -7,10 +7,13 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import com.github.luben.zstd.Zstd;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.core.format.record.LogObject;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
+import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
 class EnvelopeTest {
@@ -42,20 +45,72 @@ class EnvelopeTest {
     @Test
     void aNewerFormatIsRefusedWithWhatToDo() {
         byte[] stored = Envelope.TRASH.write(VALUE);
-        stored[3] = Envelope.FORMAT_VERSION + 1;
-        assertCorrupt(stored, "has format version 3, and this release reads versions 1 to 2: upgrade");
+        stored[3] = Levels.NEWEST + 1;
+        assertCorrupt(stored, "has format version 4, and this release reads versions 1 to 3: upgrade");
     }
 
     @Test
     void anEarlierFormatIsReadAndItsMissingListsAreEmpty() {
         var stored = ByteBuffer.wrap(Envelope.TRASH.write(Map.of()));
-        assertThat(Envelope.versionAt(stored)).isEqualTo(2);
+        assertThat(Envelope.versionAt(stored)).isEqualTo(3);
         int end = stored.limit() - Integer.BYTES;
         stored.put(3, (byte) 1).putInt(end, Checksums.crc32c(stored.array(), 0, end));
 
         assertThat(Envelope.versionAt(stored)).isEqualTo(1);
         assertThat(Envelope.TRASH.read(KEY, stored.array(), TrashList.class).keys())
                 .isEmpty();
+    }
+
+    @Test
+    void anUnknownFieldIsRefusedByNameUnlessAnEarlierFormatHadIt() {
+        var odd = Map.of("keys", List.of("a"), "unless", "b");
+
+        assertCorrupt(Envelope.TRASH.write(odd), "has a field \"unless\" that this release does not know");
+        assertThat(Envelope.TRASH
+                        .read(KEY, Envelope.TRASH.write(odd, 2), TrashList.class)
+                        .keys())
+                .containsExactly("a");
+    }
+
+    @Test
+    void anUnknownRecordOrAFieldOfAKnownOneIsRefused() {
+        var unknown = Map.of(
+                List.of("vacuum", Map.of()), "has a record \"vacuum\"",
+                List.of("filed", Map.of("lists", 1)), "has a field \"lists\"",
+                List.of("seal", Map.of("tablet", List.of("a.b", "id", 0, "more"))), "has more items");
+
+        unknown.forEach((record, words) -> {
+            byte[] stored = Envelope.LOG.write(Map.of("records", List.of(record)));
+            assertThatThrownBy(() -> Envelope.LOG.read(KEY, stored, LogObject.class))
+                    .hasMessageContaining(words);
+        });
+    }
+
+    @Since(5)
+    record NewRecord() {}
+
+    record OldRecord(String name, @Since(4) @Nullable String newField, List<NewRecord> more) {}
+
+    @Test
+    void onlyWhatTheLevelAllowsIsWrittenAndTheEnvelopeNamesTheLowestVersionThatHasIt() {
+        var values = List.of(
+                new OldRecord("3", null, List.of()),
+                new OldRecord("4", "set", List.of()),
+                new OldRecord("5", null, List.of(new NewRecord())));
+
+        for (OldRecord value : values) {
+            int needed = Integer.parseInt(value.name());
+            for (int level = Levels.LOWEST; level <= 5; level++) {
+                int allowed = level;
+                if (level < needed) {
+                    assertThatThrownBy(() -> Envelope.LOG.write(value, allowed))
+                            .hasMessageContaining("needs level " + needed);
+                } else {
+                    assertThat(Envelope.versionAt(ByteBuffer.wrap(Envelope.LOG.write(value, level))))
+                            .isEqualTo(needed);
+                }
+            }
+        }
     }
 
     @Test

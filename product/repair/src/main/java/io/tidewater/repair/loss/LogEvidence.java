@@ -33,7 +33,7 @@ final class LogEvidence {
                         .filter(bytes -> !Envelope.isDamaged(bytes))
                         .map(bytes -> Envelope.HEARTBEAT.read(key, bytes, Heartbeat.class))
                         .stream())
-                .map(Heartbeat::status)
+                .map(beat -> beat.status().restore())
                 .toList();
     }
 

@@ -7,7 +7,7 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.UploadKey;
-import io.tidewater.core.shard.state.UploadLedger;
+import io.tidewater.core.format.snapshot.UploadEpoch;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -94,7 +94,7 @@ final class Inventory {
     }
 
     /** Notes the epoch's uploads that its ledger does not have, wherever they lie. */
-    void disown(UploadLedger.Epoch epoch) {
+    void disown(UploadEpoch epoch) {
         byEpoch.getOrDefault(epoch.uploads(), List.of()).stream()
                 .filter(key ->
                         epoch.isUncommitted(UploadKey.of(key).orElseThrow().number()))

@@ -2,20 +2,20 @@ package io.tidewater.repair.verify;
 
 import static io.tidewater.api.time.Futures.await;
 
-import io.tidewater.api.cluster.NodeStatus.ShardStatus;
 import io.tidewater.core.control.Trials;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.SavedStatus;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.TrashKey;
 import io.tidewater.core.format.TrashList;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.shard.state.Manifest;
-import io.tidewater.core.shard.state.Snapshot;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
@@ -61,7 +61,7 @@ final class LogCheck {
     }
 
     private void readHeartbeat(String key) {
-        for (ShardStatus shard : Envelope.HEARTBEAT
+        for (SavedStatus.SavedShard shard : Envelope.HEARTBEAT
                 .read(key, fetch(key), Heartbeat.class)
                 .status()
                 .shards()) {

@@ -4,11 +4,11 @@ import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.table.Generation;
+import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.shard.state.Manifest;
-import io.tidewater.core.shard.state.PackReferences;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.merge.PartitionedBlocks;
@@ -68,7 +68,7 @@ final class PackCheck {
         return tally;
     }
 
-    private void count(PackReferences.Pack pack) {
+    private void count(Snapshot.Pack pack) {
         inventory.use(pack.key());
         byte[] bytes = await(store.get(pack.key()));
         if (bytes.length != pack.sizeBytes()) {

@@ -12,6 +12,7 @@ import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.api.wire.Wire;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.TrashList;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.shard.state.Manifest;
@@ -155,7 +156,7 @@ class DamageTest {
     void aNewerFormatVersionIsNamed() {
         String key = inUse(name -> name.contains("/log/")).getLast();
         byte[] bytes = bucket.objects().get(key).clone();
-        bytes[3] = Envelope.FORMAT_VERSION + 1;
+        bytes[3] = Levels.NEWEST + 1;
         bucket.put(key, bytes);
 
         assertFault(key, "upgrade Tidewater");

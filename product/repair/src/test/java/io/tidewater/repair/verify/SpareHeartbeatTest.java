@@ -36,7 +36,7 @@ class SpareHeartbeatTest {
     @BeforeEach
     void beat() {
         await(ClusterFile.openOrCreate(store, 2));
-        var status = Map.of("shards", List.of(Map.of("id", "000", "position", 5)));
+        var status = Map.of("shards", List.of(Map.of("id", "000", "position", 5)), "pool", Map.of());
         second.put(
                 Keys.heartbeat(Keys.heartbeatsIn(1), "http://node"),
                 Envelope.HEARTBEAT.write(Map.of("status", status)));

@@ -11,8 +11,8 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.shard.state.Manifest;
-import io.tidewater.core.shard.state.Snapshot;
 import io.tidewater.repair.loss.StoredCluster;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
@@ -30,28 +30,8 @@ import org.junit.jupiter.api.Test;
 
 /** A real node writes the fixture, at its own pace, so this checks that it was caught in every state that was meant. */
 class FixtureContentsTest {
-    /** Absent until this version is frozen. */
-    private static final Path CURRENT = FixtureTest.FIXTURES.resolve("format-" + Envelope.FORMAT_VERSION);
-
-    private static final List<String> FIRST_RECORDS = List.of(
-            "claim",
-            "split",
-            "create",
-            "install",
-            "remove",
-            "installed",
-            "drop",
-            "open",
-            "delete",
-            "append",
-            "seal",
-            "merged",
-            "published",
-            "retired",
-            "packed",
-            "filed",
-            "swept",
-            "released");
+    /** The last release's. */
+    private static final Path LATEST = FixtureTest.FIXTURES.resolve("format-2-late");
 
     private final ThreadScheduler timers = new ThreadScheduler("store", Throwable::printStackTrace);
     private final ObjectStore store = new RetryingStore(new MemoryBucket(Sample.STORE), timers);
@@ -64,7 +44,7 @@ class FixtureContentsTest {
 
     @BeforeEach
     void read() throws IOException {
-        FixtureTest.upload(Files.exists(CURRENT) ? CURRENT : FixtureTest.FIXTURES.resolve("format-1"), store);
+        FixtureTest.upload(LATEST, store);
         new StoredCluster(store).forEachManifest(manifests::add);
         for (String key : await(store.list(Keys.SHARDS))) {
             String shard = key.substring(0, key.indexOf('/', Keys.SHARDS.length()));
@@ -89,20 +69,14 @@ class FixtureContentsTest {
     void itsLogsHoldEveryKindOfRecord() {
         assertThat(records)
                 .map(record -> record.get(0).asText())
-                .containsAll(
-                        !Files.exists(CURRENT)
-                                ? FIRST_RECORDS
-                                : Arrays.stream(Wire.recordsIn(LogRecord.class))
-                                        // A ration takes 8 MB of streams, which is too much for a fixture.
-                                        .filter(kind -> kind != LogRecord.Ration.class)
-                                        // It is newer than the folder, and has a fixture of its own.
-                                        .filter(kind -> kind != LogRecord.Reinstall.class)
-                                        .map(kind -> kind.getSimpleName().toLowerCase(Locale.ROOT))
-                                        .toList());
+                .containsAll(Arrays.stream(Wire.recordsIn(LogRecord.class))
+                        // A ration takes 8 MB of streams, which is too much for a fixture.
+                        .filter(kind -> kind != LogRecord.Ration.class)
+                        // Only tables that share an id cause one, so it has a fixture of its own.
+                        .filter(kind -> kind != LogRecord.Reinstall.class)
+                        .map(kind -> kind.getSimpleName().toLowerCase(Locale.ROOT))
+                        .toList());
         assertEachIsFilled(records, "obsolete", "schema", "details");
-        if (!Files.exists(CURRENT)) {
-            assertEachIsFilled(records, "replaces");
-        }
     }
 
     @Test
@@ -110,7 +84,7 @@ class FixtureContentsTest {
         ShardId shard = ShardId.root(0, 1);
         var manifest = new Manifest(Snapshot.empty(shard));
 
-        manifest.apply(LogObject.decode(shard, 1, Files.readAllBytes(CURRENT.resolveSibling("records/reinstall"))));
+        manifest.apply(LogObject.decode(shard, 1, Files.readAllBytes(LATEST.resolveSibling("records/reinstall"))));
 
         assertThat(manifest.hasTombstone("id")).isTrue();
         assertThat(manifest.tablets()).singleElement().hasToString("web.clicks tablet 1");

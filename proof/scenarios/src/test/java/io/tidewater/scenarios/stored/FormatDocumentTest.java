@@ -9,16 +9,16 @@ import com.fasterxml.jackson.databind.JavaType;
 import com.fasterxml.jackson.databind.introspect.BeanPropertyDefinition;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Wire;
 import io.tidewater.core.format.AddedBucket;
+import io.tidewater.core.format.Cbor;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Identity;
 import io.tidewater.core.format.TrashList;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.shard.merge.MergeList;
-import io.tidewater.core.shard.state.Snapshot;
+import io.tidewater.core.format.record.MergeList;
+import io.tidewater.core.format.snapshot.Snapshot;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -33,7 +33,7 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
 
-/** The stored types are plain records, so a rename in one would change the format unnoticed. */
+/** The stored types are plain records of the format's own, which no change to the wire can touch. */
 class FormatDocumentTest {
     private static final Map<Class<?>, String> LEAVES = Map.ofEntries(
             Map.entry(int.class, "int"),
@@ -61,7 +61,7 @@ class FormatDocumentTest {
                         MergeList.class,
                         Snapshot.class,
                         TrashList.class)
-                .forEach(root -> nameOf(Wire.CBOR.constructType(root)));
+                .forEach(root -> nameOf(Cbor.MAPPER.constructType(root)));
 
         List<String> documented = Pattern.compile("(?s)```cddl\n(.*?)```")
                 .matcher(Files.readString(Path.of("../../docs/format.md")))
@@ -94,7 +94,11 @@ class FormatDocumentTest {
         if (type.isCollectionLikeType()) {
             return "[* " + nameOf(type.getContentType()) + "]";
         }
-        String name = raw.getSimpleName().replaceAll("(?<=.)([A-Z])", "-$1").toLowerCase(Locale.ROOT);
+        assertThat(raw.getPackageName()).as("a stored type's package").startsWith(Cbor.class.getPackageName());
+        String name = raw.getSimpleName()
+                .replaceFirst("^Saved", "")
+                .replaceAll("(?<=.)([A-Z])", "-$1")
+                .toLowerCase(Locale.ROOT);
         rules.put(name, raw.isRecord() ? fieldsOf(type) : choicesOf(raw));
         return tagged(raw, name);
     }
@@ -110,14 +114,14 @@ class FormatDocumentTest {
 
     private String choicesOf(Class<?> sealed) {
         return Arrays.stream(sealed.getAnnotation(JsonSubTypes.class).value())
-                .map(choice -> nameOf(Wire.CBOR.constructType(choice.value())))
+                .map(choice -> nameOf(Cbor.MAPPER.constructType(choice.value())))
                 .collect(joining(" / "));
     }
 
     private String fieldsOf(JavaType record) {
         JsonFormat format = record.getRawClass().getAnnotation(JsonFormat.class);
         boolean array = format != null && format.shape() == JsonFormat.Shape.ARRAY;
-        return Wire.CBOR.getSerializationConfig().introspect(record).findProperties().stream()
+        return Cbor.MAPPER.getSerializationConfig().introspect(record).findProperties().stream()
                 .map(property -> {
                     String field = property.getName() + ": " + nameOf(property.getPrimaryType());
                     if (!isNullable(property)) {

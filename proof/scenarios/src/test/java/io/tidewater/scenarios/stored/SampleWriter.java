@@ -26,7 +26,7 @@ import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
 import io.tidewater.cluster.Member;
-import io.tidewater.core.shard.state.InheritedPacks;
+import io.tidewater.core.format.snapshot.InheritedPacks;
 import io.tidewater.repair.loss.StoredCluster;
 import io.tidewater.scenarios.rig.Rig;
 import io.tidewater.scenarios.rig.StoreGate;

@@ -3,7 +3,7 @@ package io.tidewater.scenarios.stored;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.cluster.Directories;
-import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Levels;
 import io.tidewater.store.ObjectStore;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -18,7 +18,7 @@ class WriteFixture {
         try (var writer = new SampleWriter(dir)) {
             writer.write();
             writer.rig().killAndVerify();
-            Path fixture = FixtureTest.FIXTURES.resolve("format-" + Envelope.FORMAT_VERSION);
+            Path fixture = FixtureTest.FIXTURES.resolve("format-" + Levels.NEWEST);
             Directories.delete(fixture);
             ObjectStore store = writer.rig().store();
             for (String key : await(store.list(""))) {

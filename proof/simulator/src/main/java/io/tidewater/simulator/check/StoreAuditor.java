@@ -5,10 +5,10 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.core.control.Trials;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.simulator.world.Host;
@@ -82,7 +82,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
         for (int i = 0; i < extension.records().size(); i++) {
             LogRecord record = extension.records().get(i);
             if (record instanceof LogRecord.Merged merged
-                    && extension.outcomes().get(i) instanceof Reply.Done) {
+                    && extension.outcomes().get(i) instanceof Outcome.Done) {
                 checkFollows(merged);
             }
             if (record instanceof LogRecord.OfTablet ofTablet) {
@@ -99,7 +99,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
     }
 
     private void checkFollows(LogRecord.Merged record) {
-        Merge merge = record.merge();
+        Merge merge = record.merge().restore();
         Long before = mergedThrough.put(record.tablet().tableId() + "/" + merge.tablet(), merge.to());
         if (merge.from() != (before == null ? 0 : before) + 1) {
             throw Promise.MergeCommitsAtMostOnce.broken(record + " was committed after generation " + before);

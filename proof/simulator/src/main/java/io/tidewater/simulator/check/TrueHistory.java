@@ -2,14 +2,14 @@ package io.tidewater.simulator.check;
 
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.shard.state.Manifest;
-import io.tidewater.core.shard.state.Snapshot;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.StoreRequest;
@@ -35,7 +35,7 @@ public final class TrueHistory {
     private final Map<String, Chronicle> chronicles = new TreeMap<>();
 
     /** An object that has just extended a shard's history, and what each of its records came to. */
-    record Extension(List<LogRecord> records, List<Reply> outcomes) {}
+    record Extension(List<LogRecord> records, List<Outcome> outcomes) {}
 
     private static final class Chronicle {
         final Manifest manifest;
@@ -136,7 +136,7 @@ public final class TrueHistory {
             chronicle.writer = request.sender();
             chronicle.lastWriteStep.put(request.sender(), world.steps());
         }
-        List<Reply> outcomes = manifest.apply(object);
+        List<Outcome> outcomes = manifest.apply(object);
         world.note(() -> "  epoch " + object.epoch() + " " + object.records());
         Snapshot state = manifest.snapshot();
         chronicle.log.put(object.position(), request.bytes());

@@ -5,9 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.table.Generation;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Counters.Count;
 import io.tidewater.core.shard.state.Manifest;
-import io.tidewater.core.shard.state.Snapshot;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Fate;

@@ -9,6 +9,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.Levels;
 import io.tidewater.simulator.cluster.Machine;
 import java.util.Map;
 import org.junit.jupiter.api.AutoClose;
@@ -45,14 +46,14 @@ class UpgradeTest {
         assertThat(level()).isZero();
         assertThat(story.manifest().position()).isEqualTo(position);
 
-        story.until(() -> level() == Envelope.FORMAT_VERSION);
+        story.until(() -> level() == Levels.LOWEST);
         assertThat(story.rows()).isEqualTo(5);
     }
 
     @Test
     void anOldNodeThatStoodStillDuringTheUpgradeIsNotHeard() {
         story.cluster.machines().forEach(Machine::start);
-        story.until(() -> level() == Envelope.FORMAT_VERSION);
+        story.until(() -> level() == Levels.LOWEST);
 
         beatFor(30);
 

@@ -37,7 +37,7 @@ final class CopiedBucket {
             String key = Keys.heartbeat(Keys.heartbeatsIn(number), address);
             Optional<byte[]> stored = bucket.get(key);
             try {
-                return stored.map(bytes -> Envelope.HEARTBEAT.read(key, bytes, Pulse.class));
+                return stored.map(bytes -> Envelope.HEARTBEAT.readPart(key, bytes, Pulse.class));
             } catch (TidewaterException damaged) {
                 return Optional.empty();
             }

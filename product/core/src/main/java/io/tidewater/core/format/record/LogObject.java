@@ -34,6 +34,11 @@ public record LogObject(
         return Envelope.LOG.write(this);
     }
 
+    /** For a cluster at this level. */
+    public byte[] encode(int level) {
+        return Envelope.LOG.write(this, level);
+    }
+
     public static LogObject decode(ShardId shard, long position, byte[] bytes) {
         String key = Keys.log(shard, position);
         LogObject object = Envelope.LOG.read(key, bytes, LogObject.class);

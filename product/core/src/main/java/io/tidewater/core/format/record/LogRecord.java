@@ -63,16 +63,28 @@ public sealed interface LogRecord {
     record Creating(String folders, long upload) implements LogRecord {}
 
     /** Creates a table's home tablet. */
-    record Create(TableDefinition definition, BaseTable base, long upload) implements LogRecord {}
+    record Create(SavedDefinition definition, SavedBase base, long upload) implements LogRecord {
+        public Create(TableDefinition definition, BaseTable base, long upload) {
+            this(SavedDefinition.of(definition), SavedBase.of(base), upload);
+        }
+    }
 
     /** Creates another of a table's tablets, or gives it newer schemas. The definition's start at {@code firstSchemaId}. */
-    record Install(TableDefinition definition, int index, int firstSchemaId) implements LogRecord {}
+    record Install(SavedDefinition definition, int index, int firstSchemaId) implements LogRecord {
+        public Install(TableDefinition definition, int index, int firstSchemaId) {
+            this(SavedDefinition.of(definition), index, firstSchemaId);
+        }
+    }
 
     /**
      * An {@link Install} that no tombstone stops, since the home has just said that the table exists. It is a kind of its
      * own so that a release that would ignore it, and so lose the tablet's rows, refuses the log instead.
      */
-    record Reinstall(TableDefinition definition, int index, int firstSchemaId) implements LogRecord {}
+    record Reinstall(SavedDefinition definition, int index, int firstSchemaId) implements LogRecord {
+        public Reinstall(TableDefinition definition, int index, int firstSchemaId) {
+            this(SavedDefinition.of(definition), index, firstSchemaId);
+        }
+    }
 
     /** Forgets a dropped table's tablet and leaves a tombstone. At the home, {@code files} are the base table's. */
     record Remove(TableName table, String tableId, int index, List<String> files) implements LogRecord {}
@@ -128,7 +140,11 @@ public sealed interface LogRecord {
     record Seal(TabletRef tablet) implements OfTablet {}
 
     /** Commits a merge whose files are stored. */
-    record Merged(TabletRef tablet, Merge merge, long upload) implements OfTablet {}
+    record Merged(TabletRef tablet, SavedMerge merge, long upload) implements OfTablet {
+        public Merged(TabletRef tablet, Merge merge, long upload) {
+            this(tablet, SavedMerge.of(merge), upload);
+        }
+    }
 
     /**
      * At the home: moves the base table from the version whose metadata is {@code parent}.
@@ -140,12 +156,23 @@ public sealed interface LogRecord {
     record Published(
             TabletRef tablet,
             String parent,
-            BaseTable base,
+            SavedBase base,
             List<Span> added,
             @Nullable Schema schema,
             List<String> obsolete,
             List<Long> uploads)
-            implements OfTablet {}
+            implements OfTablet {
+        public Published(
+                TabletRef tablet,
+                String parent,
+                BaseTable base,
+                List<Span> added,
+                @Nullable Schema schema,
+                List<String> obsolete,
+                List<Long> uploads) {
+            this(tablet, parent, SavedBase.of(base), added, schema, obsolete, uploads);
+        }
+    }
 
     /** Away from the home: the base table holds this tablet's generations through this one. */
     record Retired(TabletRef tablet, long through) implements OfTablet {}

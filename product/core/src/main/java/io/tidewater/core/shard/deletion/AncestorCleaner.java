@@ -3,11 +3,11 @@ package io.tidewater.core.shard.deletion;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.snapshot.InheritedPacks;
+import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Trimmer;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.state.InheritedPacks;
-import io.tidewater.core.shard.state.Snapshot;
 import java.util.concurrent.CompletableFuture;
 
 /** Discards what a split ancestor left, once every descendant is running on its own snapshots and packs. */

@@ -6,12 +6,12 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.UploadKey;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.snapshot.UploadEpoch;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.context.Uploads;
 import io.tidewater.core.shard.deletion.Prefixes.Garbage;
-import io.tidewater.core.shard.state.UploadLedger;
 import java.time.Duration;
 import java.util.List;
 import java.util.Set;
@@ -56,7 +56,7 @@ public final class OrphanSweeper {
                 .toArray(CompletableFuture[]::new));
     }
 
-    private CompletableFuture<Void> sweepOwn(UploadLedger.Epoch epoch) {
+    private CompletableFuture<Void> sweepOwn(UploadEpoch epoch) {
         long now = context.env().loop().nanoTime();
         if (now - ownDueNanos < 0) {
             return Futures.done();
@@ -76,7 +76,7 @@ public final class OrphanSweeper {
                                 false));
     }
 
-    private CompletableFuture<Void> sweepEnded(UploadLedger.Epoch epoch, long endedAtMillis) {
+    private CompletableFuture<Void> sweepEnded(UploadEpoch epoch, long endedAtMillis) {
         Duration wait = epoch.swept() ? context.settings().retention().multipliedBy(LAST_LOOK_PERIODS) : grace;
         if (Math.abs(context.env().loop().wallMillis() - endedAtMillis) < wait.toMillis()) {
             return Futures.done();
@@ -88,7 +88,7 @@ public final class OrphanSweeper {
     }
 
     /** A table that has been dropped since is not here, and its folders go whole. */
-    private List<String> prefixesOf(UploadLedger.Epoch epoch) {
+    private List<String> prefixesOf(UploadEpoch epoch) {
         Stream<TableFolders> tables = Stream.concat(
                 epoch.creating().stream().map(creating -> new TableFolders(creating.folders())),
                 context.manifest().tablets().stream()
@@ -103,12 +103,12 @@ public final class OrphanSweeper {
                 .toList();
     }
 
-    private static Garbage orphansOf(UploadLedger.Epoch epoch, String uploads) {
+    private static Garbage orphansOf(UploadEpoch epoch, String uploads) {
         long first = epoch.gaps().isEmpty() ? epoch.next() : epoch.gaps().getFirst();
         return new Garbage(uploads, Keys.upload(uploads, first), key -> isOrphan(epoch, key));
     }
 
-    private static boolean isOrphan(UploadLedger.Epoch epoch, String key) {
+    private static boolean isOrphan(UploadEpoch epoch, String key) {
         return UploadKey.of(key)
                 .filter(origin -> epoch.isUncommitted(origin.number()))
                 .isPresent();

@@ -2,8 +2,8 @@ package io.tidewater.core.shard.ingest;
 
 import io.tidewater.api.table.Generation.LoggedRows;
 import io.tidewater.api.time.Futures;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.pack.PackBuilder;
@@ -34,7 +34,7 @@ public final class LargeBatches {
 
     private record Place(StreamKey stream, long token, long offset, long sequence) {}
 
-    private record UnderWay(LogRecord.Append append, CompletableFuture<Reply> outcome) {}
+    private record UnderWay(LogRecord.Append append, CompletableFuture<Outcome> outcome) {}
 
     private final ShardContext context;
     private final Backlog backlog;
@@ -56,7 +56,7 @@ public final class LargeBatches {
     }
 
     /** Gives the append's outcome once it is stored, in the log or beside it. */
-    public CompletableFuture<Reply> submit(LogRecord.Append append, Tablet tablet) {
+    public CompletableFuture<Outcome> submit(LogRecord.Append append, Tablet tablet) {
         boolean large = append.rows() > 0 && append.batch().length >= leastBytes;
         var key = new StreamKey(tablet.ref(), append.stream());
         if (!large && (turns.isEmpty() || !turns.containsKey(key))) {
@@ -67,8 +67,8 @@ public final class LargeBatches {
         submitted.thenRun(() -> turns.remove(key, submitted));
         // Not at once, or a long queue behind one batch would nest as deep as it is long.
         Runnable endTurn = () -> context.env().loop().execute(() -> submitted.complete(null));
-        Function<LogRecord, CompletableFuture<Reply>> log = record -> turn.thenCompose(_ -> {
-            CompletableFuture<Reply> outcome = context.log().submit(record, ShardLog.Pace.GATHER);
+        Function<LogRecord, CompletableFuture<Outcome>> log = record -> turn.thenCompose(_ -> {
+            CompletableFuture<Outcome> outcome = context.log().submit(record, ShardLog.Pace.GATHER);
             endTurn.run();
             return outcome;
         });
@@ -83,19 +83,19 @@ public final class LargeBatches {
     }
 
     /** Otherwise a batch that takes longer than a call may wait would be encoded and sent anew each time, and never end. */
-    private CompletableFuture<Reply> joinOrUpload(
+    private CompletableFuture<Outcome> joinOrUpload(
             StreamKey stream,
             LogRecord.Append append,
             Tablet tablet,
-            Function<LogRecord, CompletableFuture<Reply>> log) {
+            Function<LogRecord, CompletableFuture<Outcome>> log) {
         var place = new Place(stream, append.token(), append.offset(), append.sequence());
         UnderWay earlier = underWay.get(place);
         if (earlier != null && isRepeat(append, earlier.append())) {
             // The first copy may be refused for a gap that has been filled since. Its write may have begun before this
             // copy came, and so does not prove the claim for it (rule R6).
             return earlier.outcome()
-                    .thenCompose(reply -> reply instanceof Reply.Appended
-                            ? context.log().barrier(ShardLog.Pace.GATHER).thenApply(_ -> reply)
+                    .thenCompose(outcome -> outcome instanceof Outcome.Done
+                            ? context.log().barrier(ShardLog.Pace.GATHER).thenApply(_ -> outcome)
                             : upload(append, tablet, log));
         }
         var first = new UnderWay(append, upload(append, tablet, log));
@@ -109,11 +109,11 @@ public final class LargeBatches {
                 && Arrays.equals(append.batch(), earlier.batch());
     }
 
-    private CompletableFuture<Reply> upload(
-            LogRecord.Append append, Tablet tablet, Function<LogRecord, CompletableFuture<Reply>> log) {
+    private CompletableFuture<Outcome> upload(
+            LogRecord.Append append, Tablet tablet, Function<LogRecord, CompletableFuture<Outcome>> log) {
         var rows = new LoggedRows(0, append.schemaId(), ByteBuffer.wrap(append.batch()));
         var source = new PackBuilder.Source(tablet.ref(), tablet.definition(), 0, List.of(rows));
-        CompletableFuture<Reply> outcome = PackWriter.write(
+        CompletableFuture<Outcome> outcome = PackWriter.write(
                 context, List.of(source), pool, context.dueNow(tablet.ref().table()), pack -> {
                     context.counters().increment(Counters.Count.LARGE_BATCHES);
                     return log.apply(new LogRecord.Uploaded(

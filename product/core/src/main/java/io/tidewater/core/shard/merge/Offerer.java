@@ -5,7 +5,9 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.MergeList;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
@@ -62,13 +64,13 @@ final class Offerer {
 
     /** A list's upload is never committed, so it is swept like any orphan once the offer has ended. */
     private CompletableFuture<Reply.Done> offer(TableDefinition table, List<Merge> merges) {
-        if (MergeList.fitsACall(merges)) {
+        if (StoredOffers.fitsACall(merges)) {
             return context.call(new Call.Offer(table.name(), table.id(), merges, null));
         }
         Environment env = context.env();
         return context.uploads().withLot(lot -> {
             String key = lot.keyPrefix() + "merges.list";
-            return context.resume(Futures.supplyAsync(new MergeList(merges)::encode, env.background())
+            return context.resume(Futures.supplyAsync(() -> MergeList.encode(merges, Levels.LOWEST), env.background())
                             .thenCompose(bytes -> env.store().upload(key, bytes)))
                     .thenCompose(_ -> context.call(new Call.Offer(table.name(), table.id(), List.of(), key)));
         });

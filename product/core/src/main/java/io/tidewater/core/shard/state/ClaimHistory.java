@@ -1,8 +1,7 @@
 package io.tidewater.core.shard.state;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.snapshot.Snapshot.Link;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -14,11 +13,6 @@ import org.jspecify.annotations.Nullable;
  * <i>origin</i>, which a ticket carries.
  */
 final class ClaimHistory {
-    /** A claim's position, and a hash of what no other claim there would share. */
-    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    @JsonPropertyOrder({"position", "hash"})
-    record Link(long position, int hash) {}
-
     private final List<Link> links;
 
     ClaimHistory(List<Link> links) {

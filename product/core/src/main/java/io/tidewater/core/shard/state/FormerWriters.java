@@ -1,7 +1,6 @@
 package io.tidewater.core.shard.state;
 
-import com.fasterxml.jackson.annotation.JsonFormat;
-import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.tidewater.core.format.snapshot.SavedTablet.FormerWriter;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -19,11 +18,6 @@ final class FormerWriters {
     private static final int KEPT_AT_ANY_AGE = 16;
     private static final int MOST_BEYOND_TWO_A_STREAM = 128;
     private static final int BYTES_EACH = 80;
-
-    /** One open, in a snapshot. */
-    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    @JsonPropertyOrder({"fingerprint", "ended_at_millis"})
-    record FormerWriter(long fingerprint, long endedAtMillis) {}
 
     private final LinkedHashMap<Long, FormerWriter> oldestFirst = new LinkedHashMap<>();
 

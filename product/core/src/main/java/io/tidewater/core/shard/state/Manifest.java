@@ -6,12 +6,15 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.format.snapshot.InheritedPacks;
+import io.tidewater.core.format.snapshot.SavedTablet;
+import io.tidewater.core.format.snapshot.Snapshot;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -27,8 +30,6 @@ import org.jspecify.annotations.Nullable;
  * the owner and for a replay (rule R1). One thread at a time may use it.
  */
 public final class Manifest {
-    private static final Reply DONE = new Reply.Done();
-
     /** A tombstone stops a late copy of a creation. The owner moves older ones to the store. */
     public static final int MOST_TOMBSTONES = 10_000;
 
@@ -74,16 +75,15 @@ public final class Manifest {
         ledger = new UploadLedger(saved.uploads());
         holdings = new PackReferences(shard, garbage);
         saved.packs().forEach(holdings::add);
-        saved.tablets().forEach(tablet -> add(tablet.restore(saved.schemas(), holdings)));
+        saved.tablets().forEach(tablet -> add(Tablet.restore(tablet, saved.schemas(), holdings)));
         saved.packs().forEach(holdings::dropIfUnused);
     }
 
     /** An immutable copy of exactly this state. */
     public Snapshot snapshot() {
         var indexes = new LinkedHashMap<Schema, Integer>();
-        List<SavedTablet> saved = tablets.values().stream()
-                .map(tablet -> SavedTablet.of(tablet, indexes))
-                .toList();
+        List<SavedTablet> saved =
+                tablets.values().stream().map(tablet -> tablet.save(indexes)).toList();
         return new Snapshot(
                 shard,
                 position,
@@ -116,7 +116,7 @@ public final class Manifest {
     }
 
     /** Applies the next object, and gives each record's outcome. */
-    public List<Reply> apply(LogObject object) {
+    public List<Outcome> apply(LogObject object) {
         if (!isContinuedBy(object)) {
             throw new IllegalStateException("shard " + shard + " at position " + position + ", epoch " + epoch
                     + " cannot apply position " + object.position() + ", epoch " + object.epoch());
@@ -128,14 +128,14 @@ public final class Manifest {
             promisedUntilMillis = Math.max(promisedUntilMillis(), writtenAtMillis + object.retentionMillis());
         }
 
-        var outcomes = new ArrayList<Reply>(object.records().size());
+        var outcomes = new ArrayList<Outcome>(object.records().size());
         for (LogRecord record : object.records()) {
             outcomes.add(apply(record));
         }
         return outcomes;
     }
 
-    private Reply apply(LogRecord record) {
+    private Outcome apply(LogRecord record) {
         switch (record) {
             case LogRecord.OfTablet ofTablet -> {
                 Tablet tablet = find(ofTablet.tablet());
@@ -143,7 +143,7 @@ public final class Manifest {
                     return noSuchTable(ofTablet.tablet());
                 }
                 long before = tablet.streams().sizeBytes();
-                Reply outcome = apply(ofTablet, tablet);
+                Outcome outcome = apply(ofTablet, tablet);
                 streamBytes += tablet.streams().sizeBytes() - before;
                 return outcome;
             }
@@ -155,7 +155,8 @@ public final class Manifest {
                     install(install);
                 }
             }
-            case LogRecord.Reinstall again -> install(again.definition(), again.index(), again.firstSchemaId());
+            case LogRecord.Reinstall again ->
+                install(again.definition().restore(), again.index(), again.firstSchemaId());
             case LogRecord.Remove remove -> remove(remove);
             case LogRecord.Fence fence -> fence(fence);
             case LogRecord.Packed packed -> pack(packed);
@@ -165,10 +166,10 @@ public final class Manifest {
             case LogRecord.Released released -> release(released.ancestor());
             case LogRecord.Ration next -> ration = next.bytes();
         }
-        return DONE;
+        return Outcome.DONE;
     }
 
-    private Reply apply(LogRecord.OfTablet record, Tablet tablet) {
+    private Outcome apply(LogRecord.OfTablet record, Tablet tablet) {
         switch (record) {
             case LogRecord.Append append -> {
                 return append(
@@ -184,7 +185,7 @@ public final class Manifest {
             case LogRecord.Uploaded uploaded -> {
                 return append(uploaded.append(), tablet, () -> {
                     ledger.commit(uploaded.upload());
-                    holdings.add(new PackReferences.Pack(uploaded.key(), uploaded.sizeBytes()));
+                    holdings.add(new Snapshot.Pack(uploaded.key(), uploaded.sizeBytes()));
                     tablet.generations().add(uploaded, writtenAtMillis);
                 });
             }
@@ -193,7 +194,7 @@ public final class Manifest {
                         HashSpace.tabletOf(open.stream(), tablet.definition().tablets());
                 return proper == tablet.index()
                         ? tablet.streams().open(open, writtenAtMillis, rationBytes())
-                        : Reply.Failure.of(
+                        : new Outcome.Refused(
                                 ErrorCode.BAD_REQUEST,
                                 "stream \"" + open.stream() + "\" belongs to tablet " + proper + ", not "
                                         + tablet.index());
@@ -203,14 +204,13 @@ public final class Manifest {
             }
             case LogRecord.Seal _ -> {
                 tablet.generations().seal();
-                return new Reply.Sealed(
+                return new Outcome.Sealed(
                         tablet.definition().id(),
                         tablet.definition().tablets(),
-                        tablet.generations().sealedThrough(),
-                        null);
+                        tablet.generations().sealedThrough());
             }
             case LogRecord.Merged merged -> {
-                if (!tablet.generations().merge(merged.merge())) {
+                if (!tablet.generations().merge(merged.merge().restore())) {
                     return outOfTurn("a merge", tablet);
                 }
                 ledger.commit(merged.upload());
@@ -226,10 +226,10 @@ public final class Manifest {
             case LogRecord.Installed installed -> tablet.markInstalled(installed.schemas());
             case LogRecord.Drop _ -> tablet.drop();
         }
-        return DONE;
+        return Outcome.DONE;
     }
 
-    private Reply append(LogRecord.Append append, Tablet tablet, Runnable addRows) {
+    private Outcome append(LogRecord.Append append, Tablet tablet, Runnable addRows) {
         switch (tablet.streams().append(append, rationBytes())) {
             case Streams.Refused refused -> {
                 return refused.failure();
@@ -242,29 +242,29 @@ public final class Manifest {
                 }
             }
         }
-        return new Reply.Appended(append.offset() + append.rows());
+        return Outcome.DONE;
     }
 
-    private Reply create(LogRecord.Create create) {
-        TableDefinition definition = create.definition();
+    private Outcome create(LogRecord.Create create) {
+        TableDefinition definition = create.definition().restore();
         if (tombstones.contains(definition.id())) {
             return wasDropped(definition);
         }
         if (named(definition.name(), 0) == null) {
             var home = new Home(
-                    create.base(),
+                    create.base().restore(),
                     Collections.nCopies(definition.tablets(), 0L),
                     definition.tablets() == 1 ? 1 : 0,
                     false);
             add(Tablet.empty(definition, 0, holdings, home));
             ledger.commit(create.upload());
         }
-        return DONE;
+        return Outcome.DONE;
     }
 
     /** A tablet that is still here has not been removed, so a tombstone with its id is another table's. */
     private void install(LogRecord.Install install) {
-        TableDefinition definition = install.definition();
+        TableDefinition definition = install.definition().restore();
         if (!tombstones.contains(definition.id()) || named(definition.name(), install.index()) != null) {
             install(definition, install.index(), install.firstSchemaId());
         }
@@ -322,14 +322,14 @@ public final class Manifest {
                         List.copyOf(fences),
                         holdings.packs().stream()
                                 .filter(holdings::owns)
-                                .map(PackReferences.Pack::key)
+                                .map(Snapshot.Pack::key)
                                 .toList()));
             }
         }
     }
 
     private void pack(LogRecord.Packed packed) {
-        var pack = new PackReferences.Pack(packed.key(), packed.sizeBytes());
+        var pack = new Snapshot.Pack(packed.key(), packed.sizeBytes());
         ledger.commit(packed.upload());
         holdings.add(pack);
         for (LogRecord.PackEntry entry : packed.entries()) {
@@ -360,22 +360,22 @@ public final class Manifest {
         tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);
     }
 
-    private static Reply outOfTurn(String what, Tablet tablet) {
-        return Reply.Failure.of(ErrorCode.INTERNAL, what + " of " + tablet + " does not follow from the last one");
+    private static Outcome outOfTurn(String what, Tablet tablet) {
+        return new Outcome.Refused(ErrorCode.INTERNAL, what + " of " + tablet + " does not follow from the last one");
     }
 
-    public static Reply.Failure wasDropped(TableDefinition table) {
-        return Reply.Failure.of(
+    public static Outcome.Refused wasDropped(TableDefinition table) {
+        return new Outcome.Refused(
                 ErrorCode.NO_SUCH_TABLE,
                 "cannot create \"" + table.name() + "\": a table with id " + table.id()
                         + " has been dropped, and a new table needs a new id");
     }
 
-    public static Reply.Failure noSuchTable(TabletRef ref) {
+    public static Outcome.Refused noSuchTable(TabletRef ref) {
         String which = ref.tableId() == null
                 ? ""
                 : " with id " + ref.tableId() + (ref.index() == 0 ? "" : " and a tablet " + ref.index());
-        return Reply.Failure.of(ErrorCode.NO_SUCH_TABLE, "no table \"" + ref.table() + "\"" + which);
+        return new Outcome.Refused(ErrorCode.NO_SUCH_TABLE, "no table \"" + ref.table() + "\"" + which);
     }
 
     /** The tablet, unless its table has been dropped. */

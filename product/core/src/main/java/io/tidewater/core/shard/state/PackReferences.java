@@ -3,6 +3,7 @@ package io.tidewater.core.shard.state;
 import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.snapshot.Snapshot.Pack;
 import java.nio.ByteBuffer;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -11,8 +12,6 @@ import java.util.Objects;
 
 /** What a shard's unmerged rows occupy: memory and packs. A pack that holds no more of them becomes garbage. */
 public final class PackReferences {
-    public record Pack(String key, int sizeBytes) {}
-
     private static final class Use {
         final Pack pack;
         long liveBytes;

@@ -5,6 +5,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.snapshot.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

@@ -5,8 +5,11 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.snapshot.SavedTablet;
+import io.tidewater.core.format.snapshot.StreamEntry;
+import io.tidewater.core.format.snapshot.StreamEntry.Place;
 import java.util.List;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -25,48 +28,6 @@ public final class Streams {
 
     private static final String STAND_IN = "lost-streams-";
 
-    /**
-     * @param writer names the open that got the token
-     * @param savedAt where in the stream the cursor was saved
-     */
-    record Entry(
-            String name,
-            String writer,
-            long token,
-            long epoch,
-            long nextOffset,
-            Place savedAt,
-            @Nullable String cursor) {
-        StreamState state() {
-            return new StreamState(name, token, nextOffset, cursor, epoch);
-        }
-
-        Entry heldBy(String newWriter, long newToken, long newEpoch) {
-            return new Entry(name, newWriter, newToken, newEpoch, nextOffset, savedAt, cursor);
-        }
-
-        boolean isStopped() {
-            return epoch == Long.MAX_VALUE && writer.equals(STOPPER);
-        }
-
-        long sizeBytes() {
-            return ENTRY_BYTES + name.length() + writer.length() + sizeOf(cursor);
-        }
-    }
-
-    /**
-     * Puts one token's cursors in the order in which they were sent. An empty batch leaves no gap, so later batches
-     * can overtake it, and the order of arrival will not do.
-     *
-     * @param offset where the batch ends
-     * @param sequence 0 for a batch with rows, which comes before the empty ones at its end
-     */
-    record Place(long offset, long sequence) {
-        boolean isBefore(Place other) {
-            return offset != other.offset ? offset < other.offset : sequence < other.sequence;
-        }
-    }
-
     /** What a batch turned out to be. */
     sealed interface Verdict {}
 
@@ -74,14 +35,14 @@ public final class Streams {
 
     record Duplicate() implements Verdict {}
 
-    record Refused(Reply.Failure failure) implements Verdict {}
+    record Refused(Outcome.Refused failure) implements Verdict {}
 
-    private final TreeMap<String, Entry> entries = new TreeMap<>();
+    private final TreeMap<String, StreamEntry> entries = new TreeMap<>();
     private final FormerWriters formerWriters;
     private long lastToken;
     private long entryBytes;
 
-    Streams(List<Entry> saved, List<FormerWriters.FormerWriter> formerWriters, long lastToken) {
+    Streams(List<StreamEntry> saved, List<SavedTablet.FormerWriter> formerWriters, long lastToken) {
         saved.forEach(this::put);
         this.formerWriters = new FormerWriters(formerWriters);
         this.lastToken = lastToken;
@@ -92,32 +53,32 @@ public final class Streams {
         return entryBytes + formerWriters.sizeBytes();
     }
 
-    List<FormerWriters.FormerWriter> formerWriters() {
+    List<SavedTablet.FormerWriter> formerWriters() {
         return formerWriters.saved();
     }
 
     public List<StreamState> states() {
-        return entries.values().stream().map(Entry::state).toList();
+        return entries.values().stream().map(Streams::stateOf).toList();
     }
 
     /** With their {@link WriterTokens} as clients hold them. */
     public List<StreamState> shownStates() {
         return entries.values().stream()
-                .map(entry -> WriterTokens.shown(entry.state(), entry.writer()))
+                .map(entry -> WriterTokens.shown(stateOf(entry), entry.writer()))
                 .toList();
     }
 
     /** The counter that a client's token stands for. Any other is left as it is, for the log to judge. */
     public long counterOf(String stream, long token) {
-        Entry entry = entries.get(stream);
+        StreamEntry entry = entries.get(stream);
         return entry != null && WriterTokens.shown(entry.token(), entry.writer()) == token ? entry.token() : token;
     }
 
     public Optional<StreamState> stateOf(String stream) {
-        return Optional.ofNullable(entries.get(stream)).map(Entry::state);
+        return Optional.ofNullable(entries.get(stream)).map(Streams::stateOf);
     }
 
-    List<Entry> entries() {
+    List<StreamEntry> entries() {
         return List.copyOf(entries.values());
     }
 
@@ -143,32 +104,32 @@ public final class Streams {
                 .findFirst()
                 .orElseThrow();
         entries().forEach(this::stop);
-        stop(entries.getOrDefault(standIn, new Entry(standIn, STOPPER, 0, 0, 0, new Place(0, 0), null)));
+        stop(entries.getOrDefault(standIn, new StreamEntry(standIn, STOPPER, 0, 0, 0, new Place(0, 0), null)));
     }
 
-    private void stop(Entry entry) {
+    private void stop(StreamEntry entry) {
         put(entry.heldBy(STOPPER, ++lastToken, Long.MAX_VALUE));
     }
 
     /** The rows that the offsets vouch for. A stopped stream's offset vouches for none. */
     public long acknowledgedRows() {
         return entries.values().stream()
-                .filter(entry -> !entry.isStopped())
-                .mapToLong(Entry::nextOffset)
+                .filter(entry -> !isStopped(entry))
+                .mapToLong(StreamEntry::nextOffset)
                 .sum();
     }
 
     public boolean anyStopped() {
-        return entries.values().stream().anyMatch(Entry::isStopped);
+        return entries.values().stream().anyMatch(Streams::isStopped);
     }
 
     /** Why a writer that resumed this stream from its offset might skip or double rows, if it might. */
     public Optional<String> whyStopped(TableName table, String stream) {
-        Entry entry = entries.get(stream);
-        Optional<Entry> stopped = entry != null
-                ? Optional.of(entry).filter(Entry::isStopped)
+        StreamEntry entry = entries.get(stream);
+        Optional<StreamEntry> stopped = entry != null
+                ? Optional.of(entry).filter(Streams::isStopped)
                 : entries.subMap(STAND_IN, STAND_IN + Character.MAX_VALUE).values().stream()
-                        .filter(Entry::isStopped)
+                        .filter(Streams::isStopped)
                         .findFirst();
         return stopped.map(cause -> "stream \"" + stream + "\" of " + table + " was stopped by accept-loss, because "
                 + (entry == null
@@ -183,10 +144,10 @@ public final class Streams {
     }
 
     /** The streams may not grow past {@code ration} bytes. */
-    Reply open(LogRecord.Open open, long atMillis, long ration) {
-        Entry old = entries.get(open.stream());
+    Outcome open(LogRecord.Open open, long atMillis, long ration) {
+        StreamEntry old = entries.get(open.stream());
         if (old != null && old.writer().equals(open.writer())) {
-            return new Reply.Opened(old.state());
+            return new Outcome.Opened(stateOf(old));
         }
         if (open.once() && formerWriters.include(open.stream(), open.writer())) {
             return refuse(
@@ -216,7 +177,7 @@ public final class Streams {
             formerWriters.add(old.name(), old.writer(), atMillis, entries.size());
         }
         long nextOffset = old == null ? 0 : old.nextOffset();
-        var entry = new Entry(
+        var entry = new StreamEntry(
                 open.stream(),
                 open.writer(),
                 ++lastToken,
@@ -225,11 +186,11 @@ public final class Streams {
                 new Place(nextOffset, 0),
                 old == null ? null : old.cursor());
         put(entry);
-        return new Reply.Opened(entry.state());
+        return new Outcome.Opened(stateOf(entry));
     }
 
-    Reply delete(LogRecord.Delete delete, long atMillis) {
-        Entry entry = entries.get(delete.stream());
+    Outcome delete(LogRecord.Delete delete, long atMillis) {
+        StreamEntry entry = entries.get(delete.stream());
         if (entry != null && entry.token() != delete.token()) {
             return refuse(
                     ErrorCode.STREAM_FENCED,
@@ -239,15 +200,15 @@ public final class Streams {
         }
         if (entry != null) {
             entries.remove(entry.name());
-            entryBytes -= entry.sizeBytes();
+            entryBytes -= sizeOf(entry);
             formerWriters.add(entry.name(), entry.writer(), atMillis, entries.size());
         }
-        return new Reply.Done();
+        return Outcome.DONE;
     }
 
     /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
     Verdict append(LogRecord.Append append, long ration) {
-        Entry entry = entries.get(append.stream());
+        StreamEntry entry = entries.get(append.stream());
         if (entry == null) {
             return new Refused(
                     refuse(ErrorCode.NO_SUCH_STREAM, append, append.stream(), "was deleted or never opened"));
@@ -271,7 +232,7 @@ public final class Streams {
         if (sizeOf(append.cursor()) > sizeOf(entry.cursor()) && sizeBytes() >= ration) {
             return new Refused(noRoom(append, entry.name()));
         }
-        put(new Entry(
+        put(new StreamEntry(
                 entry.name(),
                 entry.writer(),
                 entry.token(),
@@ -282,9 +243,21 @@ public final class Streams {
         return new Fresh();
     }
 
-    private void put(Entry entry) {
-        Entry old = entries.put(entry.name(), entry);
-        entryBytes += entry.sizeBytes() - (old == null ? 0 : old.sizeBytes());
+    private void put(StreamEntry entry) {
+        StreamEntry old = entries.put(entry.name(), entry);
+        entryBytes += sizeOf(entry) - (old == null ? 0 : sizeOf(old));
+    }
+
+    private static StreamState stateOf(StreamEntry entry) {
+        return new StreamState(entry.name(), entry.token(), entry.nextOffset(), entry.cursor(), entry.epoch());
+    }
+
+    private static boolean isStopped(StreamEntry entry) {
+        return entry.epoch() == Long.MAX_VALUE && entry.writer().equals(STOPPER);
+    }
+
+    private static long sizeOf(StreamEntry entry) {
+        return ENTRY_BYTES + entry.name().length() + entry.writer().length() + sizeOf(entry.cursor());
     }
 
     /** A short cursor is part of what every stream is charged. */
@@ -292,7 +265,7 @@ public final class Streams {
         return cursor == null ? 0 : (long) cursor.length() / CURSOR_STEP * CURSOR_STEP;
     }
 
-    private Reply.Failure noRoom(LogRecord.OfTablet record, String stream) {
+    private Outcome.Refused noRoom(LogRecord.OfTablet record, String stream) {
         return refuse(
                 ErrorCode.LIMIT_EXCEEDED,
                 record,
@@ -301,7 +274,7 @@ public final class Streams {
                         + sizeBytes() + " bytes. Delete the streams that are finished");
     }
 
-    private static Refused misplaced(ErrorCode code, LogRecord.Append append, Entry entry) {
+    private static Refused misplaced(ErrorCode code, LogRecord.Append append, StreamEntry entry) {
         return new Refused(refuse(
                 code,
                 append,
@@ -310,8 +283,8 @@ public final class Streams {
                         + " rows from offset " + append.offset()));
     }
 
-    private static Reply.Failure refuse(ErrorCode code, LogRecord.OfTablet record, String stream, String why) {
-        return Reply.Failure.of(
+    private static Outcome.Refused refuse(ErrorCode code, LogRecord.OfTablet record, String stream, String why) {
+        return new Outcome.Refused(
                 code, "stream \"" + stream + "\" of " + record.tablet().table() + " " + why);
     }
 }

@@ -3,9 +3,13 @@ package io.tidewater.core.shard.state;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.SavedMerge;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.format.snapshot.SavedGeneration;
+import io.tidewater.core.format.snapshot.SavedTablet;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
@@ -34,6 +38,56 @@ public final class Tablet {
                 new Streams(List.of(), List.of(), 0),
                 new Generations(holdings, 0, List.of(), List.of(), 1),
                 home);
+    }
+
+    static Tablet restore(SavedTablet saved, List<Schema> allSchemas, PackReferences holdings) {
+        var definition = new TableDefinition(
+                saved.table(),
+                saved.tableId(),
+                saved.tablets(),
+                saved.schemas().stream().map(allSchemas::get).toList(),
+                saved.partitionBy(),
+                saved.folderSalt());
+        var generations = new Generations(
+                holdings,
+                saved.retiredThrough(),
+                saved.merges().stream().map(SavedMerge::restore).toList(),
+                saved.generations().stream().map(SavedGeneration::restore).toList(),
+                saved.openGeneration());
+        var tablet = new Tablet(
+                definition,
+                saved.index(),
+                new Streams(saved.streams(), saved.formerWriters(), saved.lastToken()),
+                generations,
+                saved.home() == null ? null : Home.restore(saved.home()));
+        if (saved.ticketBase() != null) {
+            tablet.renumber(new GenerationNumbering(saved.ticketBase()));
+        }
+        return tablet;
+    }
+
+    /** Adds its schemas to {@code schemaIndexes}, unless they are there. */
+    public SavedTablet save(Map<Schema, Integer> schemaIndexes) {
+        List<Integer> schemas = definition.schemas().stream()
+                .map(schema -> schemaIndexes.computeIfAbsent(schema, _ -> schemaIndexes.size()))
+                .toList();
+        return new SavedTablet(
+                definition.name(),
+                definition.id(),
+                index(),
+                definition.tablets(),
+                schemas,
+                definition.partitionBy(),
+                definition.folderSalt(),
+                home == null ? null : home.save(),
+                streams.entries(),
+                streams.formerWriters(),
+                streams.lastToken(),
+                generations.retiredThrough(),
+                generations.merges().stream().map(SavedMerge::of).toList(),
+                generations.unmerged().stream().map(SavedGeneration::of).toList(),
+                generations.open(),
+                numbering.equals(GenerationNumbering.FIRST) ? null : numbering.base());
     }
 
     public TabletRef ref() {
@@ -132,7 +186,7 @@ public final class Tablet {
             addSchema(shared.share(record.schema()));
         }
         int installed = definition.tablets() == 1 ? definition.schemas().size() : old.installedSchemas();
-        home = new Home(record.base(), List.copyOf(published), installed, false);
+        home = new Home(record.base().restore(), List.copyOf(published), installed, false);
         generations.retire(published.getFirst());
         return true;
     }

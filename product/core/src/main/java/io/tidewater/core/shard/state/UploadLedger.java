@@ -1,8 +1,8 @@
 package io.tidewater.core.shard.state;
 
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.snapshot.UploadEpoch;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -14,36 +14,14 @@ import org.jspecify.annotations.Nullable;
  * known by its name alone (rule R12), and no table's metadata need be read to find one.
  */
 public final class UploadLedger {
-    /**
-     * One epoch's uploads: all below {@code next} are committed or swept, except the {@code gaps}.
-     *
-     * @param uploads the prefix of their keys
-     * @param endedAtMillis when a claim or a split ended the epoch; nothing in it can be committed after that
-     * @param swept whether it has been swept since it ended
-     * @param hadTablets whether the shard had any at the end, in whose folders the epoch may have left orphans
-     * @param creating uploads for new tables that have not been committed
-     */
-    public record Epoch(
-            String uploads,
-            long next,
-            List<Long> gaps,
-            @Nullable Long endedAtMillis,
-            boolean swept,
-            boolean hadTablets,
-            List<LogRecord.Creating> creating) {
-        public boolean isUncommitted(long number) {
-            return number >= next || Collections.binarySearch(gaps, number) >= 0;
-        }
-    }
-
-    private final Map<String, Epoch> ended = new LinkedHashMap<>();
+    private final Map<String, UploadEpoch> ended = new LinkedHashMap<>();
     private final TreeSet<Long> gaps = new TreeSet<>();
     private final List<LogRecord.Creating> creating = new ArrayList<>();
     private @Nullable String current;
     private long next;
 
-    UploadLedger(List<Epoch> saved) {
-        for (Epoch epoch : saved) {
+    UploadLedger(List<UploadEpoch> saved) {
+        for (UploadEpoch epoch : saved) {
             if (epoch.endedAtMillis() != null) {
                 ended.put(epoch.uploads(), epoch);
             } else {
@@ -56,10 +34,10 @@ public final class UploadLedger {
     }
 
     /** The epochs that may still hold orphans, oldest first. */
-    public List<Epoch> epochs() {
+    public List<UploadEpoch> epochs() {
         var all = new ArrayList<>(ended.values());
         if (current != null) {
-            all.add(new Epoch(current, next, List.copyOf(gaps), null, false, false, List.copyOf(creating)));
+            all.add(new UploadEpoch(current, next, List.copyOf(gaps), null, false, false, List.copyOf(creating)));
         }
         return all;
     }
@@ -73,7 +51,8 @@ public final class UploadLedger {
         if (current != null) {
             ended.put(
                     current,
-                    new Epoch(current, next, List.copyOf(gaps), atMillis, false, hasTablets, List.copyOf(creating)));
+                    new UploadEpoch(
+                            current, next, List.copyOf(gaps), atMillis, false, hasTablets, List.copyOf(creating)));
         }
         forgetCurrentEpoch();
     }
@@ -102,7 +81,7 @@ public final class UploadLedger {
     }
 
     void apply(LogRecord.Swept swept) {
-        Epoch epoch = ended.get(swept.uploads());
+        UploadEpoch epoch = ended.get(swept.uploads());
         if (swept.uploads().equals(current)) {
             swept.numbers().forEach(this::commit);
         } else if (swept.last()) {
@@ -110,7 +89,7 @@ public final class UploadLedger {
         } else if (epoch != null) {
             ended.put(
                     epoch.uploads(),
-                    new Epoch(
+                    new UploadEpoch(
                             epoch.uploads(),
                             epoch.next(),
                             epoch.gaps(),

@@ -11,12 +11,15 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.format.snapshot.InheritedPacks;
+import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.format.snapshot.UploadEpoch;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -43,8 +46,8 @@ class ManifestTest {
 
     @Test
     void aRepeatedBatchIsAcknowledgedAgainAndStoredOnce() {
-        assertThat(log(append(1, 0, 10))).isEqualTo(new Reply.Appended(10));
-        assertThat(log(append(1, 0, 10))).isEqualTo(new Reply.Appended(10));
+        assertThat(log(append(1, 0, 10))).isEqualTo(Outcome.DONE);
+        assertThat(log(append(1, 0, 10))).isEqualTo(Outcome.DONE);
         assertThat(rows().unmerged()).extracting(Generation::rows).containsExactly(10L);
     }
 
@@ -54,7 +57,7 @@ class ManifestTest {
         assertRefused(append(1, 11, 5), ErrorCode.OFFSET_GAP);
         assertRefused(append(1, 8, 5), ErrorCode.OFFSET_OVERLAP);
         assertThat(log(new LogRecord.Open(CLICKS, "s", "writer-2", 0)))
-                .isEqualTo(new Reply.Opened(new StreamState("s", 2, 10, null, 0)));
+                .isEqualTo(new Outcome.Opened(new StreamState("s", 2, 10, null, 0)));
         assertRefused(append(1, 0, 10), ErrorCode.STREAM_FENCED);
         assertThat(rows().unmerged()).extracting(Generation::rows).containsExactly(10L);
     }
@@ -74,7 +77,7 @@ class ManifestTest {
     void anOvertakenEmptyBatchStillSavesItsCursorUnlessALaterOneIsSaved() {
         var overtaken = new LogRecord.Append(CLICKS, "s", 1, 0, 1, 0, "overtaken", 0, new byte[0]);
         log(append(1, 0, 2));
-        assertThat(log(overtaken)).isEqualTo(new Reply.Appended(0));
+        assertThat(log(overtaken)).isEqualTo(Outcome.DONE);
         assertThat(manifest.find(CLICKS).streams().states())
                 .containsExactly(new StreamState("s", 1, 2, "overtaken", 0));
 
@@ -107,7 +110,7 @@ class ManifestTest {
         var late = new LogRecord.Open(CLICKS, "s", "writer-1", 0);
         log(new LogRecord.Open(CLICKS, "s", "writer-2", 0));
         assertRefused(late, ErrorCode.STREAM_FENCED);
-        assertThat(log(append(2, 0, 10))).isEqualTo(new Reply.Appended(10));
+        assertThat(log(append(2, 0, 10))).isEqualTo(Outcome.DONE);
 
         log(new LogRecord.Delete(CLICKS, "s", 2));
         assertRefused(new LogRecord.Open(CLICKS, "s", "writer-2", 0), ErrorCode.STREAM_FENCED);
@@ -118,7 +121,7 @@ class ManifestTest {
     void aFormat1LogReplaysAsItsOwnerAppliedIt() {
         log(new LogRecord.Open(CLICKS, "s", "writer-2", 0, false));
         log(new LogRecord.Open(CLICKS, "s", "writer-1", 0, false));
-        assertThat(log(append(3, 0, 10))).isEqualTo(new Reply.Appended(10));
+        assertThat(log(append(3, 0, 10))).isEqualTo(Outcome.DONE);
     }
 
     @Test
@@ -131,13 +134,13 @@ class ManifestTest {
         assertRefused(
                 new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "c".repeat(4000), 1, new byte[1]),
                 ErrorCode.LIMIT_EXCEEDED);
-        assertThat(log(longCursor)).isEqualTo(new Reply.Appended(1));
+        assertThat(log(longCursor)).isEqualTo(Outcome.DONE);
         assertThat(log(new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "d".repeat(2001), 1, new byte[1])))
-                .isEqualTo(new Reply.Appended(2));
-        assertThat(log(new LogRecord.Open(CLICKS, "s", "writer-2", 0))).isInstanceOf(Reply.Opened.class);
+                .isEqualTo(Outcome.DONE);
+        assertThat(log(new LogRecord.Open(CLICKS, "s", "writer-2", 0))).isInstanceOf(Outcome.Opened.class);
 
         log(new LogRecord.Delete(CLICKS, "s", 2));
-        assertThat(log(new LogRecord.Open(CLICKS, "new", "writer", 0))).isInstanceOf(Reply.Opened.class);
+        assertThat(log(new LogRecord.Open(CLICKS, "new", "writer", 0))).isInstanceOf(Outcome.Opened.class);
     }
 
     @Test
@@ -160,7 +163,7 @@ class ManifestTest {
     void sealsThatComeTogetherShareAGeneration() {
         log(append(1, 0, 10));
         assertThat(List.of(log(new LogRecord.Seal(CLICKS)), log(new LogRecord.Seal(CLICKS))))
-                .containsOnly(new Reply.Sealed("id-1", 1, 1, null));
+                .containsOnly(new Outcome.Sealed("id-1", 1, 1));
     }
 
     @Test
@@ -169,10 +172,10 @@ class ManifestTest {
         assertRefused(merged(10, 1), ErrorCode.INTERNAL);
         log(new LogRecord.Seal(CLICKS));
         assertRefused(merged(9, 2), ErrorCode.INTERNAL);
-        assertThat(log(merged(10, 3))).isEqualTo(new Reply.Done());
+        assertThat(log(merged(10, 3))).isEqualTo(Outcome.DONE);
         assertRefused(merged(10, 4), ErrorCode.INTERNAL);
 
-        UploadLedger.Epoch uploads = manifest.ledger().epochs().getFirst();
+        UploadEpoch uploads = manifest.ledger().epochs().getFirst();
         assertThat(LongStream.range(0, 6).filter(uploads::isUncommitted)).containsExactly(1L, 2L, 4L, 5L);
     }
 
@@ -183,7 +186,7 @@ class ManifestTest {
         assertRefused(published("v0", "v1"), ErrorCode.INTERNAL);
         log(merged(10, 1));
         assertRefused(published("other", "v1"), ErrorCode.INTERNAL);
-        assertThat(log(published("v0", "v1"))).isEqualTo(new Reply.Done());
+        assertThat(log(published("v0", "v1"))).isEqualTo(Outcome.DONE);
         assertRefused(published("v1", "v2"), ErrorCode.INTERNAL);
         assertThat(rows().retiredThrough()).isEqualTo(1);
         assertThat(manifest.garbage().files()).containsExactly("v0");
@@ -233,11 +236,11 @@ class ManifestTest {
     }
 
     /** Each record goes through its stored form, and each state through a snapshot, which must change nothing. */
-    private Reply log(LogRecord record) {
+    private Outcome log(LogRecord record) {
         long position = manifest.position() + 1;
         long epoch = manifest.epoch() + (record instanceof LogRecord.Claim ? 1 : 0);
         byte[] stored = new LogObject(SHARD.name(), position, epoch, 0, List.of(record)).encode();
-        Reply outcome =
+        Outcome outcome =
                 manifest.apply(LogObject.decode(SHARD, position, stored)).getFirst();
         byte[] snapshot = manifest.snapshot().encode();
         long stateBytes = manifest.stateBytes();
@@ -250,7 +253,7 @@ class ManifestTest {
     private void assertRefused(LogRecord record, ErrorCode code) {
         assertThat(log(record))
                 .isInstanceOfSatisfying(
-                        Reply.Failure.class,
+                        Outcome.Refused.class,
                         failure -> assertThat(failure.code()).isEqualTo(code));
     }
 

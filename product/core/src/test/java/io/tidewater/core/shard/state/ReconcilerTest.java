@@ -9,11 +9,12 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.format.snapshot.Snapshot;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.IntStream;
@@ -129,7 +130,7 @@ class ReconcilerTest {
 
     private static void log(Manifest manifest, LogRecord record) {
         var object = new LogObject(manifest.shard().name(), manifest.position() + 1, 0, 0, List.of(record));
-        assertThat(manifest.apply(object).getFirst()).isNotInstanceOf(Reply.Failure.class);
+        assertThat(manifest.apply(object).getFirst()).isNotInstanceOf(Outcome.Refused.class);
     }
 
     private static BaseTable base(String key) {

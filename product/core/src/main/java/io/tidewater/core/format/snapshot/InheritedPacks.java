@@ -1,4 +1,4 @@
-package io.tidewater.core.shard.state;
+package io.tidewater.core.format.snapshot;
 
 import io.tidewater.core.format.ShardId;
 import java.util.List;

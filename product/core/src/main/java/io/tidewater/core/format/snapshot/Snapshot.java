@@ -1,5 +1,7 @@
-package io.tidewater.core.shard.state;
+package io.tidewater.core.format.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -14,7 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exactly a manifest's state after {@code position}.
  *
- * @param promisedUntilMillis see {@link Manifest#promisedUntilMillis}
+ * @param promisedUntilMillis no receipt that any owner has given lasts longer
  * @param ration see {@link LogRecord.Ration}
  * @param fences the positions of claims and of a split, which trimming must leave
  * @param tombstones the ids of the tables that were dropped last
@@ -29,15 +31,23 @@ public record Snapshot(
         @Nullable Long promisedUntilMillis,
         @Nullable Long ration,
         List<Long> fences,
-        List<ClaimHistory.Link> lineage,
+        List<Link> lineage,
         List<String> tombstones,
         List<InheritedPacks> estates,
-        List<UploadLedger.Epoch> uploads,
+        List<UploadEpoch> uploads,
         List<String> garbagePacks,
         List<String> garbageFiles,
-        List<PackReferences.Pack> packs,
+        List<Pack> packs,
         List<Schema> schemas,
         List<SavedTablet> tablets) {
+    /** A claim's position, and a hash of what no other claim there would share. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    @JsonPropertyOrder({"position", "hash"})
+    public record Link(long position, int hash) {}
+
+    /** A pack that holds unmerged rows. */
+    public record Pack(String key, int sizeBytes) {}
+
     /** The state of a first shard before its log begins, at position 1. */
     public static Snapshot empty(ShardId shard) {
         return bare(shard, 0, false, List.of());
@@ -119,6 +129,11 @@ public record Snapshot(
 
     public byte[] encode() {
         return Envelope.SNAPSHOT.write(this);
+    }
+
+    /** For a cluster at this level. */
+    public byte[] encode(int level) {
+        return Envelope.SNAPSHOT.write(this, level);
     }
 
     public static Snapshot decode(String key, byte[] bytes) {

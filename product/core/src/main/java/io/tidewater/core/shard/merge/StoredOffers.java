@@ -3,14 +3,16 @@ package io.tidewater.core.shard.merge;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
-import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.record.MergeList;
 import io.tidewater.core.shard.context.ShardContext;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/** Merges on their way to their table's home through the store, since they list too many files for a call. */
-public record MergeList(List<Merge> merges) {
+/** Offers whose merges go through the store, as a {@link MergeList}. */
+public final class StoredOffers {
     private static final long MOST_BYTES_IN_A_CALL = 1 << 20;
+
+    private StoredOffers() {}
 
     static boolean fitsACall(List<Merge> merges) {
         return merges.stream()
@@ -29,13 +31,7 @@ public record MergeList(List<Merge> merges) {
                         .store()
                         .get(key)
                         .thenApplyAsync(
-                                bytes -> Envelope.MERGE_LIST
-                                        .read(key, bytes, MergeList.class)
-                                        .merges(),
+                                bytes -> MergeList.decode(key, bytes),
                                 context.env().background()));
-    }
-
-    byte[] encode() {
-        return Envelope.MERGE_LIST.write(this);
     }
 }

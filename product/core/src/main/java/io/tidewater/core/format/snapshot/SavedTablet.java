@@ -1,0 +1,64 @@
+package io.tidewater.core.format.snapshot;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.record.SavedBase;
+import io.tidewater.core.format.record.SavedMerge;
+import java.util.List;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * A tablet in a snapshot.
+ *
+ * @param schemas indexes into the snapshot's schemas, since thousands of tables may share one
+ */
+public record SavedTablet(
+        TableName table,
+        String tableId,
+        int index,
+        int tablets,
+        List<Integer> schemas,
+        List<String> partitionBy,
+        @Nullable Integer folderSalt,
+        @Nullable SavedHome home,
+        List<StreamEntry> streams,
+        List<FormerWriter> formerWriters,
+        long lastToken,
+        long retiredThrough,
+        List<SavedMerge> merges,
+        List<SavedGeneration> generations,
+        long openGeneration,
+        @Nullable Long ticketBase) {
+    /**
+     * What only a table's first tablet holds.
+     *
+     * @param published for each tablet, the generation through which {@code base} holds its rows
+     */
+    public record SavedHome(SavedBase base, List<Long> published, int installedSchemas, boolean dropped) {}
+
+    /** An open whose writer has since been replaced or deleted. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    @JsonPropertyOrder({"fingerprint", "ended_at_millis"})
+    public record FormerWriter(long fingerprint, long endedAtMillis) {}
+
+    SavedTablet withoutRows() {
+        return new SavedTablet(
+                table,
+                tableId,
+                index,
+                tablets,
+                schemas,
+                partitionBy,
+                folderSalt,
+                home,
+                streams,
+                formerWriters,
+                lastToken,
+                retiredThrough,
+                merges,
+                generations.stream().map(SavedGeneration::withoutRows).toList(),
+                openGeneration,
+                ticketBase);
+    }
+}

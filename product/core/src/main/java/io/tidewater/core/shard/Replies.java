@@ -1,0 +1,19 @@
+package io.tidewater.core.shard;
+
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.record.Outcome;
+
+/** Tells a caller what its log record came to. */
+final class Replies {
+    private Replies() {}
+
+    static Reply of(Outcome outcome) {
+        return switch (outcome) {
+            case Outcome.Done _ -> new Reply.Done();
+            case Outcome.Opened opened -> new Reply.Opened(opened.stream());
+            case Outcome.Sealed sealed ->
+                new Reply.Sealed(sealed.tableId(), sealed.tablets(), sealed.generation(), null);
+            case Outcome.Refused refused -> Reply.Failure.of(refused.code(), refused.message());
+        };
+    }
+}
