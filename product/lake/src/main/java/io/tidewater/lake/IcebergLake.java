@@ -4,14 +4,15 @@ import io.tidewater.api.filter.Filter;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
-import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.audit.Audit;
 import io.tidewater.lake.audit.Auditor;
+import io.tidewater.lake.change.Committer;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
 import io.tidewater.lake.commit.VersionCache.Contents;
@@ -23,9 +24,7 @@ import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.iceberg.Metadata;
 import io.tidewater.lake.iceberg.PartitionSpecs;
 import io.tidewater.lake.iceberg.Snapshot;
-import io.tidewater.lake.iceberg.SnapshotIds;
 import io.tidewater.lake.iceberg.Summary;
-import io.tidewater.lake.maintenance.Policy;
 import io.tidewater.lake.maintenance.Rewriter;
 import io.tidewater.lake.merge.BlockJoiner;
 import io.tidewater.lake.merge.PartitionedBlocks;
@@ -40,7 +39,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.ForkJoinPool;
-import java.util.function.Supplier;
 import java.util.stream.Gatherers;
 import org.apache.iceberg.PartitionSpec;
 import org.jspecify.annotations.Nullable;
@@ -64,7 +62,7 @@ public final class IcebergLake implements Lake {
     private final History history;
     private final WholeHistory wholeHistory;
     private final Rewriter rewriter;
-    private final Rewriter forAlters;
+    private final Committer committer;
     private volatile RecentFiles recent = new RecentFiles(0);
 
     /**
@@ -90,9 +88,8 @@ public final class IcebergLake implements Lake {
         this.commits = new Commit.Factory(store, versions, specs, executor);
         this.history = new History(store, keepHistory, maintenance);
         this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
-        this.rewriter = new Rewriter(store, manifests, commits, history, maintenance);
-        // The table's checkpoints wait for an alter, so it must not queue behind other tables' compactions.
-        this.forAlters = new Rewriter(store, manifests, commits, history, decoding);
+        this.rewriter = new Rewriter(store, manifests, history, maintenance);
+        this.committer = new Committer(commits, manifests, history, new Rewriter(store, manifests, history, decoding));
     }
 
     /** For a command. It reads each version once, so a cache would only take memory. */
@@ -141,59 +138,16 @@ public final class IcebergLake implements Lake {
     }
 
     @Override
-    public CompletableFuture<Version> append(
-            TableDefinition table, BaseTable parent, List<Merge> merges, String keyPrefix, long nowMillis) {
-        return commits.after(parent, table, keyPrefix, nowMillis, commit -> {
-            PartitionSpec spec = specs.of(table);
-            var files = merges.stream().flatMap(merge -> merge.files().stream()).toList();
-            Summary summary = commit.parentSummary().afterAppend(merges, Summary.Amount.ofEncoded(files));
-            long snapshotId = SnapshotIds.ofAppendTo(commit.parent(), nowMillis);
-            var added = new ArrayList<Manifest>();
-            for (var written : manifests.writeFresh(spec, files, snapshotId, keyPrefix)) {
-                commit.include(written.upload());
-                recent.add(written.upload());
-                added.add(written.manifest());
-            }
-            commit.addSnapshot(snapshotId, commit.manifests(), added, summary);
-            return commit.finish(parent.wantsMaintenance()
-                    || Policy.isDue(table, commit.manifests(), commit.mergesSinceRewrite())
-                    || history.isOverdue(commit.parent(), nowMillis));
-        });
-    }
-
-    @Override
-    public CompletableFuture<Version> alter(
-            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis, Sink sink) {
-        Supplier<CompletableFuture<Version>> onlySchema =
-                () -> commits.after(parent, table, keyPrefix, nowMillis, commit -> {
-                    // A new column may have taken the name of a partition field, which is better refused now than at a
-                    // merge.
-                    specs.of(table);
-                    return commit.finish(
-                            parent.wantsMaintenance() || StaleManifests.anyAmong(commit.manifests(), table));
+    public CompletableFuture<Version> commit(
+            TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, long nowMillis, Sink sink) {
+        return committer
+                .commit(table, parent, change, keyPrefix, nowMillis, sink)
+                .thenApply(version -> {
+                    version.uploads().stream()
+                            .filter(upload -> Manifest.Kind.FRESH.names(upload.key()))
+                            .forEach(recent::add);
+                    return version;
                 });
-        if (parent.manifestListKey() == null) {
-            return onlySchema.get();
-        }
-        return versions.fetch(parent)
-                .thenComposeAsync(
-                        contents -> {
-                            List<Manifest> stale = StaleManifests.among(contents.manifests(), table);
-                            return stale.isEmpty()
-                                    ? onlySchema.get()
-                                    : forAlters
-                                            .relist(
-                                                    table,
-                                                    specs.of(table),
-                                                    contents.parseMetadata(),
-                                                    stale,
-                                                    keyPrefix,
-                                                    nowMillis,
-                                                    sink)
-                                            .thenCompose(
-                                                    relisted -> relisted.commit(table, parent, keyPrefix, nowMillis));
-                        },
-                        executor);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.port.Lake.Rewrite;
+import io.tidewater.core.port.TableChange;
 import java.math.BigDecimal;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -59,8 +60,7 @@ class CommitTest {
         table.changeOwner();
         table.store.answers = new CompletableFuture<>();
 
-        var commit = table.lake.append(
-                table.definition, table.base, List.of(table.merge(0, 1, row(2))), table.nextPrefix(), table.nowMillis);
+        var commit = table.begin(new TableChange.Append(List.of(table.merge(0, 1, row(2)))));
 
         assertThat(table.store.reads).containsExactly(table.base.metadataKey(), table.base.manifestListKey());
         assertThat(commit).isNotDone();
@@ -72,9 +72,7 @@ class CommitTest {
     @Test
     void aVersionThatIsNeverPublishedLeavesNoTrace() {
         var abandoned = new Merge(0, 1, 1, table.encode(row(-1)));
-        table.lake
-                .append(table.definition, table.base, List.of(abandoned), table.nextPrefix(), table.nowMillis)
-                .join();
+        table.begin(new TableChange.Append(List.of(abandoned))).join();
 
         table.append(row(1));
 

@@ -6,6 +6,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.port.Block;
+import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.parquet.LocalParquetFile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
@@ -64,7 +65,7 @@ final class LakeBenchmark {
             commitAndMaintain(aged, events(10));
         }
         var merges = List.of(aged.merge(0, 1, events(10)));
-        Runnable commit = () -> aged.lake.append(aged.definition, aged.base, merges, "k", aged.nowMillis);
+        Runnable commit = () -> aged.begin(new TableChange.Append(merges));
         System.out.printf("commit: %.0f us%n", bestCpuMicros(() -> repeat(10_000, commit)) / 10_000);
     }
 
@@ -86,7 +87,7 @@ final class LakeBenchmark {
                 var table = new TestTable(EVENTS, partitionBy);
                 repeat(earlier, () -> commitAndMaintain(table, events(10)));
                 var merges = List.of(table.merge(0, 1, events(10)));
-                Runnable commit = () -> table.lake.append(table.definition, table.base, merges, "k", table.nowMillis);
+                Runnable commit = () -> table.begin(new TableChange.Append(merges));
                 System.out.printf(
                         "partitioned by %s, after %d commits: %.0f us%n",
                         List.of(partitionBy), earlier, bestCpuMicros(() -> repeat(10_000, commit)) / 10_000);
@@ -136,7 +137,7 @@ final class LakeBenchmark {
                 List<DataFile> files =
                         table.lake.join(table.definition, packed, "k", 1).next().files();
                 long encoded = cpuNanos();
-                table.lake.append(table.definition, table.base, List.of(new Merge(0, 1, 1, files)), "k", 0);
+                table.begin(new TableChange.Append(List.of(new Merge(0, 1, 1, files))));
                 committing += cpuNanos() - encoded;
                 encoding += encoded - start;
                 rows += batch.rowCount();

@@ -16,6 +16,7 @@ import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
+import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.Metadata;
@@ -149,13 +150,16 @@ final class TestTable {
     }
 
     void commit(Merge... merges) {
-        publish(Futures.await(lake.append(definition, base, List.of(merges), nextPrefix(), nowMillis)));
+        publish(Futures.await(begin(new TableChange.Append(List.of(merges)))));
     }
 
     void alter(Schema schema) {
-        var altered = definition.withSchema(schema);
-        publish(Futures.await(lake.alter(altered, base, nextPrefix(), nowMillis, this::upload)));
-        definition = altered;
+        publish(Futures.await(begin(new TableChange.Alter(definition.schemaId(), schema))));
+        definition = definition.withSchema(schema);
+    }
+
+    CompletableFuture<Version> begin(TableChange change) {
+        return lake.commit(definition, base, change, nextPrefix(), nowMillis, this::upload);
     }
 
     Rewrite startRewrite() {
@@ -163,7 +167,7 @@ final class TestTable {
     }
 
     void finish(Rewrite rewrite) {
-        Version version = Futures.await(rewrite.commit(definition, base, nextPrefix(), nowMillis));
+        Version version = Futures.await(begin(new TableChange.Replace(rewrite)));
         upload(rewrite.uploads());
         publish(version);
         rewrittenRows += Long.parseLong(summary().getOrDefault("deleted-records", "0"));

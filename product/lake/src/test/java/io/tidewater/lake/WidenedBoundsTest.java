@@ -7,6 +7,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Sink;
+import io.tidewater.core.port.TableChange;
 import java.math.BigDecimal;
 import java.util.ArrayDeque;
 import java.util.List;
@@ -90,7 +91,7 @@ class WidenedBoundsTest {
                                 Stream.generate(() -> (Object) BigDecimal.ONE.setScale(2))
                                         .limit(200))
                         .toList()));
-        var widened = wide.definition.withSchema(wide.schema().widen("n", Type.parse("long")));
+        var widened = new TableChange.Alter(0, wide.schema().widen("n", Type.parse("long")));
         var uploading = new ArrayDeque<CompletableFuture<Void>>();
         Sink slowStore = _ -> {
             uploading.add(new CompletableFuture<>());
@@ -98,7 +99,8 @@ class WidenedBoundsTest {
         };
 
         var alters = IntStream.range(0, 200)
-                .mapToObj(_ -> wide.lake.alter(widened, wide.base, wide.nextPrefix(), wide.nowMillis, slowStore))
+                .mapToObj(_ -> wide.lake.commit(
+                        wide.definition, wide.base, widened, wide.nextPrefix(), wide.nowMillis, slowStore))
                 .toList();
 
         assertThat(uploading).hasSizeBetween(2, 100);

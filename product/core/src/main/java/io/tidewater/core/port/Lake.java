@@ -3,7 +3,6 @@ package io.tidewater.core.port;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
-import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import java.util.Iterator;
 import java.util.List;
@@ -31,16 +30,13 @@ public interface Lake {
     /** The first, empty version of a base table. A bad partitioning fails as {@link ErrorCode#BAD_REQUEST}. */
     CompletableFuture<Version> create(TableDefinition table, String keyPrefix, long nowMillis);
 
-    /** The version after {@code parent} that also holds the merges, and names their generations in its summary. */
-    CompletableFuture<Version> append(
-            TableDefinition table, BaseTable parent, List<Merge> merges, String keyPrefix, long nowMillis);
-
     /**
-     * The version after {@code parent} whose schema is the table's current one. Widening a column takes as long as listing
-     * every file again.
+     * The version that the change makes of {@code parent}.
+     *
+     * @param table as it is in the parent
      */
-    CompletableFuture<Version> alter(
-            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis, Sink sink);
+    CompletableFuture<Version> commit(
+            TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, long nowMillis, Sink sink);
 
     /** Whether a round is due. It is quick, and reads nothing. */
     default boolean wantsMaintenance(TableDefinition table, BaseTable base) {
@@ -76,14 +72,8 @@ public interface Lake {
      */
     record Version(BaseTable base, List<Upload> uploads, List<String> obsolete) {}
 
-    /** Compacted files, ready to replace the ones that they were made from. */
+    /** What a round of maintenance has made. Once it is uploaded, the lake that made it takes it in a {@link TableChange.Replace}. */
     interface Rewrite {
         List<Upload> uploads();
-
-        /**
-         * The version after {@code parent} with the same rows in fewer files and manifests. Only appends and schema
-         * changes lie between {@code parent} and the version that was rewritten.
-         */
-        CompletableFuture<Version> commit(TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis);
     }
 }

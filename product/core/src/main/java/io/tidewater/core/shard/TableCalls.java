@@ -12,6 +12,7 @@ import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog.Pace;
+import io.tidewater.core.port.TableChange;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.context.ShardContext;
@@ -149,7 +150,7 @@ final class TableCalls {
                         requireRoom(call.table(), home.definition().schemas());
                     }
                     return publisher
-                            .alter(home, from, call.schema())
+                            .publish(home, new TableChange.Alter(from, call.schema()), List.of())
                             // The parent version may be gone because the table or the shard is, which is no damage.
                             .exceptionallyCompose(
                                     failure -> lookup.confirmed(ref).thenCompose(_ -> Futures.failed(failure)))

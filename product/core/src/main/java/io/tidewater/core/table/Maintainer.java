@@ -1,6 +1,7 @@
 package io.tidewater.core.table;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.TableChange;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
@@ -10,6 +11,7 @@ import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
 import java.util.ArrayDeque;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Objects;
 import java.util.Queue;
@@ -168,7 +170,10 @@ public final class Maintainer {
                                         return context.upload(rewrite.uploads(), worker.due())
                                                 .thenCompose(_ -> {
                                                     committing = worker;
-                                                    return publisher.rewrite(home, rewrite, lot.number());
+                                                    return publisher.publish(
+                                                            home,
+                                                            new TableChange.Replace(rewrite),
+                                                            List.of(lot.number()));
                                                 });
                                     }))
                     .thenRun(() -> context.counters().increment(Counters.Count.REWRITES));

@@ -3,6 +3,7 @@ package io.tidewater.core.table;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
@@ -11,6 +12,7 @@ import io.tidewater.api.wire.Deadlines;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.TableChange;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.context.Uploads;
@@ -30,7 +32,6 @@ import java.util.WeakHashMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
@@ -62,13 +63,23 @@ public final class Publisher {
         String cause;
     }
 
-    /** What a version changes, besides the pointer, and when it is due. */
-    private record Change(
-            List<Merge> added,
-            @Nullable Schema schema,
-            List<Long> otherUploads,
-            Due due,
-            Function<String, CompletableFuture<Lake.Version>> build) {}
+    /** @param otherUploads those that the change's own objects were stored under before its turn */
+    private record Step(TableChange change, List<Long> otherUploads, Due due) {
+        List<Merge> added() {
+            return switch (change) {
+                case TableChange.Append append -> append.merges();
+                case TableChange.Alter _, TableChange.Replace _ -> List.of();
+            };
+        }
+
+        @Nullable
+        Schema schema() {
+            return switch (change) {
+                case TableChange.Alter alter -> alter.schema();
+                case TableChange.Append _, TableChange.Replace _ -> null;
+            };
+        }
+    }
 
     private final ShardContext context;
     private final Lake lake;
@@ -175,27 +186,32 @@ public final class Publisher {
         return published;
     }
 
-    /** Gives the table its next schema, unless another has followed {@code fromSchemaId} by the time of its turn. */
-    public CompletableFuture<Void> alter(Tablet home, int fromSchemaId, Schema schema) {
-        return inTurn(home, () -> {
-            if (home.definition().schemaId() != fromSchemaId) {
-                return Futures.done();
-            }
-            Due due = context.dueNow(home.ref().table());
-            return commit(
-                    home,
-                    new Change(
-                            List.of(),
-                            schema,
-                            List.of(),
-                            due,
-                            prefix -> lake.alter(
-                                    home.definition().withSchema(schema),
-                                    home.home().base(),
-                                    prefix,
-                                    now(),
-                                    objects -> context.upload(objects, due))));
-        });
+    /**
+     * Completes once the change is published, or is dropped by {@link TableChange its rules}. Merges need no call of this:
+     * they are gathered into appends here.
+     *
+     * @param uploads those that hold the objects which were stored for it beforehand
+     */
+    public CompletableFuture<Void> publish(Tablet home, TableChange change, List<Long> uploads) {
+        return inTurn(
+                home,
+                () -> isOvertaken(home, change)
+                        ? Futures.done()
+                        : commit(
+                                home,
+                                new Step(
+                                        change,
+                                        uploads,
+                                        context.dueNow(home.ref().table()))));
+    }
+
+    /** The rules that need a table's files are the lake's. */
+    private static boolean isOvertaken(Tablet home, TableChange change) {
+        return switch (change) {
+            case TableChange.Alter alter ->
+                alter.fromSchemaId() != home.definition().schemaId();
+            case TableChange.Append _, TableChange.Replace _ -> false;
+        };
     }
 
     /** Sees to it that every committed merge that the home knows of gets published. */
@@ -209,7 +225,7 @@ public final class Publisher {
             line.appendDue = false;
             List<Merge> merges = unpublished(home, line);
             CompletableFuture<Void> appended =
-                    merges.isEmpty() ? Futures.done() : commit(home, appending(home, merges, dueOf(home)));
+                    merges.isEmpty() ? Futures.done() : commit(home, appending(merges, dueOf(home)));
             return appended.whenComplete((_, failure) -> noteOutcome(home, line, failure));
         });
     }
@@ -230,7 +246,7 @@ public final class Publisher {
                 () -> context.uploads()
                         .withLot(
                                 tablet.definition(),
-                                lot -> store(tablet, appending(tablet, merges, due), lot)
+                                lot -> store(tablet, appending(merges, due), lot)
                                         .handle((version, _) -> Optional.ofNullable(version))
                                         .thenCombine(stored, (version, _) -> version)
                                         .thenCompose(version -> {
@@ -241,20 +257,6 @@ public final class Publisher {
                                                     .exceptionally(_ -> null)
                                                     .thenCompose(_ -> merged);
                                         })));
-    }
-
-    CompletableFuture<Void> rewrite(Tablet home, Lake.Rewrite rewrite, long upload) {
-        return inTurn(
-                home,
-                () -> commit(
-                        home,
-                        new Change(
-                                List.of(),
-                                null,
-                                List.of(upload),
-                                context.dueNow(home.ref().table()),
-                                prefix -> rewrite.commit(
-                                        home.definition(), home.home().base(), prefix, now()))));
     }
 
     public void checkpointBegins(Tablet tablet) {
@@ -306,37 +308,39 @@ public final class Publisher {
                 .toList();
     }
 
-    private Change appending(Tablet home, List<Merge> merges, Due due) {
-        return new Change(
-                merges,
-                null,
-                List.of(),
-                due,
-                prefix -> lake.append(home.definition(), home.home().base(), merges, prefix, now()));
+    private static Step appending(List<Merge> merges, Due due) {
+        return new Step(new TableChange.Append(merges), List.of(), due);
     }
 
-    private CompletableFuture<Void> commit(Tablet home, Change change) {
+    private CompletableFuture<Void> commit(Tablet home, Step step) {
         return context.uploads()
                 .withLot(
                         home.definition(),
-                        lot -> store(home, change, lot).thenCompose(version -> swap(home, version, change.added())));
+                        lot -> store(home, step, lot).thenCompose(version -> swap(home, version, step.added())));
     }
 
     /** Builds a version and stores it, and gives the record that would publish it. */
-    private CompletableFuture<LogRecord.Published> store(Tablet home, Change change, Uploads.UploadId lot) {
-        String parent = home.home().base().metadataKey();
-        return context.resume(change.build().apply(lot.keyPrefix())).thenCompose(version -> {
-            var uploads = new ArrayList<>(change.otherUploads());
+    private CompletableFuture<LogRecord.Published> store(Tablet home, Step step, Uploads.UploadId lot) {
+        BaseTable parent = home.home().base();
+        CompletableFuture<Lake.Version> built = lake.commit(
+                home.definition(),
+                parent,
+                step.change(),
+                lot.keyPrefix(),
+                context.commitTimeMillis(),
+                objects -> context.upload(objects, step.due()));
+        return context.resume(built).thenCompose(version -> {
+            var uploads = new ArrayList<>(step.otherUploads());
             uploads.add(lot.number());
             var record = new LogRecord.Published(
                     home.ref(),
-                    parent,
+                    parent.metadataKey(),
                     version.base(),
-                    change.added().stream().map(LogRecord.Span::of).toList(),
-                    change.schema(),
+                    step.added().stream().map(LogRecord.Span::of).toList(),
+                    step.schema(),
                     version.obsolete(),
                     uploads);
-            return context.upload(version.uploads(), change.due()).thenApply(_ -> record);
+            return context.upload(version.uploads(), step.due()).thenApply(_ -> record);
         });
     }
 
@@ -380,9 +384,5 @@ public final class Publisher {
 
     private Line lineOf(Tablet home) {
         return lines.computeIfAbsent(home, _ -> new Line());
-    }
-
-    private long now() {
-        return context.commitTimeMillis();
     }
 }

@@ -5,6 +5,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.commit.VersionCache.Contents;
+import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.ManifestLists;
@@ -163,8 +164,13 @@ public final class Commit {
         obsolete.addAll(change.obsolete());
     }
 
-    /** The table's location is the folder that its new files go to, which changes if it moves to an added bucket. */
-    public Version finish(boolean wantsMaintenance) {
+    /**
+     * The table's location is the folder that its new files go to, which changes if it moves to an added bucket.
+     *
+     * @param untidy whether it wants a round of maintenance even if stock readers misread none of its files
+     */
+    public Version finish(boolean untidy) {
+        boolean wantsMaintenance = untidy || StaleManifests.anyAmong(manifests, table);
         String folder = store.locationOf(keyPrefix);
         String location = folder.substring(0, folder.lastIndexOf('/'));
         Upload metadata = CheckedKeys.name(

@@ -37,10 +37,14 @@ public record Manifest(
         Kind(String extension) {
             this.extension = extension;
         }
+
+        public boolean names(String key) {
+            return key.endsWith(extension);
+        }
     }
 
     public boolean is(Kind kind) {
-        return path.endsWith(kind.extension);
+        return kind.names(path);
     }
 
     public int files() {

@@ -51,9 +51,7 @@ public final class Policy {
     public static boolean isDue(TableDefinition table, List<Manifest> manifests, int merges) {
         int period = MIN_COMMITS_PER_ROUND
                 + Math.floorMod(table.id().hashCode(), MAX_COMMITS_PER_ROUND - MIN_COMMITS_PER_ROUND + 1);
-        return merges >= period * table.tablets()
-                || countFresh(ofBusiestSpec(manifests)) >= period
-                || StaleManifests.anyAmong(manifests, table);
+        return merges >= period * table.tablets() || countFresh(ofBusiestSpec(manifests)) >= period;
     }
 
     /** A manifest has one partition spec, so a round takes the spec that has the most fresh manifests. */

@@ -4,19 +4,17 @@ import static java.util.stream.Collectors.toSet;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
+import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.commit.Commit;
-import io.tidewater.lake.compat.StaleManifests;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Summary.Amount;
 import java.util.List;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 
 /**
  * A round whose files and manifests are written. Committing only swaps manifests in the list, so it holds up the
@@ -27,8 +25,7 @@ import java.util.concurrent.CompletableFuture;
  * @param wasted the keys of others that it stored, and that turned out to be of no use
  * @param more whether the round left work that it had no room for
  */
-record PreparedRewrite(
-        Commit.Factory commits,
+public record PreparedRewrite(
         int schemaId,
         long snapshotId,
         List<String> stored,
@@ -42,34 +39,28 @@ record PreparedRewrite(
         History.Change history,
         boolean more)
         implements Rewrite {
-    @Override
-    public CompletableFuture<Version> commit(
-            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis) {
-        return commits.after(parent, table, keyPrefix, nowMillis, commit -> {
-            commit.discard(wasted);
-            Set<String> oldPaths = oldManifests.stream().map(Manifest::path).collect(toSet());
-            List<Manifest> kept = commit.manifests().stream()
-                    .filter(manifest -> !oldPaths.contains(manifest.path()))
-                    .toList();
-            if (kept.size() != commit.manifests().size() - oldPaths.size()) {
-                if (table.schemaId() != schemaId) {
-                    // The change of schema has listed these files again, so the round starts afresh.
-                    commit.discard(stored);
-                    commit.discard(uploads.stream().map(Upload::key).toList());
-                    return commit.finish(true);
-                }
-                throw new TidewaterException(
-                        ErrorCode.INTERNAL, "another rewrite of " + table.name() + " was committed during this one");
+    /** Finishes a commit on any later version, by the rules of a {@link TableChange.Replace}. */
+    public Version finish(Commit commit, TableDefinition table) {
+        commit.discard(wasted);
+        Set<String> oldPaths = oldManifests.stream().map(Manifest::path).collect(toSet());
+        List<Manifest> kept = commit.manifests().stream()
+                .filter(manifest -> !oldPaths.contains(manifest.path()))
+                .toList();
+        if (kept.size() != commit.manifests().size() - oldPaths.size()) {
+            if (table.schemaId() != schemaId) {
+                // The change of schema has listed these files again, so the round starts afresh.
+                commit.discard(stored);
+                commit.discard(uploads.stream().map(Upload::key).toList());
+                return commit.finish(true);
             }
-            if (!oldPaths.isEmpty()) {
-                commit.addSnapshot(
-                        snapshotId,
-                        kept,
-                        newManifests,
-                        commit.parentSummary().afterRewrite(added, removed, replacedKeys));
-            }
-            commit.apply(history);
-            return commit.finish(more || Policy.isDue(table, kept, 0) || StaleManifests.anyAmong(newManifests, table));
-        });
+            throw new TidewaterException(
+                    ErrorCode.INTERNAL, "another rewrite of " + table.name() + " was committed during this one");
+        }
+        if (!oldPaths.isEmpty()) {
+            commit.addSnapshot(
+                    snapshotId, kept, newManifests, commit.parentSummary().afterRewrite(added, removed, replacedKeys));
+        }
+        commit.apply(history);
+        return commit.finish(more || Policy.isDue(table, kept, 0));
     }
 }

@@ -7,7 +7,6 @@ import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.Iterators;
-import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.FileSchemas;
@@ -39,15 +38,13 @@ import org.apache.iceberg.PartitionSpec;
 public final class Rewriter {
     private final LakeStore store;
     private final Manifests manifests;
-    private final Commit.Factory commits;
     private final History history;
     private final Executor executor;
     private final Budget relisting = new Budget(Policy.RELISTED_AT_ONCE_BYTES, 0);
 
-    public Rewriter(LakeStore store, Manifests manifests, Commit.Factory commits, History history, Executor executor) {
+    public Rewriter(LakeStore store, Manifests manifests, History history, Executor executor) {
         this.store = store;
         this.manifests = manifests;
-        this.commits = commits;
         this.history = history;
         this.executor = executor;
     }
@@ -61,7 +58,8 @@ public final class Rewriter {
         }
         List<Manifest> relisted = Policy.manifestsToRelist(table, base.manifests());
         if (!relisted.isEmpty()) {
-            return relist(table, spec, metadata, relisted, keyPrefix, nowMillis, sink);
+            return relist(table, spec, metadata, relisted, keyPrefix, nowMillis, sink)
+                    .thenApply(round -> round);
         }
         List<Manifest> folded = Policy.manifestsToFold(table, base.manifests());
         int specId = folded.isEmpty() ? spec.specId() : folded.getFirst().partitionSpecId();
@@ -70,7 +68,7 @@ public final class Rewriter {
     }
 
     /** A round that only writes these manifests again. It stores them itself, and has no uploads. */
-    public CompletableFuture<Rewrite> relist(
+    public CompletableFuture<PreparedRewrite> relist(
             TableDefinition table,
             PartitionSpec spec,
             Metadata metadata,
@@ -81,7 +79,6 @@ public final class Rewriter {
         return new Relister(manifests, table, spec, keyPrefix, sink, executor, relisting)
                 .relist(old)
                 .thenApply(stored -> new PreparedRewrite(
-                        commits,
                         table.schemaId(),
                         SnapshotIds.ofRewriteOf(metadata, nowMillis),
                         keysOfManifests(stored),
@@ -178,7 +175,6 @@ public final class Rewriter {
             var replaced = new ArrayList<>(keysOf(removed));
             replaced.addAll(keysOfManifests(folded));
             return new PreparedRewrite(
-                    commits,
                     table.schemaId(),
                     snapshotId,
                     compacted.stored(),

@@ -8,6 +8,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
+import io.tidewater.core.port.TableChange;
 import io.tidewater.core.runtime.Iterators;
 import io.tidewater.store.ObjectStore;
 import java.nio.ByteBuffer;
@@ -98,24 +99,31 @@ public final class ToyLake implements Lake {
     }
 
     @Override
-    public CompletableFuture<Version> append(
-            TableDefinition table, BaseTable parent, List<Merge> merges, String keyPrefix, long nowMillis) {
+    public CompletableFuture<Version> commit(
+            TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, long nowMillis, Sink sink) {
         return load(parent).thenApply(before -> {
+            int schemaId = table.schemaId();
             var files = new ArrayList<>(before.files());
             var added = new ArrayList<>(before.added());
-            for (Merge merge : merges) {
-                merge.files().forEach(file -> files.add(file.key()));
-                added.add(new Metadata.Added(merge.tablet(), merge.from(), merge.to()));
+            var obsolete = new ArrayList<String>();
+            switch (change) {
+                case TableChange.Append(var merges) -> {
+                    for (Merge merge : merges) {
+                        merge.files().forEach(file -> files.add(file.key()));
+                        added.add(new Metadata.Added(merge.tablet(), merge.from(), merge.to()));
+                    }
+                }
+                case TableChange.Alter _ -> schemaId++;
+                case TableChange.Replace(var rewrite) -> {
+                    var compaction = (Compaction) rewrite;
+                    files.removeAll(compaction.replaced);
+                    files.add(compaction.compacted.key());
+                    obsolete.addAll(compaction.replaced);
+                }
             }
-            return version(
-                    new Metadata(table.id(), table.schemaId(), files, added), keyPrefix, List.of(parent.metadataKey()));
+            obsolete.add(parent.metadataKey());
+            return version(new Metadata(table.id(), schemaId, files, added), keyPrefix, obsolete);
         });
-    }
-
-    @Override
-    public CompletableFuture<Version> alter(
-            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis, Sink sink) {
-        return append(table, parent, List.of(), keyPrefix, nowMillis);
     }
 
     @Override
@@ -159,32 +167,10 @@ public final class ToyLake implements Lake {
         return Stream.concat(keys.stream(), Stream.of(last)).toList();
     }
 
-    private final class Compaction implements Rewrite {
-        private final List<String> replaced;
-        private final Upload compacted;
-
-        Compaction(List<String> replaced, Upload compacted) {
-            this.replaced = replaced;
-            this.compacted = compacted;
-        }
-
+    private record Compaction(List<String> replaced, Upload compacted) implements Rewrite {
         @Override
         public List<Upload> uploads() {
             return List.of(compacted);
-        }
-
-        @Override
-        public CompletableFuture<Version> commit(
-                TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis) {
-            return load(parent).thenApply(before -> {
-                var files = new ArrayList<>(before.files());
-                files.removeAll(replaced);
-                files.add(compacted.key());
-                return version(
-                        new Metadata(table.id(), table.schemaId(), files, before.added()),
-                        keyPrefix,
-                        followedBy(replaced, parent.metadataKey()));
-            });
         }
     }
 }

@@ -1,0 +1,43 @@
+package io.tidewater.core.port;
+
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.Merge;
+import java.util.List;
+
+/**
+ * One step from a version of a base table to the next. A table's changes take turns at its home. Each is worked out against
+ * the version that is current in its turn, and published by one record that is valid only on that parent (rule R9).
+ *
+ * <p>So a change conflicts only with what was published between its making and its turn:
+ *
+ * <table>
+ *   <caption>What happens to a change, by what overtook it</caption>
+ *   <tr><th></th><th>an append</th><th>an alter</th><th>a replace</th></tr>
+ *   <tr><th>{@link Append}</th><td>follows on</td><td>goes ahead</td><td>goes ahead</td></tr>
+ *   <tr><th>{@link Alter}</th><td>goes ahead</td><td>is dropped</td><td>goes ahead</td></tr>
+ *   <tr><th>{@link Replace}</th><td>goes ahead</td><td>is given up if its files were listed again</td><td>fails</td></tr>
+ * </table>
+ *
+ * <p>A new kind adds its row and column here. The switches over this type have no default, so the compiler finds the rest.
+ */
+public sealed interface TableChange {
+    /**
+     * Adds rows, as an {@code append} snapshot whose summary names their generations.
+     *
+     * @param merges each must directly follow its tablet's last, in the parent or in this list
+     */
+    record Append(List<Merge> merges) implements TableChange {}
+
+    /**
+     * Gives the table its next schema, and changes no row. Widening a column takes as long as listing every file again.
+     *
+     * @param fromSchemaId the schema that it was made from
+     */
+    record Alter(int fromSchemaId, Schema schema) implements TableChange {}
+
+    /**
+     * Puts the same rows in other files and manifests, as a {@code replace} snapshot. One that is given up still makes a
+     * version, which has its objects deleted and asks for another round.
+     */
+    record Replace(Lake.Rewrite rewrite) implements TableChange {}
+}

@@ -1,0 +1,111 @@
+package io.tidewater.lake.change;
+
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.port.Lake.Sink;
+import io.tidewater.core.port.Lake.Version;
+import io.tidewater.core.port.TableChange;
+import io.tidewater.lake.commit.Commit;
+import io.tidewater.lake.compat.StaleManifests;
+import io.tidewater.lake.history.History;
+import io.tidewater.lake.iceberg.Manifest;
+import io.tidewater.lake.iceberg.Manifests;
+import io.tidewater.lake.iceberg.SnapshotIds;
+import io.tidewater.lake.iceberg.Summary;
+import io.tidewater.lake.maintenance.Policy;
+import io.tidewater.lake.maintenance.PreparedRewrite;
+import io.tidewater.lake.maintenance.Rewriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
+
+/** Works out the version that a {@link TableChange} makes of its parent. Thread-safe. */
+public final class Committer {
+    private final Commit.Factory commits;
+    private final Manifests manifests;
+    private final History history;
+    private final Rewriter relister;
+
+    /** @param relister lists files again for a widening. Checkpoints wait for that, so it must not queue behind compactions */
+    public Committer(Commit.Factory commits, Manifests manifests, History history, Rewriter relister) {
+        this.commits = commits;
+        this.manifests = manifests;
+        this.history = history;
+        this.relister = relister;
+    }
+
+    public CompletableFuture<Version> commit(
+            TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, long nowMillis, Sink sink) {
+        return switch (change) {
+            case TableChange.Append(var merges) ->
+                commits.after(
+                        parent,
+                        table,
+                        keyPrefix,
+                        nowMillis,
+                        commit -> append(commit, table, parent, merges, keyPrefix, nowMillis));
+            case TableChange.Alter alter -> {
+                TableDefinition altered = table.withSchema(alter.schema());
+                yield alterTo(altered, parent, keyPrefix, nowMillis, sink)
+                        .thenCompose(build -> commits.after(parent, altered, keyPrefix, nowMillis, build));
+            }
+            case TableChange.Replace(var rewrite) ->
+                commits.after(
+                        parent,
+                        table,
+                        keyPrefix,
+                        nowMillis,
+                        commit -> ((PreparedRewrite) rewrite).finish(commit, table));
+        };
+    }
+
+    private Version append(
+            Commit commit,
+            TableDefinition table,
+            BaseTable parent,
+            List<Merge> merges,
+            String keyPrefix,
+            long nowMillis) {
+        var files = merges.stream().flatMap(merge -> merge.files().stream()).toList();
+        Summary summary = commit.parentSummary().afterAppend(merges, Summary.Amount.ofEncoded(files));
+        long snapshotId = SnapshotIds.ofAppendTo(commit.parent(), nowMillis);
+        var added = new ArrayList<Manifest>();
+        for (var written : manifests.writeFresh(commits.specs().of(table), files, snapshotId, keyPrefix)) {
+            commit.include(written.upload());
+            added.add(written.manifest());
+        }
+        commit.addSnapshot(snapshotId, commit.manifests(), added, summary);
+        return commit.finish(parent.wantsMaintenance()
+                || Policy.isDue(table, commit.manifests(), commit.mergesSinceRewrite())
+                || history.isOverdue(commit.parent(), nowMillis));
+    }
+
+    /** Lists again the files whose manifests the new schema makes stale, and gives what then finishes the commit. */
+    private CompletableFuture<Function<Commit, Version>> alterTo(
+            TableDefinition table, BaseTable parent, String keyPrefix, long nowMillis, Sink sink) {
+        CompletableFuture<Function<Commit, Version>> onlySchema = CompletableFuture.completedFuture(commit -> {
+            // A new column may have taken the name of a partition field, which is better refused now than at a merge.
+            commits.specs().of(table);
+            return commit.finish(parent.wantsMaintenance());
+        });
+        if (parent.manifestListKey() == null) {
+            return onlySchema;
+        }
+        return commits.cache()
+                .fetch(parent)
+                .thenComposeAsync(
+                        contents -> {
+                            List<Manifest> stale = StaleManifests.among(contents.manifests(), table);
+                            if (stale.isEmpty()) {
+                                return onlySchema;
+                            }
+                            var spec = commits.specs().of(table);
+                            return relister.relist(
+                                            table, spec, contents.parseMetadata(), stale, keyPrefix, nowMillis, sink)
+                                    .thenApply(relisted -> commit -> relisted.finish(commit, table));
+                        },
+                        commits.executor());
+    }
+}
