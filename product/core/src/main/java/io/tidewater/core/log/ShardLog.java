@@ -20,6 +20,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongConsumer;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
@@ -53,6 +54,8 @@ public final class ShardLog {
     private final Supplier<Duration> gather;
     private final Deque<Entry> waiting = new ArrayDeque<>();
     private final CompletableFuture<Void> closed = Futures.pending();
+    private final List<Runnable> afterEachObject = new ArrayList<>();
+    private LongConsumer meter = _ -> {};
     private List<Entry> sending = List.of();
     private Scheduler.@Nullable Timer wakeUp;
     private String whyClosed = "";
@@ -142,7 +145,7 @@ public final class ShardLog {
         var abandoned = new ArrayList<>(sending);
         abandoned.addAll(waiting);
         waiting.clear();
-        heldBytes = 0;
+        hold(-heldBytes);
         closed.complete(null);
         TidewaterException moved = moved();
         abandoned.forEach(entry -> entry.outcome().completeExceptionally(moved));
@@ -163,6 +166,16 @@ public final class ShardLog {
 
     public void onClose(Runnable action) {
         closed.thenRun(action);
+    }
+
+    /** Runs the action once each object is applied, before anyone is answered. */
+    public void onApplied(Runnable action) {
+        afterEachObject.add(action);
+    }
+
+    /** Names who is told whenever {@link #heldBytes} changes. */
+    public void onHeldBytes(LongConsumer listener) {
+        meter = listener;
     }
 
     /** How long the versions that were current at the last object stay readable. */
@@ -196,10 +209,15 @@ public final class ShardLog {
         long bytes = RECORD_OVERHEAD_BYTES + (record instanceof LogRecord.Append append ? append.batch().length : 0);
         var entry = new Entry(record, pace, bytes, Futures.pending());
         waiting.add(entry);
-        heldBytes += bytes;
+        hold(bytes);
         urgent += pace == Pace.NOW ? 1 : 0;
         arrangeFlush();
         return entry.outcome();
+    }
+
+    private void hold(long moreBytes) {
+        heldBytes += moreBytes;
+        meter.accept(heldBytes);
     }
 
     /** The gathering time runs from the last send, so a quiet shard writes at once and a busy one at a fixed rate. */
@@ -307,8 +325,9 @@ public final class ShardLog {
         counters.increment(Counters.Count.LOG_OBJECTS);
         List<Entry> stored = sending;
         sending = List.of();
+        afterEachObject.forEach(Runnable::run);
         for (Entry entry : stored) {
-            heldBytes -= entry.bytes();
+            hold(-entry.bytes());
             entry.outcome().complete(entry.record() == null ? Outcome.DONE : outcomes.next());
         }
         if (stored.getFirst().record() instanceof LogRecord.Fence) {

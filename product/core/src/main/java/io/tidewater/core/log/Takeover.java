@@ -46,7 +46,11 @@ public final class Takeover {
     public sealed interface Outcome {}
 
     /** The manifest's last claim names this node, and has not been served under before. */
-    public record Won(Manifest manifest, long snapshotPosition) implements Outcome {}
+    public record Won(Manifest manifest, long snapshotPosition) implements Outcome {
+        public long objectsReplayed() {
+            return manifest.position() - snapshotPosition;
+        }
+    }
 
     public record Yielded() implements Outcome {}
 

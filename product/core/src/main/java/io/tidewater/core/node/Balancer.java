@@ -80,12 +80,8 @@ final class Balancer {
         List<Shard> wanted = survey.placement().splits(shardsPerNode).stream()
                 .filter(split -> split.owner().equals(survey.self().address()))
                 .flatMap(split ->
-                        claims
-                                .served(split.shard())
-                                .filter(shard ->
-                                        !split.forLoad() || shard.load().isDivisible())
-                                .stream())
-                .filter(shard -> shard.manifest().shard().canSplit())
+                        claims.served(split.shard()).filter(shard -> !split.forLoad() || shard.isDivisible()).stream())
+                .filter(shard -> shard.id().canSplit())
                 .toList();
         wanted.stream().filter(Shard::shortenLog).findFirst().ifPresent(Shard::split);
         return !wanted.isEmpty();

@@ -16,11 +16,11 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.log.ReplayMemory;
 import io.tidewater.core.log.Takeover;
+import io.tidewater.core.pool.Pools;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Stalls;
-import io.tidewater.core.shard.NodeResources;
+import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
-import io.tidewater.core.shard.state.Manifest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -54,6 +54,8 @@ final class Claims {
     /** Beyond this many shards a node gathers for longer, so that its log writes do not grow with them. */
     private static final int SHARDS_AT_FULL_PACE = 6;
 
+    private static final Duration SLOW_WRITE = Duration.ofMillis(400);
+
     /** Where a shard stands on this node. */
     sealed interface State {}
 
@@ -83,7 +85,8 @@ final class Claims {
     }
 
     private final LogRecord.Claim mine;
-    private final NodeResources node;
+    private final NodeServices node;
+    private final Pools pools;
     private final Scheduler loop;
     private final Duration timeout;
     private final ShardMap map;
@@ -101,27 +104,28 @@ final class Claims {
 
     Claims(
             LogRecord.Claim mine,
-            NodeResources node,
+            NodeServices node,
+            Pools pools,
             ShardMap map,
             Membership membership,
             Transport peers,
             Listener listener) {
         this.mine = mine;
         this.node = node;
+        this.pools = pools;
         this.loop = node.env().loop();
         this.timeout = node.settings().failureTimeout();
         this.map = map;
         this.membership = membership;
         this.replayMemory = new ReplayMemory(loop, node.settings().memoryBytes());
         this.replay = new Replay(node.env().store(), node.env().background(), map.roots(), replayMemory);
-        this.standby = new Standby(
-                mine.address(), node, map, membership, replay, () -> node.pool().isInBurst() || !isQuiet());
+        this.standby = new Standby(mine.address(), node, map, membership, replay, this::isHurried);
         this.peers = peers;
         this.listener = listener;
     }
 
     void tick() {
-        replayMemory.served(node.backlog().packableBytes());
+        replayMemory.served(pools.packableBytes());
     }
 
     Standby standby() {
@@ -131,6 +135,13 @@ final class Claims {
     @Nullable
     State stateOf(ShardId shard) {
         return states.get(shard);
+    }
+
+    /** Whether the node's own shards need the cores and the bandwidth that a standby would take. */
+    private boolean isHurried() {
+        return pools.workers().isInBurst()
+                || !isQuiet()
+                || served().stream().anyMatch(shard -> shard.waitingForStore().compareTo(SLOW_WRITE) > 0);
     }
 
     /** Whether no shard is changing hands here. */
@@ -144,7 +155,7 @@ final class Claims {
     List<Shard> served() {
         var served = new ArrayList<Shard>();
         for (State state : states.values()) {
-            if (state instanceof Serving(Shard shard) && shard.log().isOpen()) {
+            if (state instanceof Serving(Shard shard) && shard.isOpen()) {
                 served.add(shard);
             }
         }
@@ -152,9 +163,7 @@ final class Claims {
     }
 
     Optional<Shard> served(String name) {
-        return served().stream()
-                .filter(shard -> shard.manifest().shard().name().equals(name))
-                .findFirst();
+        return served().stream().filter(shard -> shard.id().name().equals(name)).findFirst();
     }
 
     List<ShardStatus> statuses() {
@@ -163,7 +172,7 @@ final class Claims {
                 switch (state) {
                     case Serving(Shard shard) -> shard.status();
                     case Leaving leaving ->
-                        leaving.shard().log().isClosed()
+                        leaving.shard().hasEnded()
                                 ? unserved(id, null)
                                 : leaving.shard().status();
                     case Taking _ -> unserved(id, null);
@@ -196,9 +205,9 @@ final class Claims {
      */
     void handOver(Shard shard, NodeStatus successor, boolean forRelief) {
         node.counters().add(Counters.Count.SHEDS, forRelief ? 1 : 0);
-        enter(shard.manifest().shard(), new Leaving(shard, successor.address()));
-        shard.log().end(new LogRecord.Claim(successor.address(), successor.run()));
-        loop.schedule(timeout, () -> shard.log().close("the store was too slow to take its successor's claim"));
+        enter(shard.id(), new Leaving(shard, successor.address()));
+        shard.handOver(new LogRecord.Claim(successor.address(), successor.run()));
+        loop.schedule(timeout, () -> shard.close("the store was too slow to take its successor's claim"));
     }
 
     private void take(ShardId id, Start start) {
@@ -248,32 +257,32 @@ final class Claims {
     }
 
     private void serve(ShardId id, Takeover.Won won, Duration took) {
-        Manifest manifest = won.manifest();
+        var shard = new Shard(won, node, pools.leaseTo(id), this::gather);
         LOG.info(
                 "serving shard {} at epoch {}, after {} ms and {} log objects",
                 id,
-                manifest.epoch(),
+                shard.epoch(),
                 took.toMillis(),
-                manifest.position() - won.snapshotPosition());
-        servedEpochs.put(id, manifest.epoch());
+                won.objectsReplayed());
+        servedEpochs.put(id, shard.epoch());
         node.counters().increment(Counters.Count.TAKEOVERS);
-        var shard = new Shard(manifest, won.snapshotPosition(), node, this::gather);
+
         tick();
-        shard.load().inherit(listener.lastLoadOf(id));
-        shard.log().onClose(() -> closed(id, shard));
+        shard.inheritLoad(listener.lastLoadOf(id));
+        shard.onEnd(end -> ended(id, end));
         enter(id, new Serving(shard));
     }
 
-    private void closed(ShardId id, Shard shard) {
-        Manifest manifest = shard.manifest();
-        membership.highWater().saw(id.name(), manifest.position());
-        if (manifest.isSplit()) {
+    private void ended(ShardId id, Shard.End end) {
+        membership.highWater().saw(id.name(), end.position());
+        Snapshot parent = end.parent();
+        if (parent != null) {
             LOG.info("split shard {}", id);
-            Snapshot parent = manifest.snapshot();
+
             succeed(id, takeover -> takeover.runAfterSplit(parent));
         } else if (states.get(id) instanceof Leaving leaving) {
             String successor = leaving.successor();
-            LOG.info("handed shard {} to {}: {}", id, successor, shard.log().whyClosed());
+            LOG.info("handed shard {} to {}: {}", id, successor, end.why());
             node.counters().increment(Counters.Count.HANDOVERS);
             loop.resume(loop.cancelAfter(timeout, peers.send(successor, List.of(new Call.AdoptShard(id.name())))))
                     .whenComplete((replies, failure) -> {
@@ -283,7 +292,7 @@ final class Claims {
                         enter(id, null);
                     });
         } else {
-            LOG.warn("no longer serving shard {}: {}", id, shard.log().whyClosed());
+            LOG.warn("no longer serving shard {}: {}", id, end.why());
             node.counters().increment(Counters.Count.CLAIMS_LOST);
             listener.lost();
             enter(id, null);

@@ -16,20 +16,15 @@ import io.tidewater.core.control.buckets.SpareRecords;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
-import io.tidewater.core.pack.GenerationReader;
+import io.tidewater.core.pool.Pools;
+import io.tidewater.core.rows.RowChecker;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.Timing;
-import io.tidewater.core.runtime.WorkerPool;
-import io.tidewater.core.shard.NodeResources;
+import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Request;
-import io.tidewater.core.shard.StateBudget;
-import io.tidewater.core.shard.ingest.Backlog;
-import io.tidewater.core.shard.ingest.DecodeQueue;
-import io.tidewater.core.shard.ingest.RowChecker;
-import io.tidewater.core.shard.pack.ReadAhead;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Router;
 import io.tidewater.protocol.routing.RouterOptions;
@@ -57,7 +52,8 @@ public final class Node {
     private final RouteFeed routes = new RouteFeed();
     private final Relaying relaying;
     private final Trials trials;
-    private final NodeResources resources;
+    private final NodeServices services;
+    private final Pools pools;
     private @Nullable NodeController controller;
     private boolean started;
 
@@ -82,22 +78,9 @@ public final class Node {
                 env.loop().execute(this::connectionBroke);
             }
         });
-        var reader = new GenerationReader(env.store(), env.cache(), env.lake().blocks(), env.background());
-        var pool = new WorkerPool(settings, env.loop(), env.workers());
-        this.resources = new NodeResources(
-                env,
-                settings,
-                counters,
-                router,
-                pool,
-                reader,
-                new ReadAhead(reader, env.cache(), env.loop(), settings.memoryBytes() / 16),
-                checker,
-                new DecodeQueue(env.loop(), settings.memoryBytes() / 4),
-                new Backlog(settings),
-                new StateBudget(settings),
-                new Stalls(env.loop()),
-                membership::hasOldPeers);
+        this.pools = new Pools(settings, env);
+        this.services =
+                new NodeServices(env, settings, counters, router, new Stalls(env.loop()), membership::hasOldPeers);
     }
 
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */
@@ -113,7 +96,7 @@ public final class Node {
                                     address, new UUID(random.nextLong(), random.nextLong()).toString());
 
                             controller = new NodeController(
-                                    claim, resources, new ShardMap(cluster.roots()), membership, peers);
+                                    claim, services, pools, new ShardMap(cluster.roots()), membership, peers);
                             return membership.join(cluster);
                         },
                         env.loop())
@@ -141,7 +124,9 @@ public final class Node {
         CompletableFuture<Reply> reply = Futures.pending();
         LogRecord.Append checked;
         try {
-            checked = call instanceof Call.Append append ? checker.checkIfKnown(append) : null;
+            checked = call instanceof Call.Append append
+                    ? checker.checkIfKnown(append, pools.schemas().of(RowChecker.refOf(append)))
+                    : null;
         } catch (RuntimeException e) {
             refuse(reply, e);
             return () -> reply;
@@ -225,7 +210,7 @@ public final class Node {
     }
 
     public Stalls stalls() {
-        return resources.stalls();
+        return services.stalls();
     }
 
     public Counters counters() {

@@ -19,8 +19,9 @@ import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.pool.Pools;
 import io.tidewater.core.runtime.Timing;
-import io.tidewater.core.shard.NodeResources;
+import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
 import java.time.Duration;
 import java.util.Collections;
@@ -33,7 +34,8 @@ final class NodeController implements Claims.Listener {
     private static final int NODES_SURVEYED_AT_ONCE = 32;
 
     private final LogRecord.Claim mine;
-    private final NodeResources node;
+    private final NodeServices node;
+    private final Pools pools;
     private final Scheduler loop;
     private final Timing timing;
     private final ShardMap map;
@@ -57,9 +59,16 @@ final class NodeController implements Claims.Listener {
     private boolean reviewQueued;
     private boolean announceDue;
 
-    NodeController(LogRecord.Claim mine, NodeResources node, ShardMap map, Membership membership, Transport peers) {
+    NodeController(
+            LogRecord.Claim mine,
+            NodeServices node,
+            Pools pools,
+            ShardMap map,
+            Membership membership,
+            Transport peers) {
         this.mine = mine;
         this.node = node;
+        this.pools = pools;
         this.loop = node.env().loop();
         this.timing = new Timing(node.settings().failureTimeout());
         this.map = map;
@@ -68,7 +77,7 @@ final class NodeController implements Claims.Listener {
         this.handicaps = new Handicaps(node.env(), timing, membership);
         this.standing = new Standing(loop, timing, node.env().cores());
         this.directory = new Directory(node.env().store().buckets().clusterId().orElse(null), map, loop, timing);
-        this.claims = new Claims(mine, node, map, membership, peers, this);
+        this.claims = new Claims(mine, node, pools, map, membership, peers, this);
         this.shardRouter = new ShardRouter(mine.address(), loop, timing, map, claims, this::routeOf);
         this.succession = new Succession(
                 loop,
@@ -148,7 +157,7 @@ final class NodeController implements Claims.Listener {
                 reachesStore() && !handicaps.givesWay(),
                 standing.capacity(),
                 shards,
-                node.pool().status(failing),
+                pools.workers().status(failing),
                 node.stalls().found().after(membership.isolation()).after(membership.twin()),
                 Levels.NEWEST);
     }
@@ -220,7 +229,7 @@ final class NodeController implements Claims.Listener {
         boolean wasRelieved = standing.isRelieved();
         standing.observe(
                 membership.lateness().plus(delayOfMostLogs(served)),
-                served.stream().mapToLong(shard -> shard.load().loadNow()).sum(),
+                served.stream().mapToLong(shard -> shard.loadNow()).sum(),
                 survey.othersCope()
                         && Collections.max(node.env().store().silences()).compareTo(timing.storeTimeout()) < 0);
         if (standing.isRelieved() && !wasRelieved) {
@@ -239,8 +248,8 @@ final class NodeController implements Claims.Listener {
     /** Where others are pressed too, a slow log may only have met the load that they would meet. */
     private void doubtSlowLogs(List<Shard> served) {
         for (Shard shard : served) {
-            if (shard.log().waitingForStore().compareTo(timing.suspicion()) > 0 && survey.othersCope()) {
-                handicaps.logIsSlow(Keys.logOf(shard.manifest().shard()));
+            if (shard.waitingForStore().compareTo(timing.suspicion()) > 0 && survey.othersCope()) {
+                handicaps.logIsSlow(Keys.logOf(shard.id()));
             }
         }
     }
@@ -248,7 +257,7 @@ final class NodeController implements Claims.Listener {
     /** One slow log says something about its shard, and most of them about the node. */
     private static Duration delayOfMostLogs(List<Shard> served) {
         return served.stream()
-                .map(shard -> shard.log().waitingForStore())
+                .map(shard -> shard.waitingForStore())
                 .sorted()
                 .skip(Math.max(0, served.size() - 1) / 2)
                 .findFirst()
@@ -282,6 +291,7 @@ final class NodeController implements Claims.Listener {
         surveyIsStale = false;
         survey = ClusterView.of(status(), membership, map, directory);
         directory.update(survey.live(), survey.heirs());
-        node.pool().share(survey.live().indexOf(survey.self()), survey.live().size());
+        pools.workers()
+                .share(survey.live().indexOf(survey.self()), survey.live().size());
     }
 }

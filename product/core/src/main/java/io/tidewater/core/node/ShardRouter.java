@@ -59,7 +59,7 @@ final class ShardRouter {
         ShardId id = map.shardAt(request.call().position());
         switch (claims.stateOf(id)) {
             case null -> sendBack(request);
-            case Claims.Serving(Shard shard) when shard.log().isOpen() -> serve(shard, request);
+            case Claims.Serving(Shard shard) when shard.isOpen() -> serve(shard, request);
             case Claims.Refused(TidewaterException cause)
             when !cause.code().retryable() -> request.reply().complete(Reply.Failure.of(cause));
             case Claims.Serving _, Claims.Refused _, Claims.Taking _, Claims.Leaving _ -> hold(id, request);
@@ -69,7 +69,7 @@ final class ShardRouter {
     /** Notes an append that waits at the port, if its shard is here. */
     void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
         if (claims.stateOf(map.shardAt(stream.position())) instanceof Claims.Serving(Shard shard)) {
-            shard.waiting().add(stream, bytes, letIn);
+            shard.waits(stream, bytes, letIn);
         }
     }
 

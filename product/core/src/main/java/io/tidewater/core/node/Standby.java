@@ -12,7 +12,7 @@ import io.tidewater.core.log.Replay;
 import io.tidewater.core.pack.CacheSweeper;
 import io.tidewater.core.pack.PackMirror;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.shard.NodeResources;
+import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -84,7 +84,7 @@ final class Standby {
 
     Standby(
             String address,
-            NodeResources node,
+            NodeServices node,
             ShardMap map,
             Membership membership,
             Replay replay,
@@ -96,7 +96,7 @@ final class Standby {
         this.map = map;
         this.membership = membership;
         this.replay = replay;
-        this.busy = () -> hurried.getAsBoolean() || node.backlog().aLogIsSlow() || membership.isLagging();
+        this.busy = () -> hurried.getAsBoolean() || membership.isLagging();
         this.mirror = new PackMirror(env, node.counters(), busy);
         this.sweeper = new CacheSweeper(env);
         this.enabled = node.settings().standby();
@@ -145,9 +145,10 @@ final class Standby {
 
     private void sweepCache(List<Shard> served) {
         sweeper.sweep(Stream.concat(
-                        watches.values().stream().flatMap(watch -> watch.packs.stream()),
-                        served.stream().flatMap(shard -> shard.manifest().holdings().packs().stream()))
-                .map(Snapshot.Pack::key)
+                        watches.values().stream()
+                                .flatMap(watch -> watch.packs.stream())
+                                .map(Snapshot.Pack::key),
+                        served.stream().flatMap(shard -> shard.packsInUse().stream()))
                 .collect(Collectors.toSet()));
     }
 

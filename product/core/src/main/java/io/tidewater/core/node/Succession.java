@@ -68,19 +68,18 @@ final class Succession {
     /** An owner that hears of a later claim need not wait for its next write to tell its clients. */
     void closeSuperseded() {
         for (Shard shard : claims.served()) {
-            ShardId id = shard.manifest().shard();
+            ShardId id = shard.id();
             Directory.Holder holder = directory.holderOf(id);
             if (map.isSplit(id)) {
-                shard.log().close("another node has split it, or a restore has undone the split that made it");
-            } else if (holder != null
-                    && holder.shard().epoch() > shard.manifest().epoch()) {
-                shard.log().close(holder.node().address() + " has claimed it");
+                shard.close("another node has split it, or a restore has undone the split that made it");
+            } else if (holder != null && holder.shard().epoch() > shard.epoch()) {
+                shard.close(holder.node().address() + " has claimed it");
             }
         }
     }
 
     void abandonAll(String why) {
-        claims.served().forEach(shard -> shard.log().close(why));
+        claims.served().forEach(shard -> shard.close(why));
     }
 
     /** If the node whose turn it is does not act, the others step in one after another, the steady first. */

@@ -10,10 +10,12 @@ import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.lease.Leases;
 import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.log.Takeover;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.deletion.AncestorCleaner;
 import io.tidewater.core.shard.deletion.OrphanSweeper;
@@ -28,15 +30,27 @@ import io.tidewater.core.shard.state.Views;
 import io.tidewater.core.table.PublishWaiters;
 import io.tidewater.core.table.Publisher;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
-/** A shard that this node serves: the parts that work on it, wired together, and which of them takes each call. */
+/**
+ * A shard that this node serves: the parts that work on it, wired together, and which of them takes each call. The node
+ * sees it only through these methods, which take and give values. Runs on the loop.
+ */
 public final class Shard {
+    /**
+     * How a shard's time on this node ended.
+     *
+     * @param parent its last state, if it has split
+     */
+    public record End(long position, String why, @Nullable Snapshot parent) {}
+
     private final ShardContext context;
     private final OfferedLoad load;
     private final WaitingAppends waiting;
@@ -50,22 +64,25 @@ public final class Shard {
     private final CheckpointCalls checkpoints;
     private @Nullable CompletableFuture<Void> splitting;
 
-    /** Starts serving a manifest whose last claim names this node. */
-    public Shard(Manifest manifest, long snapshotPosition, NodeResources node, Supplier<Duration> gather) {
+    /**
+     * Starts serving what a takeover has won. Its state and the leases are the shard's alone from here on.
+     *
+     * @param gather how long records may wait for others to share their write
+     */
+    public Shard(Takeover.Won won, NodeServices node, Leases leases, Supplier<Duration> gather) {
+        Manifest manifest = won.manifest();
         context = new ShardContext(
                 manifest, node.env(), node.settings(), node.counters(), node.caller(), node.stalls(), gather);
         load = new OfferedLoad(node.env().loop());
         waiting = new WaitingAppends(node.env().loop(), load);
-        node.stateBudget().include(context);
-        node.backlog().include(context);
-        node.checker().include(manifest);
-        context.log().onClose(() -> node.checker().exclude(manifest));
+        context.log().onClose(leases::close);
+        new StateQuota(context, leases.state()).start();
 
         var waiters = new PublishWaiters(context.log());
         var publisher = new Publisher(context, waiters);
-        merger = new Merger(context, node.pool(), node.readAhead(), waiters, publisher);
-        mergeTrigger = new MergeTrigger(context, node.pool(), merger, publisher);
-        packer = new Packer(context, node.pool(), snapshotPosition, node.backlog()::memoryIsShort);
+        merger = new Merger(context, leases.workers(), leases.packs(), waiters, publisher);
+        mergeTrigger = new MergeTrigger(context, leases.workers(), merger, publisher);
+        packer = new Packer(context, leases.workers(), won.snapshotPosition(), leases.rows()::isShort);
         packer.start();
         new TrashCollector(context).start();
         new OrphanSweeper(context).start();
@@ -81,16 +98,41 @@ public final class Shard {
         var views = new Views(manifest, node.env().store(), context.log()::readableUntilMillis);
         reinstaller = new Reinstaller(context, node.oldPeers());
         tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
-        streams = new StreamCalls(context, lookup, node, mergeTrigger, load);
+        streams = new StreamCalls(context, lookup, node, leases, mergeTrigger, load);
         checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks, node.oldPeers());
     }
 
-    public ShardLog log() {
-        return context.log();
+    public ShardId id() {
+        return manifest().shard();
     }
 
-    public Manifest manifest() {
-        return context.manifest();
+    public long epoch() {
+        return manifest().epoch();
+    }
+
+    /** Whether it still takes calls. It stops once it begins to split or to be handed over. */
+    public boolean isOpen() {
+        return log().isOpen();
+    }
+
+    public boolean hasEnded() {
+        return log().isClosed();
+    }
+
+    public void onEnd(Consumer<End> action) {
+        Manifest manifest = manifest();
+        log().onClose(() -> action.accept(
+                new End(manifest.position(), log().whyClosed(), manifest.isSplit() ? manifest.snapshot() : null)));
+    }
+
+    /** Writes what is waiting, then the successor's claim, and ends. */
+    public void handOver(LogRecord.Claim successor) {
+        log().end(successor);
+    }
+
+    /** Ends at once, with nothing more written. */
+    public void close(String why) {
+        log().close(why);
     }
 
     /** A refusal may come as a failed future, or be thrown. */
@@ -143,9 +185,7 @@ public final class Shard {
             return Futures.done();
         }
         return env.loop()
-                .cancelAfter(
-                        new Timing(context.settings().failureTimeout()).storeTimeout(),
-                        env.store().probe(bucket.orElseThrow()))
+                .cancelAfter(context.timing().storeTimeout(), env.store().probe(bucket.orElseThrow()))
                 .handleAsync(
                         (_, failure) -> {
                             if (failure != null) {
@@ -167,12 +207,34 @@ public final class Shard {
         return packer.shortenLog();
     }
 
-    public OfferedLoad load() {
-        return load;
+    /** Starts from the load that the last owner reported. */
+    public void inheritLoad(long bytesPerSecond) {
+        load.inherit(bytesPerSecond);
     }
 
-    public WaitingAppends waiting() {
-        return waiting;
+    /** What writers have asked of it in the last few seconds, in bytes a second. */
+    public long loadNow() {
+        return load.loadNow();
+    }
+
+    /** Whether a split could spread its load. */
+    public boolean isDivisible() {
+        return load.isDivisible();
+    }
+
+    /** Counts an append that the node's port has no room for, until {@code letIn} says whether it comes. */
+    public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {
+        waiting.add(stream, bytes, letIn);
+    }
+
+    /** How long the log object that is being stored has taken so far. */
+    public Duration waitingForStore() {
+        return log().waitingForStore();
+    }
+
+    /** The keys of the packs that hold its unmerged rows. */
+    public List<String> packsInUse() {
+        return manifest().holdings().packs().stream().map(Snapshot.Pack::key).toList();
     }
 
     public int failingTablets() {
@@ -225,8 +287,14 @@ public final class Shard {
     private CompletableFuture<Reply> usesPacks(Call.UsesPacks call) {
         Set<String> asked = Set.copyOf(call.packs());
         return log().barrier(ShardLog.Pace.GATHER)
-                .thenApply(_ -> new Reply.PackUse(
-                        manifest().holdings().packs().stream().anyMatch(pack -> asked.contains(pack.key())),
-                        manifest().shard().end()));
+                .thenApply(_ -> new Reply.PackUse(packsInUse().stream().anyMatch(asked::contains), id().end()));
+    }
+
+    private ShardLog log() {
+        return context.log();
+    }
+
+    private Manifest manifest() {
+        return context.manifest();
     }
 }

@@ -8,14 +8,16 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.lease.DecodeTurns;
+import io.tidewater.core.lease.Leases;
 import io.tidewater.core.log.ShardLog.Pace;
+import io.tidewater.core.rows.RowChecker;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.ingest.Backlog;
-import io.tidewater.core.shard.ingest.DecodeQueue;
+import io.tidewater.core.shard.ingest.Backpressure;
 import io.tidewater.core.shard.ingest.LargeBatches;
 import io.tidewater.core.shard.ingest.OfferedLoad;
-import io.tidewater.core.shard.ingest.RowChecker;
+import io.tidewater.core.shard.ingest.SchemaFeed;
 import io.tidewater.core.shard.merge.MergeTrigger;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.WriterTokens;
@@ -35,8 +37,9 @@ final class StreamCalls {
     private final ShardContext context;
     private final Lookup lookup;
     private final RowChecker checker;
-    private final DecodeQueue decodeQueue;
-    private final Backlog backlog;
+    private final DecodeTurns decodeQueue;
+    private final SchemaFeed schemas;
+    private final Backpressure backpressure;
     private final MergeTrigger mergeTrigger;
     private final LargeBatches batches;
     private final OfferedLoad load;
@@ -50,24 +53,32 @@ final class StreamCalls {
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
 
-    StreamCalls(ShardContext context, Lookup lookup, NodeResources node, MergeTrigger mergeTrigger, OfferedLoad load) {
+    StreamCalls(
+            ShardContext context,
+            Lookup lookup,
+            NodeServices node,
+            Leases leases,
+            MergeTrigger mergeTrigger,
+            OfferedLoad load) {
         this.context = context;
         this.lookup = lookup;
-        this.checker = node.checker();
-        this.decodeQueue = node.decodeQueue();
-        this.backlog = node.backlog();
+        this.checker = new RowChecker(context.env().decoder());
+        this.decodeQueue = leases.decoding();
+        this.schemas = new SchemaFeed(context.manifest(), leases.schemas());
+        this.backpressure = new Backpressure(context, leases.rows(), mergeTrigger);
         this.mergeTrigger = mergeTrigger;
-        this.batches = new LargeBatches(context, backlog, node.pool());
+        this.batches = new LargeBatches(context, leases.rows(), leases.workers());
         this.load = load;
         this.opens = new Opens(context, lookup);
         this.rowsCounted = context.manifest().rowsAdded();
+        context.log().onApplied(schemas::forgetDropped);
         this.oldPeers = node.oldPeers();
     }
 
     CompletableFuture<Reply> open(Call.OpenStream call) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
         Optional<Tablet> known = Optional.ofNullable(context.manifest().find(ref));
-        known.ifPresent(checker::remember);
+        known.ifPresent(schemas::remember);
         if (known.flatMap(tablet -> whyStopped(tablet, call)).isEmpty()) {
             return logOpen(ref, call);
         }
@@ -113,32 +124,37 @@ final class StreamCalls {
                         RowChecker.refOf(call),
                         tablet -> call.schemaId() <= tablet.definition().schemaId())
                 .thenCompose(tablet -> {
-                    String refusal = backlog.refusalFor(context, tablet, mergeTrigger);
+                    String refusal = backpressure.refusalFor(tablet);
                     if (refusal != null) {
                         return Futures.completed(refuse(refusal));
                     }
                     // A batch stays behind its stream's earlier ones, wherever they are.
-                    LogRecord.Append record = checked != null ? checked : checker.checkOnLoop(call, tablet);
+                    LogRecord.Append record = checked != null ? checked : checkOnLoop(call, tablet);
                     return record == null || decodeQueue.holdsStreamOf(call)
                             ? appendSlowly(call, tablet)
                             : log(record, tablet);
                 });
     }
 
+    private LogRecord.@Nullable Append checkOnLoop(Call.Append call, Tablet tablet) {
+        schemas.remember(tablet);
+        return checker.checkOnLoop(call, tablet.definition().schemas());
+    }
+
     private CompletableFuture<Reply> appendSlowly(Call.Append call, Tablet tablet) {
         if (!decodeQueue.hasRoomFor(call)) {
             return Futures.completed(refuse("batches that are large or grow much when decoded are waiting their turn"));
         }
-        List<Schema> schemas = tablet.definition().schemas();
+        List<Schema> known = tablet.definition().schemas();
         return decodeQueue.awaitTurn(call).thenCompose(_ -> {
             // What was decoded since this batch arrived may have filled the memory.
-            String refusal = backlog.refusalFor(context, tablet, mergeTrigger);
+            String refusal = backpressure.refusalFor(tablet);
             if (refusal != null) {
                 decodeQueue.endTurnSoon();
                 return Futures.completed(refuse(refusal));
             }
             return context.env()
-                    .offload(() -> checker.checkInFull(call, schemas))
+                    .offload(() -> checker.checkInFull(call, known))
                     .whenComplete((_, _) -> decodeQueue.endTurnSoon())
                     .thenCompose(record -> log(record, tablet));
         });
@@ -177,7 +193,7 @@ final class StreamCalls {
     /** Why appends are being told to wait, if any are. */
     Optional<String> refusal() {
         boolean recent = context.env().loop().nanoTime() - refusedAtNanos < REFUSAL_LINGERS.toNanos();
-        return Optional.ofNullable(backlog.stallOf(context))
+        return Optional.ofNullable(backpressure.stall())
                 .or(() -> Optional.ofNullable(recent ? lastRefusal : null))
                 .map("appends are told to wait, because "::concat);
     }

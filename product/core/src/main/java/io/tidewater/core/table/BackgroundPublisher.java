@@ -2,7 +2,6 @@ package io.tidewater.core.table;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.merge.MergeTrigger;
 import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -37,16 +36,13 @@ final class BackgroundPublisher {
         context.chores().after(interval, () -> context.chores().repeat(interval, this::walk));
     }
 
-    /** Each table has periods with a phase of its own, so tables fall due evenly and no time need be stored. */
     private CompletableFuture<Void> walk() {
         long now = context.env().loop().wallMillis();
-        long period = MergeTrigger.periodMillis(context.settings())
-                * context.settings().mergesPerVersion();
+        var periods = Periods.ofVersions(context.settings());
         for (Tablet tablet : context.manifest().tablets()) {
             if (tablet.isHome()
                     && !tablet.generations().merges().isEmpty()
-                    && MergeTrigger.periodOf(tablet, walkedAtMillis, period)
-                            != MergeTrigger.periodOf(tablet, now, period)) {
+                    && periods.differ(tablet, walkedAtMillis, now)) {
                 publisher.publishMerged(tablet);
             }
         }

@@ -1,11 +1,10 @@
 package io.tidewater.core.table;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.lease.Workers;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.core.runtime.Counters;
-import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
-import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
@@ -24,24 +23,19 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Maintainer {
     private final ShardContext context;
-    private final WorkerPool pool;
+    private final Workers pool;
     private final Publisher publisher;
     private final Map<Tablet, Round> rounds = new HashMap<>();
 
     /** For each bucket. The first in a line is the one in the pool. */
     private final Map<Integer, Queue<Round>> lines = new HashMap<>();
 
-    public Maintainer(ShardContext context, WorkerPool pool, Publisher publisher) {
+    public Maintainer(ShardContext context, Workers pool, Publisher publisher) {
         this.context = context;
         this.pool = pool;
         this.publisher = publisher;
         context.log().onClose(() -> rounds.values().forEach(pool::remove));
         context.log().onClose(() -> rounds.values().forEach(Round::endStall));
-    }
-
-    /** What a round is taken to hold until it has written its files. */
-    public static long roundBytes(Settings settings) {
-        return settings.memoryBytes() / 8;
     }
 
     public void consider(Tablet tablet) {
@@ -60,7 +54,7 @@ public final class Maintainer {
     }
 
     private void queue(Round round) {
-        round.bucket = WorkerPool.Job.bucketOf(context, round.home);
+        round.bucket = context.bucketForFilesOf(round.home);
         Queue<Round> line = lines.computeIfAbsent(round.bucket, _ -> new ArrayDeque<>());
         line.add(round);
         if (line.size() == 1) {
@@ -85,11 +79,11 @@ public final class Maintainer {
                 && !context.logIsStuck();
     }
 
-    private final class Round implements WorkerPool.Job {
+    private final class Round implements Workers.Job {
         private final Tablet home;
         private int bucket;
         private int failures;
-        private WorkerPool.@Nullable Worker committing;
+        private Workers.@Nullable Worker committing;
 
         /** From the first failure on. A round that is only long, or queued, holds up nobody. */
         private Stalls.@Nullable Work stall;
@@ -100,7 +94,7 @@ public final class Maintainer {
 
         @Override
         public long bytes() {
-            return roundBytes(context.settings());
+            return Workers.maintenanceBytes(context.settings());
         }
 
         @Override
@@ -114,7 +108,7 @@ public final class Maintainer {
         }
 
         @Override
-        public CompletableFuture<?> run(WorkerPool.Worker worker) {
+        public CompletableFuture<?> run(Workers.Worker worker) {
             return (wantsMaintenance(home) ? rewrite(worker) : Futures.done()).whenComplete((_, failure) -> {
                 committing = null;
                 if (failure == null) {
@@ -149,7 +143,7 @@ public final class Maintainer {
             }
         }
 
-        private CompletableFuture<Void> rewrite(WorkerPool.Worker worker) {
+        private CompletableFuture<Void> rewrite(Workers.Worker worker) {
             Due due = worker.due();
             return context.uploads()
                     .withLot(

@@ -6,6 +6,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.runtime.Counters;
@@ -14,6 +15,7 @@ import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.store.Due;
 import java.time.Duration;
@@ -35,6 +37,7 @@ public final class ShardContext {
     private final int bucket;
     private final Environment env;
     private final Settings settings;
+    private final Duration logStall;
     private final Counters counters;
     private final Caller caller;
     private final Stalls stalls;
@@ -57,6 +60,7 @@ public final class ShardContext {
         this.uploads = new Uploads(manifest, env.store());
         this.env = env;
         this.settings = settings;
+        this.logStall = timing().logStall();
         this.counters = counters;
         this.caller = caller;
         this.stalls = stalls;
@@ -87,6 +91,11 @@ public final class ShardContext {
         return bucket;
     }
 
+    /** The bucket that a job's files for this tablet go to, if that is one of several. */
+    public int bucketForFilesOf(Tablet tablet) {
+        return env.store().buckets().inUse() > 1 ? uploads.bucketOf(tablet.definition()) : Workers.Job.ANY_BUCKET;
+    }
+
     public Uploads uploads() {
         return uploads;
     }
@@ -97,6 +106,10 @@ public final class ShardContext {
 
     public Settings settings() {
         return settings;
+    }
+
+    public Timing timing() {
+        return new Timing(settings.failureTimeout());
     }
 
     public Counters counters() {
@@ -145,7 +158,7 @@ public final class ShardContext {
 
     /** A log whose bucket is lost tries for ever. */
     public boolean logIsStuck() {
-        return log.waitingForStore().compareTo(new Timing(settings().failureTimeout()).logStall()) > 0;
+        return log.waitingForStore().compareTo(logStall) > 0;
     }
 
     /**

@@ -5,10 +5,11 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.lease.RowMemory;
+import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.runtime.Counters;
-import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.pack.PackWriter;
 import io.tidewater.core.shard.state.Tablet;
@@ -37,8 +38,8 @@ public final class LargeBatches {
     private record UnderWay(LogRecord.Append append, CompletableFuture<Outcome> outcome) {}
 
     private final ShardContext context;
-    private final Backlog backlog;
-    private final WorkerPool pool;
+    private final RowMemory memory;
+    private final Workers pool;
     private final UploadWatch uploads;
     private final long leastBytes;
 
@@ -47,9 +48,9 @@ public final class LargeBatches {
 
     private final Map<Place, UnderWay> underWay = new HashMap<>();
 
-    public LargeBatches(ShardContext context, Backlog backlog, WorkerPool pool) {
+    public LargeBatches(ShardContext context, RowMemory memory, Workers pool) {
         this.context = context;
-        this.backlog = backlog;
+        this.memory = memory;
         this.pool = pool;
         this.uploads = new UploadWatch(context);
         this.leastBytes = Math.min(LEAST_BYTES, context.settings().mergeBytes() / 2);
@@ -73,9 +74,9 @@ public final class LargeBatches {
             return outcome;
         });
         int bytes = append.batch().length;
-        backlog.countWaiting(context, bytes);
+        memory.countWaiting(bytes);
         return (large ? joinOrUpload(key, append, tablet, log) : log.apply(append)).whenComplete((_, _) -> {
-            backlog.countWaiting(context, -bytes);
+            memory.countWaiting(-bytes);
             if (!submitted.isDone()) {
                 turn.thenRun(endTurn);
             }

@@ -2,13 +2,13 @@ package io.tidewater.core.shard.merge;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
-import io.tidewater.core.runtime.Settings;
-import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.table.Maintainer;
+import io.tidewater.core.table.Periods;
 import io.tidewater.core.table.Publisher;
 import java.time.Duration;
 import java.util.Collections;
@@ -21,15 +21,13 @@ import java.util.concurrent.CompletableFuture;
 public final class MergeTrigger {
     private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(1);
 
-    private static final Duration MOST_LEAD = Duration.ofSeconds(10);
-
     private final ShardContext context;
     private final Merger merger;
     private final Maintainer maintainer;
     private final Set<Tablet> sealing = new HashSet<>();
     private long oldestUnmergedAtMillis = Long.MAX_VALUE;
 
-    public MergeTrigger(ShardContext context, WorkerPool pool, Merger merger, Publisher publisher) {
+    public MergeTrigger(ShardContext context, Workers pool, Merger merger, Publisher publisher) {
         this.context = context;
         this.merger = merger;
         this.maintainer = new Maintainer(context, pool, publisher);
@@ -66,13 +64,14 @@ public final class MergeTrigger {
 
     private CompletableFuture<Void> walk() {
         long now = context.env().loop().wallMillis();
+        var periods = Periods.ofMerges(context.settings());
         long oldest = Long.MAX_VALUE;
         for (Tablet tablet : context.manifest().tablets()) {
             Generations rows = tablet.generations();
             oldest = Math.min(oldest, rows.oldestMillis());
             if (rows.hasSealed()) {
                 merger.queue(tablet);
-            } else if (rows.openBytes() > 0 && periodOf(tablet, rows.oldestMillis()) != periodOf(tablet, now)) {
+            } else if (rows.openBytes() > 0 && periods.differ(tablet, rows.oldestMillis(), now)) {
                 seal(tablet);
             }
             checkSize(tablet);
@@ -82,25 +81,6 @@ public final class MergeTrigger {
         merger.followLog();
         maintainer.followLog();
         return Futures.done();
-    }
-
-    /**
-     * Each table has periods of the merge age with a phase of its own, and is sealed when a new one begins. So tables
-     * fall due evenly however they were started, and a clock that jumps either way delays nothing.
-     */
-    private long periodOf(Tablet tablet, long millis) {
-        return periodOf(tablet, millis, periodMillis(context.settings()));
-    }
-
-    /** A little under the merge age, so that the walk, the pass and a burst or a stalled upload fit within it too. */
-    public static long periodMillis(Settings settings) {
-        long age = settings.mergeAge().toMillis();
-        return age - Math.min(age / 6, MOST_LEAD.toMillis());
-    }
-
-    public static long periodOf(Tablet tablet, long millis, long age) {
-        return Math.floorDiv(
-                millis + Math.floorMod((tablet.definition().id().hashCode() * 0x9E3779B97F4A7C15L) >>> 8, age), age);
     }
 
     private void seal(Tablet tablet) {

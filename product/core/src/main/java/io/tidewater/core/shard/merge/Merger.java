@@ -2,12 +2,12 @@ package io.tidewater.core.shard.merge;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Reply.Progress;
+import io.tidewater.core.lease.PackReads;
+import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.runtime.Counters;
-import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.pack.ReadAhead;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.table.PublishWaiters;
@@ -33,14 +33,13 @@ public final class Merger {
     private static final long LONGEST_HEAD_START_MILLIS = 750;
 
     private final ShardContext context;
-    private final WorkerPool pool;
-    private final ReadAhead reader;
+    private final Workers pool;
+    private final PackReads reader;
     private final Publisher publisher;
     private final Offerer offerer;
     private final Map<Tablet, Work> works = new LinkedHashMap<>();
 
-    public Merger(
-            ShardContext context, WorkerPool pool, ReadAhead reader, PublishWaiters waiters, Publisher publisher) {
+    public Merger(ShardContext context, Workers pool, PackReads reader, PublishWaiters waiters, Publisher publisher) {
         this.context = context;
         this.pool = pool;
         this.reader = reader;
@@ -161,7 +160,7 @@ public final class Merger {
     }
 
     /** A tablet's place in the pool, from when it is queued until it has no sealed generation left. */
-    private final class Work implements WorkerPool.Job {
+    private final class Work implements Workers.Job {
         final Tablet tablet;
         Progress.State state = Progress.State.QUEUED;
         long triggeredThrough;
@@ -179,7 +178,7 @@ public final class Merger {
         /** Of the last trigger, which the pass under way may have begun too early to serve. */
         Due latestDue;
 
-        WorkerPool.@Nullable Worker worker;
+        Workers.@Nullable Worker worker;
 
         @Nullable
         Pass pass;
@@ -201,8 +200,8 @@ public final class Merger {
         }
 
         @Override
-        public WorkerPool.Route route() {
-            return bucket == ANY_BUCKET ? WorkerPool.Route.ONLY : new WorkerPool.Route(context.bucket(), bucket);
+        public Workers.Route route() {
+            return bucket == ANY_BUCKET ? Workers.Route.ONLY : new Workers.Route(context.bucket(), bucket);
         }
 
         void leavePoolIfUploaded() {
@@ -232,7 +231,7 @@ public final class Merger {
             }
             state = Progress.State.QUEUED;
             basePrefetched = false;
-            bucket = WorkerPool.Job.bucketOf(context, tablet);
+            bucket = context.bucketForFilesOf(tablet);
             if (isTriggered()) {
                 prefetch();
             }
@@ -249,7 +248,7 @@ public final class Merger {
         }
 
         @Override
-        public CompletableFuture<?> run(WorkerPool.Worker worker) {
+        public CompletableFuture<?> run(Workers.Worker worker) {
             if (!isPassable(tablet, triggeredThrough)) {
                 works.remove(tablet);
                 return Futures.done();

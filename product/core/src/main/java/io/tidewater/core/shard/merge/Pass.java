@@ -6,14 +6,14 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.lease.PackReads;
+import io.tidewater.core.lease.Workers;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.DecodingMemory;
-import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.pack.ReadAhead;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.table.Publisher;
 import io.tidewater.store.Due;
@@ -36,7 +36,7 @@ final class Pass {
     private static final int DETAIL_COPIES = 6;
 
     private final ShardContext context;
-    private final ReadAhead reader;
+    private final PackReads reader;
     private final Publisher publisher;
     private final Tablet tablet;
     private final List<Generation> generations;
@@ -53,7 +53,7 @@ final class Pass {
         }
     }
 
-    Pass(ShardContext context, ReadAhead reader, Publisher publisher, Tablet tablet, long through) {
+    Pass(ShardContext context, PackReads reader, Publisher publisher, Tablet tablet, long through) {
         this.context = context;
         this.reader = reader;
         this.publisher = publisher;
@@ -72,7 +72,7 @@ final class Pass {
         this.pieceCount = pieces.size();
     }
 
-    CompletableFuture<Void> run(WorkerPool.Worker worker, Runnable encoded) {
+    CompletableFuture<Void> run(Workers.Worker worker, Runnable encoded) {
         return context.uploads()
                 .withLot(
                         tablet.definition(),
@@ -95,7 +95,7 @@ final class Pass {
         return uploads.stream().allMatch(CompletableFuture::isDone);
     }
 
-    private CompletableFuture<Void> nextPiece(String keyPrefix, WorkerPool.Worker worker) {
+    private CompletableFuture<Void> nextPiece(String keyPrefix, Workers.Worker worker) {
         PassChunk piece = pieces.poll();
         if (piece == null) {
             return Futures.done();
@@ -125,7 +125,7 @@ final class Pass {
             CompletableFuture<Step> making,
             CompletableFuture<Void> before,
             String keyPrefix,
-            WorkerPool.Worker worker,
+            Workers.Worker worker,
             DecodingMemory.Lease memory) {
         return context.resume(making).thenCompose(step -> {
             files.addAll(step.encoded.files());
@@ -147,9 +147,9 @@ final class Pass {
         });
     }
 
-    private void watch(CompletableFuture<Void> upload, WorkerPool.Worker worker, DecodingMemory.Lease memory) {
+    private void watch(CompletableFuture<Void> upload, Workers.Worker worker, DecodingMemory.Lease memory) {
         if (!upload.isDone() && memory.isHeld()) {
-            context.chores().after(WorkerPool.PATIENCE, () -> {
+            context.chores().after(Workers.PATIENCE, () -> {
                 if (!upload.isDone()) {
                     worker.isHeldUpWith(memory);
                     watch(upload, worker, memory);

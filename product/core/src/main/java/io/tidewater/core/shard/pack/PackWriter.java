@@ -2,12 +2,12 @@ package io.tidewater.core.shard.pack;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.lease.Workers;
 import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.store.Due;
 import java.util.List;
@@ -26,7 +26,7 @@ public final class PackWriter {
     public static <T> CompletableFuture<T> write(
             ShardContext context,
             List<PackBuilder.Source> sources,
-            WorkerPool pool,
+            Workers pool,
             Due due,
             Function<Stored, CompletableFuture<T>> name) {
         Environment env = context.env();
@@ -50,8 +50,8 @@ public final class PackWriter {
     }
 
     private static CompletableFuture<PackBuilder.Built> build(
-            List<PackBuilder.Source> sources, BlockCodec codec, WorkerPool pool, Executor slices) {
-        DecodingMemory.Lease memory = pool.packingMemory().lease();
+            List<PackBuilder.Source> sources, BlockCodec codec, Workers pool, Executor slices) {
+        DecodingMemory.Lease memory = pool.leasePackingMemory();
         return memory.take(PackBuilder.decodingBytes(sources, codec), () -> PackBuilder.build(sources, codec), slices)
                 .whenComplete((_, _) -> memory.giveBack());
     }

@@ -6,12 +6,12 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Trimmer;
 import io.tidewater.core.pack.PackBuilder;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Stalls;
-import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
@@ -50,7 +50,7 @@ public final class Packer {
     private final ShardContext context;
     private final Manifest manifest;
     private final Environment env;
-    private final WorkerPool pool;
+    private final Workers pool;
     private final Trimmer trimmer;
     private final BooleanSupplier memoryIsShort;
     private CompletableFuture<Void> round = Futures.done();
@@ -63,7 +63,7 @@ public final class Packer {
     /** From a snapshot's first attempt until one is stored. */
     private Stalls.@Nullable Work trimming;
 
-    public Packer(ShardContext context, WorkerPool pool, long snapshotPosition, BooleanSupplier memoryIsShort) {
+    public Packer(ShardContext context, Workers pool, long snapshotPosition, BooleanSupplier memoryIsShort) {
         this.context = context;
         this.manifest = context.manifest();
         this.env = context.env();

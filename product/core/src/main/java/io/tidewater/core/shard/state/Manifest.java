@@ -48,6 +48,7 @@ public final class Manifest {
     private final Garbage garbage;
     private final PackReferences holdings;
     private final UploadLedger ledger;
+    private final List<Tablet> lastChanged = new ArrayList<>();
     private long position;
     private long epoch;
     private long writtenAtMillis;
@@ -121,6 +122,7 @@ public final class Manifest {
             throw new IllegalStateException("shard " + shard + " at position " + position + ", epoch " + epoch
                     + " cannot apply position " + object.position() + ", epoch " + object.epoch());
         }
+        lastChanged.clear();
         position = object.position();
         epoch = object.epoch();
         writtenAtMillis = object.writtenAtMillis();
@@ -142,6 +144,7 @@ public final class Manifest {
                 if (tablet == null) {
                     return noSuchTable(ofTablet.tablet());
                 }
+                lastChanged.add(tablet);
                 long before = tablet.streams().sizeBytes();
                 Outcome outcome = apply(ofTablet, tablet);
                 streamBytes += tablet.streams().sizeBytes() - before;
@@ -291,6 +294,7 @@ public final class Manifest {
         }
         Tablet tablet = named(remove.table(), remove.index());
         if (tablet != null && tablet.definition().id().equals(remove.tableId())) {
+            lastChanged.add(tablet);
             tablet.remove();
             tablet.definition().schemas().forEach(schemas::release);
             streamBytes -= tablet.streams().sizeBytes();
@@ -355,6 +359,7 @@ public final class Manifest {
     }
 
     private void add(Tablet tablet) {
+        lastChanged.add(tablet);
         tablet.shareSchemas(schemas);
         streamBytes += tablet.streams().sizeBytes();
         tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);
@@ -395,6 +400,11 @@ public final class Manifest {
 
     public Collection<Tablet> tablets() {
         return Collections.unmodifiableCollection(tablets.values());
+    }
+
+    /** The tablets that the last object added, removed or had a record of, some more than once. A pack changes none. */
+    public List<Tablet> lastChanged() {
+        return Collections.unmodifiableList(lastChanged);
     }
 
     public boolean hasTombstone(String tableId) {

@@ -14,6 +14,7 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.pack.PackBuilder;
+import io.tidewater.core.pool.WorkerPool;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.PackCache;
@@ -22,7 +23,6 @@ import io.tidewater.core.runtime.DecodingMemory;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
-import io.tidewater.core.runtime.WorkerPool;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.store.MemoryBucket;
@@ -53,7 +53,7 @@ class PackWriterTest {
 
     @Test
     void onlySparseRowsWaitForMemoryAndTheyGiveItBack() {
-        var other = pool.packingMemory().lease();
+        var other = pool.leasePackingMemory();
         assertThat(takeAll(other)).isCompleted();
 
         var sparse = pack("sparse", null);
@@ -64,7 +64,7 @@ class PackWriterTest {
         other.giveBack();
         assertThat(encoded).containsExactly("dense", "sparse");
         await(sparse);
-        assertThat(takeAll(pool.packingMemory().lease())).isCompleted();
+        assertThat(takeAll(pool.leasePackingMemory())).isCompleted();
     }
 
     private static CompletableFuture<Boolean> takeAll(DecodingMemory.Lease lease) {

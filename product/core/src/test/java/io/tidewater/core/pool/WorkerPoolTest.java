@@ -1,10 +1,13 @@
-package io.tidewater.core.runtime;
+package io.tidewater.core.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.core.lease.Workers;
+import io.tidewater.core.runtime.DecodingMemory;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.store.Due;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -195,7 +198,7 @@ class WorkerPoolTest {
         IntStream.range(0, 2).forEach(_ -> pool.enqueue(new Job(10), now("a")));
         settle();
         started.forEach(Job::decode);
-        loop.nanos += WorkerPool.PATIENCE.toNanos();
+        loop.nanos += Workers.PATIENCE.toNanos();
         IntStream.range(0, 2).forEach(_ -> pool.enqueue(new Job(10), now("a")));
         settle();
         assertThat(started).hasSize(3);
@@ -213,7 +216,7 @@ class WorkerPoolTest {
         settle();
         assertThat(started).hasSize(3);
 
-        loop.pass(WorkerPool.PATIENCE);
+        loop.pass(Workers.PATIENCE);
         settle();
         assertThat(started).hasSize(4).endsWith(sound.getFirst());
         sound.getFirst().done.complete(null);
@@ -327,11 +330,11 @@ class WorkerPoolTest {
         }
     }
 
-    private final class Job implements WorkerPool.Job {
+    private final class Job implements Workers.Job {
         final long bytes;
         final boolean maintenance;
         final CompletableFuture<Void> done = new CompletableFuture<>();
-        WorkerPool.Worker worker;
+        Workers.Worker worker;
         DecodingMemory.Lease lease;
         int bucket = ANY_BUCKET;
         int source = ANY_BUCKET;
@@ -357,8 +360,8 @@ class WorkerPoolTest {
         }
 
         @Override
-        public WorkerPool.Route route() {
-            return new WorkerPool.Route(source == ANY_BUCKET ? bucket : source, bucket);
+        public Workers.Route route() {
+            return new Workers.Route(source == ANY_BUCKET ? bucket : source, bucket);
         }
 
         void decode() {
@@ -387,7 +390,7 @@ class WorkerPoolTest {
         }
 
         @Override
-        public CompletableFuture<?> run(WorkerPool.Worker worker) {
+        public CompletableFuture<?> run(Workers.Worker worker) {
             this.worker = worker;
             started.add(this);
             return done;

@@ -1,7 +1,8 @@
-package io.tidewater.core.shard.pack;
+package io.tidewater.core.pool;
 
 import io.tidewater.api.table.Generation.PackRange;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.core.lease.PackReads;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.port.PackCache;
@@ -16,7 +17,7 @@ import java.util.concurrent.CompletableFuture;
  * Fetches the ranges that the cache lacks while their pass is still queued. After a takeover most passes lack one, and
  * each would hold a worker for a trip to the store, which is many times what its copying takes. Runs on the loop.
  */
-public final class ReadAhead {
+final class ReadAhead implements PackReads {
     /** A range is left untaken if its shard moves on, or if it is packed again meanwhile. */
     private static final Duration KEEP = Duration.ofSeconds(10);
 
@@ -30,14 +31,14 @@ public final class ReadAhead {
     private final Map<PackRange, CompletableFuture<CheckedRange>> begun = new HashMap<>();
     private long bytes;
 
-    public ReadAhead(GenerationReader reader, PackCache cache, Scheduler loop, long mostBytes) {
+    ReadAhead(GenerationReader reader, PackCache cache, Scheduler loop, long mostBytes) {
         this.reader = reader;
         this.cache = cache;
         this.loop = loop;
         this.mostBytes = mostBytes;
     }
 
-    /** Begins those of the ranges that are not cached, as far as there is room. */
+    @Override
     public void begin(List<PackRange> ranges) {
         for (PackRange range : ranges) {
             if (range.length() <= Math.min(mostBytes / LEAST_RANGES, mostBytes - bytes)
@@ -50,7 +51,7 @@ public final class ReadAhead {
         }
     }
 
-    /** The ranges in order, whether or not they were begun. */
+    @Override
     public CompletableFuture<List<CheckedRange>> fetch(List<PackRange> ranges) {
         var taken = new HashMap<PackRange, CompletableFuture<CheckedRange>>();
         ranges.forEach(range -> take(range).ifPresent(read -> taken.put(range, read)));

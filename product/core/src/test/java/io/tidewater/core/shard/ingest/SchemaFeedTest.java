@@ -1,33 +1,34 @@
 package io.tidewater.core.shard.ingest;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.fail;
 
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.wire.Call;
-import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.lease.SchemaCache;
+import io.tidewater.core.pool.KnownSchemas;
 import io.tidewater.core.shard.state.Manifest;
 import java.util.List;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
-class RowCheckerTest {
+class SchemaFeedTest {
     private static final ShardId SHARD = ShardId.root(0, 1);
     private static final int TABLES = 1000;
 
-    private final RowChecker checker = new RowChecker((_, _, _, _) -> fail("native rows are not decoded"));
+    private final KnownSchemas known = new KnownSchemas();
+    private SchemaFeed feed;
 
     @Test
     void theSchemasOfDroppedTablesAreNotKept() {
         var manifest = new Manifest(Snapshot.empty(SHARD));
-        checker.include(manifest);
+        feed = new SchemaFeed(manifest, known.lease());
         create(manifest, 0);
         for (int table = 1; table <= TABLES; table++) {
             create(manifest, table);
@@ -35,35 +36,36 @@ class RowCheckerTest {
         }
 
         assertThat(isRemembered(0)).isTrue();
-        assertThat(IntStream.rangeClosed(1, TABLES).filter(this::isRemembered)).hasSizeLessThan(TABLES / 10);
+        assertThat(IntStream.rangeClosed(1, TABLES).filter(this::isRemembered)).isEmpty();
     }
 
     @Test
     void theSchemasOfAShardThatHasMovedAwayAreNotKept() {
         for (int table = 0; table < TABLES; table++) {
             var manifest = new Manifest(Snapshot.empty(SHARD));
-            checker.include(manifest);
+            SchemaCache lease = known.lease();
+            feed = new SchemaFeed(manifest, lease);
             create(manifest, table);
-            checker.exclude(manifest);
+            lease.close();
         }
 
-        assertThat(IntStream.range(0, TABLES).filter(this::isRemembered)).hasSizeLessThan(TABLES / 10);
+        assertThat(IntStream.range(0, TABLES).filter(this::isRemembered)).isEmpty();
     }
 
     private void create(Manifest manifest, int table) {
         var definition = new TableDefinition(name(table), id(table), 1, List.of(Schema.parse("id long")), List.of());
         log(manifest, new LogRecord.Create(definition, new BaseTable("v0", null, null, false), 0));
-        checker.remember(manifest.named(name(table), 0));
+        feed.remember(manifest.named(name(table), 0));
         assertThat(isRemembered(table)).isTrue();
     }
 
     private boolean isRemembered(int table) {
-        var append = new Call.Append(name(table), id(table), 0, "job", 1, 0, 1, 0, null, RowFormat.NATIVE, new byte[0]);
-        return checker.checkIfKnown(append) != null;
+        return !known.of(new TabletRef(name(table), id(table), 0)).isEmpty();
     }
 
-    private static void log(Manifest manifest, LogRecord record) {
+    private void log(Manifest manifest, LogRecord record) {
         manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, 0, 0, List.of(record)));
+        feed.forgetDropped();
     }
 
     private static TableName name(int table) {

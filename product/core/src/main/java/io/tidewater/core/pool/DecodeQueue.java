@@ -1,9 +1,11 @@
-package io.tidewater.core.shard.ingest;
+package io.tidewater.core.pool;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.lease.DecodeTurns;
+import io.tidewater.core.rows.RowChecker;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.LinkedHashMap;
@@ -14,7 +16,7 @@ import java.util.concurrent.CompletableFuture;
  * Lets a node decode one costly batch at a time. A kilobyte of Arrow can stand for 128 MiB of rows, so the size of
  * requests bounds neither the memory nor the time that decoding them takes. Tablets take turns. On the loop.
  */
-public final class DecodeQueue {
+final class DecodeQueue implements DecodeTurns {
     /** More than a client keeps in flight for one stream. */
     private static final int MOST_FOR_A_TABLET = 32;
 
@@ -28,23 +30,25 @@ public final class DecodeQueue {
 
     private long bytes;
 
-    public DecodeQueue(Scheduler loop, long mostBytes) {
+    DecodeQueue(Scheduler loop, long mostBytes) {
         this.loop = loop;
         this.mostBytes = mostBytes;
     }
 
+    @Override
     public boolean holdsStreamOf(Call.Append call) {
         Deque<Place> queue = queues.isEmpty() ? null : queues.get(RowChecker.refOf(call));
         return queue != null
                 && queue.stream().anyMatch(place -> place.call().stream().equals(call.stream()));
     }
 
+    @Override
     public boolean hasRoomFor(Call.Append call) {
         Deque<Place> queue = queues.get(RowChecker.refOf(call));
         return bytes <= mostBytes && (queue == null || queue.size() < MOST_FOR_A_TABLET);
     }
 
-    /** Whoever is given the turn must end it. */
+    @Override
     public CompletableFuture<Void> awaitTurn(Call.Append call) {
         var place = new Place(call, Futures.pending());
         if (queues.isEmpty()) {
@@ -55,7 +59,7 @@ public final class DecodeQueue {
         return place.turn();
     }
 
-    /** Ends the turn after the loop's present task, by when its batch is in the log's queue and counts as memory. */
+    @Override
     public void endTurnSoon() {
         loop.execute(() -> {
             var first = queues.pollFirstEntry();

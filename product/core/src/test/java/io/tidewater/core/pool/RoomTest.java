@@ -1,8 +1,9 @@
-package io.tidewater.core.runtime;
+package io.tidewater.core.pool;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.lease.Workers;
 import io.tidewater.store.Due;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
@@ -10,14 +11,14 @@ import org.junit.jupiter.api.Test;
 
 /** How the pool's memory is shared among buckets. */
 class RoomTest {
-    private record Pass(WorkerPool.Route route, long bytes) implements WorkerPool.Job {
+    private record Pass(Workers.Route route, long bytes) implements Workers.Job {
         @Override
         public int bucket() {
             return route.to();
         }
 
         @Override
-        public CompletableFuture<?> run(WorkerPool.Worker worker) {
+        public CompletableFuture<?> run(Workers.Worker worker) {
             return Futures.pending();
         }
     }
@@ -25,10 +26,10 @@ class RoomTest {
     @Test
     void passesThatWaitForOneBucketsPacksLeaveMemoryForThoseWhollyInAnother() {
         var room = new Room(1_000);
-        var waiting = new Pass(new WorkerPool.Route(1, 0), 500);
+        var waiting = new Pass(new Workers.Route(1, 0), 500);
         room.count(waiting.route(), waiting.bytes(), 1);
 
-        room.add(new Pass(new WorkerPool.Route(0, 0), 10), new Due(0, "shop"));
+        room.add(new Pass(new Workers.Route(0, 0), 10), new Due(0, "shop"));
 
         assertThat(room.next(_ -> true, () -> false)).isNotNull();
     }
@@ -36,15 +37,15 @@ class RoomTest {
     @Test
     void everyRouteThroughASlowBucketTogetherLeavesSome() {
         var room = new Room(1_000);
-        for (var route : List.of(new WorkerPool.Route(1, 0), new WorkerPool.Route(1, 1), new WorkerPool.Route(0, 1))) {
+        for (var route : List.of(new Workers.Route(1, 0), new Workers.Route(1, 1), new Workers.Route(0, 1))) {
             assertThat(startAllThatMay(room, route)).isPositive();
         }
 
-        assertThat(startAllThatMay(room, new WorkerPool.Route(0, 0))).isGreaterThan(1);
+        assertThat(startAllThatMay(room, new Workers.Route(0, 0))).isGreaterThan(1);
     }
 
     /** Offers a room's worth of passes, none of which ever ends, and counts those that start. */
-    private static int startAllThatMay(Room room, WorkerPool.Route route) {
+    private static int startAllThatMay(Room room, Workers.Route route) {
         for (int started = 0; started < 100; started++) {
             var pass = new Pass(route, 10);
             room.add(pass, new Due(0, "shop"));

@@ -1,6 +1,7 @@
-package io.tidewater.core.runtime;
+package io.tidewater.core.pool;
 
-import io.tidewater.core.runtime.WorkerPool.Job;
+import io.tidewater.core.lease.Workers;
+import io.tidewater.core.lease.Workers.Job;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
 import java.util.Collections;
@@ -20,9 +21,14 @@ import org.jspecify.annotations.Nullable;
  * further jobs step aside for the others'.
  */
 final class Room {
+    /** What a pass costs whatever its size, in the bytes that could be copied in the same time. */
+    private static final long FIXED_COST_BYTES = 1 << 20;
+
+    private static final double TURN_BYTES = 32 << 20;
+
     private final DueQueue<Job> queue = new DueQueue<>();
-    private final Map<WorkerPool.Route, DueQueue<Job>> asides = new LinkedHashMap<>();
-    private final Map<WorkerPool.Route, Long> heldByRoute = new HashMap<>();
+    private final Map<Workers.Route, DueQueue<Job>> asides = new LinkedHashMap<>();
+    private final Map<Workers.Route, Long> heldByRoute = new HashMap<>();
     private final long sizeBytes;
     private long heldBytes;
     private int encoding;
@@ -36,7 +42,7 @@ final class Room {
     }
 
     void add(Job job, Due due) {
-        queue.add(job, due, job.shareOfTurn());
+        queue.add(job, due, shareOfTurn(job));
     }
 
     void remove(Job job) {
@@ -53,7 +59,7 @@ final class Room {
     }
 
     /** Counts memory in or out, and jobs that have yet to be encoded. */
-    void count(WorkerPool.Route route, long moreBytes, int moreEncoding) {
+    void count(Workers.Route route, long moreBytes, int moreEncoding) {
         heldByRoute.merge(route, moreBytes, Long::sum);
         heldBytes += moreBytes;
         encoding += moreEncoding;
@@ -88,7 +94,7 @@ final class Room {
         Predicate<Job> mayStart = hasWorker.and(job -> !exceedsShare(job));
         while (!queue.isEmpty() && !mayStart.test(queue.first())) {
             Job job = queue.first();
-            asideFor(job).add(job, queue.firstDue(), job.shareOfTurn());
+            asideFor(job).add(job, queue.firstDue(), shareOfTurn(job));
             queue.remove(job);
         }
         DueQueue<Job> next = queue.isEmpty() ? null : queue;
@@ -121,6 +127,10 @@ final class Room {
                 .distinct()
                 .toList();
         return buckets.size() == 1 && !buckets.contains(own);
+    }
+
+    private static double shareOfTurn(Job job) {
+        return (job.bytes() + FIXED_COST_BYTES) / TURN_BYTES;
     }
 
     private DueQueue<Job> asideFor(Job job) {

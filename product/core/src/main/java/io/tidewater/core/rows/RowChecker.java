@@ -1,4 +1,4 @@
-package io.tidewater.core.shard.ingest;
+package io.tidewater.core.rows;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
@@ -11,25 +11,13 @@ import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.port.RowDecoder;
-import io.tidewater.core.shard.state.Manifest;
-import io.tidewater.core.shard.state.Tablet;
-import java.util.HashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Set;
-import java.util.concurrent.ConcurrentHashMap;
 import org.jspecify.annotations.Nullable;
 
-/**
- * Turns an append into a record whose rows can never fail a merge (rule R2). A table's schemas never change once it has
- * them, so they are remembered here and most appends are checked before they reach the loop. The checks are
- * thread-safe.
- */
+/** Turns an append into a record whose rows can never fail a merge (rule R2). Thread-safe. */
 public final class RowChecker {
-    /** Tablets that were dropped or have moved away are forgotten each time that the memory doubles, and grows by this. */
-    private static final int LEAST_BETWEEN_PRUNINGS = 64;
 
-    /** Arrow and JSON Lines may grow this much while they are checked on any thread. Others use the {@link DecodeQueue}. */
+    /** Arrow and JSON Lines may grow this much while they are checked on any thread. Others wait for a turn. */
     private static final int USUAL_GROWTH = 8;
 
     private static final int LEAST_ALLOWANCE_BYTES = 4 << 10;
@@ -39,57 +27,31 @@ public final class RowChecker {
     private static final int MOST_BYTES_ON_LOOP = 64 << 10;
 
     private final RowDecoder decoder;
-    private final Map<TabletRef, List<Schema>> schemas = new ConcurrentHashMap<>();
-    private final Set<Manifest> served = new HashSet<>();
-    private int keptAtLastPruning;
 
     public RowChecker(RowDecoder decoder) {
         this.decoder = decoder;
     }
 
     /** The checked record, or nothing if only the tablet's owner can tell its schema or its rows grow too much. */
-    public LogRecord.@Nullable Append checkIfKnown(Call.Append call) {
-        List<Schema> known = schemas.get(refOf(call));
-        return known != null && call.schemaId() >= 0 && call.schemaId() < known.size()
-                ? checkIfCheap(call, known)
-                : null;
+    public LogRecord.@Nullable Append checkIfKnown(Call.Append call, List<Schema> known) {
+        return call.schemaId() >= 0 && call.schemaId() < known.size() ? checkIfCheap(call, known) : null;
     }
 
     /** The checked record, or nothing if decoding its rows would hold up the loop. */
-    public LogRecord.@Nullable Append checkOnLoop(Call.Append call, Tablet tablet) {
-        if (call.schemaId() < 0 || call.schemaId() > tablet.definition().schemaId()) {
+    public LogRecord.@Nullable Append checkOnLoop(Call.Append call, List<Schema> tableSchemas) {
+        if (call.schemaId() < 0 || call.schemaId() >= tableSchemas.size()) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, "table \"" + call.table() + "\" has no schema " + call.schemaId());
         }
-        remember(tablet);
+
         return call.format() == RowFormat.NATIVE || call.rows().length <= MOST_BYTES_ON_LOOP
-                ? checkIfCheap(call, tablet.definition().schemas())
+                ? checkIfCheap(call, tableSchemas)
                 : null;
     }
 
     /** Lets the rows grow to the stated limit, which can take a few hundred megabytes and a second. */
     public LogRecord.Append checkInFull(Call.Append call, List<Schema> tableSchemas) {
         return check(call, tableSchemas, Limits.MAX_DECOMPRESSED_BYTES);
-    }
-
-    /** The node now serves this shard. */
-    public void include(Manifest manifest) {
-        served.add(manifest);
-        manifest.tablets().forEach(this::remember);
-    }
-
-    public void exclude(Manifest manifest) {
-        served.remove(manifest);
-    }
-
-    public void remember(Tablet tablet) {
-        if (schemas.size() > 2 * keptAtLastPruning + LEAST_BETWEEN_PRUNINGS) {
-            var live = new HashSet<TabletRef>();
-            served.forEach(manifest -> manifest.tablets().forEach(each -> live.add(each.ref())));
-            schemas.keySet().retainAll(live);
-            keptAtLastPruning = schemas.size();
-        }
-        schemas.put(tablet.ref(), tablet.definition().schemas());
     }
 
     public static TabletRef refOf(Call.Append call) {

@@ -1,13 +1,13 @@
-package io.tidewater.core.runtime;
+package io.tidewater.core.pool;
 
 import io.tidewater.api.cluster.NodeStatus;
+import io.tidewater.api.cluster.Route;
 import io.tidewater.api.time.Scheduler;
-import io.tidewater.core.shard.context.ShardContext;
-import io.tidewater.core.shard.state.Tablet;
-import io.tidewater.core.table.Maintainer;
+import io.tidewater.core.lease.Workers;
+import io.tidewater.core.runtime.DecodingMemory;
+import io.tidewater.core.runtime.Settings;
 import io.tidewater.store.Due;
 import io.tidewater.store.DueQueue;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
@@ -15,73 +15,15 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
-import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 
 /**
  * A node's share of the cluster's workers, and the queue in front of them, which is in order of due time. A job is in the
  * queue at most once, so the queue is bounded by the tablets and never refuses. Runs on the loop.
  */
-public final class WorkerPool {
-    /** What a pass costs whatever its size, in the bytes that could be copied in the same time. */
-    private static final long FIXED_COST_BYTES = 1 << 20;
+public final class WorkerPool implements Workers {
 
-    private static final double TURN_BYTES = 32 << 20;
-
-    /** A job that has had nothing to compute for this long is waiting for a slow bucket. */
-    public static final Duration PATIENCE = Duration.ofSeconds(1);
-
-    /** The buckets that a job reads from and writes to. */
-    public record Route(int from, int to) {
-        /** That of every job of a cluster with one bucket. */
-        public static final Route ONLY = new Route(Job.ANY_BUCKET, Job.ANY_BUCKET);
-
-        Set<Integer> buckets() {
-            return equals(ONLY) ? Set.of() : Set.copyOf(List.of(from, to));
-        }
-    }
-
-    public interface Job {
-        int ANY_BUCKET = -1;
-
-        static int bucketOf(ShardContext context, Tablet tablet) {
-            return context.env().store().buckets().inUse() > 1
-                    ? context.uploads().bucketOf(tablet.definition())
-                    : ANY_BUCKET;
-        }
-
-        /** The memory that it will hold, until it ends or tells its worker better. */
-        long bytes();
-
-        default double shareOfTurn() {
-            return (bytes() + FIXED_COST_BYTES) / TURN_BYTES;
-        }
-
-        /** The bucket that its files go to, if that is one of several. It must not change while the job is queued. */
-        default int bucket() {
-            return ANY_BUCKET;
-        }
-
-        /** It must not change while the job is queued. */
-        default Route route() {
-            return new Route(bucket(), bucket());
-        }
-
-        /** Whether a checkpoint waits for it. */
-        default boolean isTriggered() {
-            return false;
-        }
-
-        /** Whether it rewrites a base table's files. */
-        default boolean isMaintenance() {
-            return false;
-        }
-
-        CompletableFuture<?> run(Worker worker);
-    }
-
-    /** A job's place among those that may read and encode at once. Its slices may be given to it on any thread. */
-    public final class Worker implements Executor {
+    private final class Running implements Worker {
         private final TimeSlices.Series computing;
         private final int bucket;
         private final Route route;
@@ -93,7 +35,7 @@ public final class WorkerPool {
         private int encoding = 1;
         private boolean ended;
 
-        private Worker(Job job, Due due, Room room) {
+        private Running(Job job, Due due, Room room) {
             this.computing = slices.new Series(due);
             this.bucket = job.bucket();
             this.route = job.route();
@@ -110,18 +52,18 @@ public final class WorkerPool {
             computing.execute(slice);
         }
 
-        /** For its uploads too. */
+        @Override
         public Due due() {
             return due;
         }
 
-        /** For what it has yet to do. */
+        @Override
         public void hasten(Due sooner) {
             due = sooner;
             computing.moveTo(sooner);
         }
 
-        /** Corrects what the job is taken to hold. */
+        @Override
         public void holds(long bytes) {
             room.count(route, -memory, -encoding);
             room = room.equals(maintenance) ? room : roomFor(bytes);
@@ -131,6 +73,7 @@ public final class WorkerPool {
         }
 
         /** A job keeps decoded rows while it waits for its bucket, so each bucket's jobs have memory of their own. */
+        @Override
         public DecodingMemory.Lease leaseDecodingMemory() {
             long sizeBytes = settings.memoryBytes() / (bucket == Job.ANY_BUCKET ? 4 : 8);
             DecodingMemory.Lease lease = decoding.computeIfAbsent(bucket, _ -> new DecodingMemory(sizeBytes))
@@ -139,7 +82,7 @@ public final class WorkerPool {
             return lease;
         }
 
-        /** The store has kept it waiting with these rows decoded, so others should not wait for it. */
+        @Override
         public void isHeldUpWith(DecodingMemory.Lease lease) {
             lease.moveTo(heldUp);
             dispatchSoon();
@@ -154,7 +97,7 @@ public final class WorkerPool {
                     && leases.stream().anyMatch(DecodingMemory.Lease::isWaiting);
         }
 
-        /** Only uploads and commits remain. */
+        @Override
         public void encoded() {
             stopEncoding();
             if (settings.overlapCommits()) {
@@ -164,7 +107,7 @@ public final class WorkerPool {
             }
         }
 
-        /** Gives back all that the job has. The job's own end does so too. */
+        @Override
         public void end() {
             if (!ended) {
                 ended = true;
@@ -202,7 +145,7 @@ public final class WorkerPool {
     private final DecodingMemory heldUp;
     private final DecodingMemory packing;
     private final Set<Job> triggered = new HashSet<>();
-    private final Set<Worker> running = new HashSet<>();
+    private final Set<Running> running = new HashSet<>();
     private int workers;
     private int committing;
     private int triggeredStarted;
@@ -217,7 +160,7 @@ public final class WorkerPool {
         this.workers = settings.workersAmong(1);
         this.small = new Room(settings.memoryBytes() / 8 * 3);
         this.large = new Room(settings.memoryBytes() / 4);
-        this.maintenance = new Room(2 * Maintainer.roundBytes(settings));
+        this.maintenance = new Room(2 * Workers.maintenanceBytes(settings));
         this.heldUp = new DecodingMemory(settings.memoryBytes() / 3);
         this.packing = new DecodingMemory(settings.memoryBytes() / 8);
         this.rooms = List.of(small, large, maintenance);
@@ -232,14 +175,14 @@ public final class WorkerPool {
         }
     }
 
-    /** Runs the slices of work that needs no worker, in one order with those of passes. Thread-safe. */
+    @Override
     public Executor slices(Due due) {
         return slices.new Series(due);
     }
 
-    /** Apart from that of passes, for which appends must not wait. Thread-safe. */
-    public DecodingMemory packingMemory() {
-        return packing;
+    @Override
+    public DecodingMemory.Lease leasePackingMemory() {
+        return packing.lease();
     }
 
     /** Whether a checkpoint's pass is queued. */
@@ -247,7 +190,7 @@ public final class WorkerPool {
         return !triggered.isEmpty();
     }
 
-    /** Whether more checkpoints are queued or under way than there are workers. They then need every core. */
+    @Override
     public boolean isInBurst() {
         return triggered.size() + triggeredStarted > workers;
     }
@@ -258,7 +201,7 @@ public final class WorkerPool {
                 workers, running.size(), committing, triggered.size(), queued - triggered.size(), failing);
     }
 
-    /** Queues the job, or gives it another due time. */
+    @Override
     public void enqueue(Job job, Due due) {
         remove(job);
         (job.isMaintenance() ? maintenance : roomFor(job.bytes())).add(job, due);
@@ -268,12 +211,13 @@ public final class WorkerPool {
         dispatchSoon();
     }
 
+    @Override
     public void remove(Job job) {
         rooms.forEach(room -> room.remove(job));
         triggered.remove(job);
     }
 
-    /** About how many jobs are ahead of this one. */
+    @Override
     public int placeOf(Job job) {
         return rooms.stream().mapToInt(room -> room.placeOf(job)).sum();
     }
@@ -301,7 +245,7 @@ public final class WorkerPool {
             List<Route> waiting = running.size() < workers ? List.of() : routesOfWaitingWorkers();
             long idle = running.size() < workers
                     ? 0
-                    : running.stream().filter(Worker::onlyWaitsForMemory).count();
+                    : running.stream().filter(Running::onlyWaitsForMemory).count();
             long free = workers - running.size() + waiting.size() + idle;
             if (running.size() >= workers) {
                 lookAgainLater();
@@ -333,7 +277,7 @@ public final class WorkerPool {
 
     private List<Route> routesOfWaitingWorkers() {
         return running.stream()
-                .filter(Worker::waitsForItsBucket)
+                .filter(Running::waitsForItsBucket)
                 .map(worker -> worker.route)
                 .toList();
     }
@@ -349,7 +293,7 @@ public final class WorkerPool {
     }
 
     private void start(Room room, DueQueue<Job> queue) {
-        var worker = new Worker(queue.first(), queue.firstDue(), room);
+        var worker = new Running(queue.first(), queue.firstDue(), room);
         Job job = queue.take(loop.nanoTime());
         worker.holds(job.bytes());
         job.run(worker).whenComplete((_, _) -> worker.end());

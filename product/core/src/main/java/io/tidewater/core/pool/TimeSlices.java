@@ -1,4 +1,4 @@
-package io.tidewater.core.runtime;
+package io.tidewater.core.pool;
 
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.store.Due;

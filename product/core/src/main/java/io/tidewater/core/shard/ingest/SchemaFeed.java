@@ -1,0 +1,32 @@
+package io.tidewater.core.shard.ingest;
+
+import io.tidewater.core.lease.SchemaCache;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
+
+/** Keeps the node's copies of a shard's schemas in step with its manifest. Runs on the loop. */
+public final class SchemaFeed {
+    private final Manifest manifest;
+    private final SchemaCache cache;
+
+    public SchemaFeed(Manifest manifest, SchemaCache cache) {
+        this.manifest = manifest;
+        this.cache = cache;
+        manifest.tablets().forEach(this::remember);
+    }
+
+    public void remember(Tablet tablet) {
+        if (!tablet.isDropped()) {
+            cache.remember(tablet.ref(), tablet.definition().schemas());
+        }
+    }
+
+    /** Called after each log object. */
+    public void forgetDropped() {
+        for (Tablet tablet : manifest.lastChanged()) {
+            if (tablet.isDropped()) {
+                cache.forget(tablet.ref());
+            }
+        }
+    }
+}
