@@ -18,7 +18,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-store</artifactId>
+      <artifactId>tidewater-s3</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -40,7 +40,7 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
-      <artifactId>tidewater-store</artifactId>
+      <artifactId>tidewater-s3</artifactId>
       <version>${project.version}</version>
       <scope>test</scope>
     </dependency>

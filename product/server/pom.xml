@@ -23,6 +23,11 @@
     </dependency>
     <dependency>
       <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-s3</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>io.tidewater</groupId>
       <artifactId>tidewater-lake</artifactId>
       <version>${project.version}</version>
     </dependency>
