@@ -10,8 +10,6 @@ import io.tidewater.core.format.record.Bars;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
-import io.tidewater.core.shard.state.Manifest;
-import io.tidewater.core.shard.state.Reconciler;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayDeque;
 import java.util.Collections;
@@ -20,14 +18,15 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Rebuilds a shard's manifest from its newest snapshot and the log after it. It only reads. The result may end at a
+ * Rebuilds a shard's state from its newest snapshot and the log after it. It only reads. The result may end at a
  * trimmed hole or at a claim that landed in one, so it counts only if {@link #isOvertaken} then says no (rule R4).
  */
-public final class Replay {
+public final class Replay<S extends LogState> {
     /**
      * How many log objects are fetched ahead of the one being applied. A node that starts cold replays all its shards at
      * once, and hundreds of reads that share its link would each need a connection, and time out together.
@@ -41,15 +40,13 @@ public final class Replay {
     private static final int MOST_ATTEMPTS = 8;
 
     /**
-     * A manifest and where it came from.
+     * A state and where it came from.
      *
      * @param snapshotPosition where the replay began
      * @param inherited the first state of a split's child that has no snapshot of its own yet
      */
-    public record Result(
-            Manifest manifest,
-            long snapshotPosition,
-            @Nullable Snapshot inherited) {}
+    public record Result<S>(
+            S state, long snapshotPosition, @Nullable Snapshot inherited) {}
 
     /** Says when a replay may fetch more, by the rows that it holds. */
     public interface Pacer {
@@ -81,29 +78,31 @@ public final class Replay {
         }
     }
 
+    private final Function<Snapshot, S> restore;
     private final ObjectStore store;
     private final Executor background;
     private final int roots;
     private final Pacer pacer;
 
-    /** The manifest is built on {@code background}, by one task at a time. */
-    public Replay(ObjectStore store, Executor background, int roots) {
-        this(store, background, roots, new Pacer() {});
+    /** The state is built on {@code background}, by one task at a time. */
+    public Replay(Function<Snapshot, S> restore, ObjectStore store, Executor background, int roots) {
+        this(restore, store, background, roots, new Pacer() {});
     }
 
-    public Replay(ObjectStore store, Executor background, int roots, Pacer pacer) {
+    public Replay(Function<Snapshot, S> restore, ObjectStore store, Executor background, int roots, Pacer pacer) {
+        this.restore = restore;
         this.store = store;
         this.background = background;
         this.roots = roots;
         this.pacer = pacer;
     }
 
-    public CompletableFuture<Result> load(ShardId shard) {
+    public CompletableFuture<Result<S>> load(ShardId shard) {
         return load(shard, 1);
     }
 
     /** Carries an earlier replay on to the log's end, or starts afresh if it failed or a newer snapshot has been stored. */
-    public CompletableFuture<Result> resume(ShardId shard, CompletableFuture<Result> earlier) {
+    public CompletableFuture<Result<S>> resume(ShardId shard, CompletableFuture<Result<S>> earlier) {
         return earlier.thenCompose(this::catchUp)
                 .exceptionally(_ -> false)
                 .thenCompose(current -> current ? earlier : load(shard));
@@ -113,13 +112,13 @@ public final class Replay {
      * Carries a replay on through a position that is known to be written, with no listing. A state whose last object is
      * not a fence cannot have come through a trimmed hole, so it is as good as one that began at any snapshot below it.
      */
-    CompletableFuture<Result> advance(Result result, long last, long snapshotPosition) {
-        Manifest manifest = result.manifest();
+    CompletableFuture<Result<S>> advance(Result<S> result, long last, long snapshotPosition) {
+        S state = result.state();
         boolean passed = snapshotPosition > result.snapshotPosition()
-                && snapshotPosition <= manifest.position()
-                && !manifest.endsWithFence();
-        Result moved = passed ? new Result(manifest, snapshotPosition, null) : result;
-        return apply(manifest.shard(), Futures.completed(manifest), manifest.position() + 1, last)
+                && snapshotPosition <= state.position()
+                && !state.endsWithFence();
+        Result<S> moved = passed ? new Result<>(state, snapshotPosition, null) : result;
+        return apply(state.shard(), Futures.completed(state), state.position() + 1, last)
                 .thenApply(_ -> moved);
     }
 
@@ -127,16 +126,16 @@ public final class Replay {
      * Gives false, having fetched nothing, if a newer snapshot makes the rest of this log needless, or if the store no
      * longer has all that the replay has read. A claim that went on from memory would serve a log with a hole.
      */
-    private CompletableFuture<Boolean> catchUp(Result result) {
-        Manifest manifest = result.manifest();
-        ShardId shard = manifest.shard();
+    private CompletableFuture<Boolean> catchUp(Result<S> result) {
+        S state = result.state();
+        ShardId shard = state.shard();
         long start = result.snapshotPosition();
         return newestSnapshot(shard)
                 .thenCombine(logAfter(shard, start), (newest, keys) -> {
                     boolean sameStart = newest == start || (newest == 0 && result.inherited() != null);
                     long last = lastOf(keys, start);
-                    return sameStart && last >= manifest.position() && last - start == keys.size()
-                            ? apply(shard, Futures.completed(manifest), manifest.position() + 1, last)
+                    return sameStart && last >= state.position() && last - start == keys.size()
+                            ? apply(shard, Futures.completed(state), state.position() + 1, last)
                                     .thenApply(_ -> true)
                             : Futures.completed(false);
                 })
@@ -144,27 +143,27 @@ public final class Replay {
     }
 
     /** What {@link #load} would have given for a child at the moment of the split, from its parent's last state. */
-    public CompletableFuture<Result> inherit(ShardId child, Snapshot parent) {
+    public CompletableFuture<Result<S>> inherit(ShardId child, Snapshot parent) {
         return Futures.supplyAsync(
                 () -> {
                     Snapshot first = parent.childState(child);
-                    return new Result(new Manifest(first), first.position(), first);
+                    return new Result<>(restore.apply(first), first.position(), first);
                 },
                 background);
     }
 
     /** Whether a snapshot newer than the one that the replay began from has been stored. */
-    public CompletableFuture<Boolean> isOvertaken(Result result) {
-        ShardId shard = result.manifest().shard();
+    public CompletableFuture<Boolean> isOvertaken(Result<S> result) {
+        ShardId shard = result.state().shard();
         return store.list(Keys.snapshotsOf(shard), Keys.snapshot(shard, result.snapshotPosition()), 1)
                 .thenApply(newer -> !newer.isEmpty());
     }
 
     /** Whether the store still has what the claim at the replay's end was built on. A restore frees its position too. */
-    CompletableFuture<Boolean> isFounded(Result claimed) {
-        ShardId shard = claimed.manifest().shard();
+    CompletableFuture<Boolean> isFounded(Result<S> claimed) {
+        ShardId shard = claimed.state().shard();
         long start = claimed.snapshotPosition();
-        long claim = claimed.manifest().position();
+        long claim = claimed.state().position();
         CompletableFuture<Boolean> follows;
         if (claim - 1 > start) {
             follows = peek(shard, claim - 1)
@@ -203,10 +202,10 @@ public final class Replay {
     /** Where a split shard's history ends, by a replay. Fails as {@link Unsplit} if it has not split. */
     CompletableFuture<Long> requireSplit(ShardId shard) {
         return load(shard).thenApply(result -> {
-            if (!result.manifest().isSplit()) {
+            if (!result.state().isSplit()) {
                 throw new Unsplit(shard);
             }
-            return result.manifest().position();
+            return result.state().position();
         });
     }
 
@@ -220,7 +219,7 @@ public final class Replay {
                 .map(bytes -> LogObject.decode(shard, position, bytes));
     }
 
-    private CompletableFuture<Result> load(ShardId shard, int attempt) {
+    private CompletableFuture<Result<S>> load(ShardId shard, int attempt) {
         return newestSnapshot(shard)
                 .thenCompose(newest -> loadFrom(shard, newest)
                         .thenApply(result -> result == null ? null : requireAllRows(result))
@@ -241,7 +240,7 @@ public final class Replay {
                 .thenCompose(result -> result == null ? awaitSplit(shard, attempt) : Futures.completed(result));
     }
 
-    private CompletableFuture<Result> awaitSplit(ShardId child, int attempt) {
+    private CompletableFuture<Result<S>> awaitSplit(ShardId child, int attempt) {
         if (attempt == MOST_ATTEMPTS) {
             throw new Unsplit(child.parent(roots).orElseThrow());
         }
@@ -252,18 +251,18 @@ public final class Replay {
      * Gives what was loaded, unless the ancestor's log has passed the position that the shard had reached. Then the shard
      * starts afresh if the ancestor has split since, and is {@link Unsplit} if not. An unreadable ancestor shows nothing.
      */
-    CompletableFuture<Result> checkDescent(
-            ShardId shard, long position, ShardId ancestor, CompletableFuture<Result> loaded) {
+    CompletableFuture<Result<S>> checkDescent(
+            ShardId shard, long position, ShardId ancestor, CompletableFuture<Result<S>> loaded) {
         return load(ancestor)
                 .handle((result, failure) -> {
-                    if (failure != null || result.manifest().position() <= position) {
+                    if (failure != null || result.state().position() <= position) {
                         return loaded;
                     }
-                    if (!result.manifest().isSplit()) {
+                    if (!result.state().isSplit()) {
                         throw new Unsplit(ancestor);
                     }
                     boolean isParent = shard.parent(roots).orElseThrow().equals(ancestor);
-                    Snapshot last = result.manifest().snapshot();
+                    Snapshot last = result.state().snapshot();
                     return isParent && last.canBequeath() ? inherit(shard, last) : loaded;
                 })
                 .thenCompose(checked -> checked);
@@ -279,7 +278,7 @@ public final class Replay {
                 .toList();
     }
 
-    private CompletableFuture<Result> retry(ShardId shard, int attempt) {
+    private CompletableFuture<Result<S>> retry(ShardId shard, int attempt) {
         if (attempt == MOST_ATTEMPTS) {
             throw new TidewaterException(
                     ErrorCode.UNAVAILABLE, "shard " + shard + " kept changing while it was replayed");
@@ -293,23 +292,23 @@ public final class Replay {
     }
 
     /** Gives null if a parent had to be read and was not yet seen to its end. */
-    private CompletableFuture<Result> loadFrom(ShardId shard, long snapshotPosition) {
+    private CompletableFuture<Result<S>> loadFrom(ShardId shard, long snapshotPosition) {
         Optional<ShardId> parent = shard.parent(roots);
         if (snapshotPosition > 0) {
             String key = Keys.snapshot(shard, snapshotPosition);
             return follow(
                     shard,
                     snapshotPosition,
-                    fetch(key).thenApplyAsync(bytes -> new Manifest(Snapshot.decode(key, bytes)), background),
+                    fetch(key).thenApplyAsync(bytes -> restore.apply(Snapshot.decode(key, bytes)), background),
                     null);
         }
         if (parent.isEmpty()) {
-            return follow(shard, 0, Futures.completed(new Manifest(Snapshot.empty(shard))), null);
+            return follow(shard, 0, Futures.completed(restore.apply(Snapshot.empty(shard))), null);
         }
         return load(parent.get())
                 .thenComposeAsync(
                         result -> {
-                            Snapshot last = result.manifest().snapshot();
+                            Snapshot last = result.state().snapshot();
                             if (last.split() && !last.canBequeath()) {
                                 throw new Torn(
                                         last.key(), "shows that the parent of shard " + shard + " is cleared away");
@@ -318,26 +317,26 @@ public final class Replay {
                                 return CompletableFuture.completedFuture(null);
                             }
                             Snapshot first = last.childState(shard);
-                            return follow(shard, first.position(), Futures.completed(new Manifest(first)), first);
+                            return follow(shard, first.position(), Futures.completed(restore.apply(first)), first);
                         },
                         background);
     }
 
     /** A snapshot is stored only once the log after it has packed or merged the rows that it leaves out. */
-    private static Result requireAllRows(Result result) {
-        Manifest manifest = result.manifest();
-        if (Reconciler.lacksRows(manifest)) {
-            throw new Torn(Keys.log(manifest.shard(), manifest.position() + 1), "is missing");
+    private Result<S> requireAllRows(Result<S> result) {
+        S state = result.state();
+        if (state.lacksRows()) {
+            throw new Torn(Keys.log(state.shard(), state.position() + 1), "is missing");
         }
         return result;
     }
 
     /** The log is listed and fetched while the snapshot is still on its way. */
-    private CompletableFuture<Result> follow(
-            ShardId shard, long position, CompletableFuture<Manifest> start, @Nullable Snapshot inherited) {
+    private CompletableFuture<Result<S>> follow(
+            ShardId shard, long position, CompletableFuture<S> start, @Nullable Snapshot inherited) {
         return logAfter(shard, position)
                 .thenCompose(keys -> apply(shard, start, position + 1, lastOf(keys, position)))
-                .thenApply(manifest -> new Result(manifest, position, inherited));
+                .thenApply(state -> new Result<>(state, position, inherited));
     }
 
     private CompletableFuture<List<String>> logAfter(ShardId shard, long position) {
@@ -348,9 +347,9 @@ public final class Replay {
         return log.isEmpty() ? after : Math.min(Keys.numberIn(log.getLast()), after + log.size() + MOST_UNLISTED);
     }
 
-    private CompletableFuture<Manifest> apply(ShardId shard, CompletableFuture<Manifest> start, long from, long last) {
+    private CompletableFuture<S> apply(ShardId shard, CompletableFuture<S> start, long from, long last) {
         Deque<CompletableFuture<?>> turns = new ArrayDeque<>(Collections.nCopies(WINDOW, Futures.done()));
-        CompletableFuture<Manifest> applied = start;
+        CompletableFuture<S> applied = start;
         for (long position = from; position <= last; position++) {
             long at = position;
             CompletableFuture<LogObject> fetched = turns.remove()
@@ -358,13 +357,13 @@ public final class Replay {
                     .thenCompose(_ -> fetch(Keys.log(shard, at)))
                     .thenApplyAsync(bytes -> LogObject.decode(shard, at, bytes), background);
             // On whichever thread brings the later of the two, since a change of thread for each would wait for a core.
-            applied = applied.thenCombine(fetched, (manifest, object) -> {
-                if (!manifest.isContinuedBy(object)) {
+            applied = applied.thenCombine(fetched, (state, object) -> {
+                if (!state.isContinuedBy(object)) {
                     throw new Torn(Keys.log(shard, at), "does not follow from the object before it");
                 }
-                manifest.apply(object);
-                pacer.holds(shard, manifest.holdings().loggedBytes());
-                return manifest;
+                state.apply(object);
+                pacer.holds(shard, state.loggedBytes());
+                return state;
             });
             turns.add(applied);
         }

@@ -9,7 +9,6 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
 import java.util.Arrays;
@@ -50,11 +49,11 @@ final class RollbackDetector {
 
     private volatile long anchoredNanos;
 
-    /** The manifest ends with the owner's claim. What lies before that was seen by the replay. */
-    RollbackDetector(Environment env, Manifest manifest) {
+    /** The state ends with the owner's claim. What lies before that was seen by the replay. */
+    RollbackDetector(Environment env, LogState state) {
         this.env = env;
-        this.shard = manifest.shard();
-        this.last = markOfClaim(manifest);
+        this.shard = state.shard();
+        this.last = markOfClaim(state);
         this.beforeLast = last;
         this.anchor = last;
         this.anchoredNanos = env.loop().nanoTime();
@@ -87,11 +86,11 @@ final class RollbackDetector {
     }
 
     /** A predecessor may have written the claim, so it is known by what it says and not by its bytes. */
-    private static Mark markOfClaim(Manifest manifest) {
-        ShardId shard = manifest.shard();
-        long position = manifest.position();
-        long epoch = manifest.epoch();
-        LogRecord.Claim claim = manifest.claim();
+    private static Mark markOfClaim(LogState state) {
+        ShardId shard = state.shard();
+        long position = state.position();
+        long epoch = state.epoch();
+        LogRecord.Claim claim = state.claim();
         return new Mark(position, 0, LogObject.FENCE_BYTES, found -> {
             try {
                 LogObject object = LogObject.decode(shard, position, found);

@@ -11,7 +11,6 @@ import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.shard.state.Manifest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.ArrayList;
@@ -28,7 +27,7 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The owner's end of a shard's log: it gathers records, stores them one object at a time, applies each object to the
- * manifest and only then answers (rule R1). The first position that it cannot have closes it for good (rule R3).
+ * state and only then answers (rule R1). The first position that it cannot have closes it for good (rule R3).
  * Everything here runs on the loop.
  */
 public final class ShardLog {
@@ -46,7 +45,7 @@ public final class ShardLog {
     /** A record, or without one a request for proof of ownership. */
     private record Entry(@Nullable LogRecord record, Pace pace, long bytes, CompletableFuture<Outcome> outcome) {}
 
-    private final Manifest manifest;
+    private final LogState state;
     private final Environment env;
     private final Counters counters;
     private final RollbackDetector rollbackDetector;
@@ -68,14 +67,13 @@ public final class ShardLog {
     private long sentNanos;
     private long nextSendNanos;
 
-    public ShardLog(
-            Manifest manifest, Environment env, Counters counters, Duration retention, Supplier<Duration> gather) {
-        this.manifest = manifest;
+    public ShardLog(LogState state, Environment env, Counters counters, Duration retention, Supplier<Duration> gather) {
+        this.state = state;
         this.env = env;
         this.counters = counters;
-        this.rollbackDetector = new RollbackDetector(env, manifest);
+        this.rollbackDetector = new RollbackDetector(env, state);
         this.retention = retention;
-        this.readableUntilMillis = manifest.writtenAtMillis() + retention.toMillis();
+        this.readableUntilMillis = state.writtenAtMillis() + retention.toMillis();
         this.promisedUntilMillis = readableUntilMillis;
         this.gather = gather;
         this.nextSendNanos = env.loop().nanoTime();
@@ -103,9 +101,9 @@ public final class ShardLog {
         return enqueue(null, pace).thenAccept(_ -> {});
     }
 
-    /** The first position that has not been sent. Once the manifest reaches it, it has served as a barrier. */
+    /** The first position that has not been sent. Once the state reaches it, it has served as a barrier. */
     public long nextUnsent() {
-        return manifest.position() + (sending.isEmpty() ? 1 : 2);
+        return state.position() + (sending.isEmpty() ? 1 : 2);
     }
 
     /**
@@ -199,7 +197,7 @@ public final class ShardLog {
     }
 
     public TidewaterException moved() {
-        return new TidewaterException(ErrorCode.MOVED, "this node no longer owns shard " + manifest.shard());
+        return new TidewaterException(ErrorCode.MOVED, "this node no longer owns shard " + state.shard());
     }
 
     private CompletableFuture<Outcome> enqueue(@Nullable LogRecord record, Pace pace) {
@@ -249,11 +247,11 @@ public final class ShardLog {
         nextSendNanos = sentNanos + gather.get().toNanos();
         List<LogRecord> records =
                 sending.stream().map(Entry::record).filter(Objects::nonNull).toList();
-        long epoch = manifest.epoch() + (sending.getFirst().record() instanceof LogRecord.Claim ? 1 : 0);
+        long epoch = state.epoch() + (sending.getFirst().record() instanceof LogRecord.Claim ? 1 : 0);
         long now = env.loop().wallMillis();
         var object = new LogObject(
-                manifest.shard().name(),
-                manifest.position() + 1,
+                state.shard().name(),
+                state.position() + 1,
                 epoch,
                 now,
                 retention.toMillis() + lagBehindStore(now),
@@ -266,7 +264,7 @@ public final class ShardLog {
     /** Receipts name a time on the store's clock, so a node that is behind it promises that much more. */
     private long lagBehindStore(long nowMillis) {
         return env.store()
-                .storeTime(Keys.logOf(manifest.shard()))
+                .storeTime(Keys.logOf(state.shard()))
                 .map(time -> Math.max(0, time.earliestMillis() - nowMillis))
                 .orElse(0L);
     }
@@ -291,7 +289,7 @@ public final class ShardLog {
         // A successor's claim acknowledges nothing, and the successor lists the log itself. A node that is giving a
         // shard up because its reads fail must still be able to write it.
         var created = object.holdsClaim()
-                ? env.store().create(Keys.log(manifest.shard(), object.position()), bytes)
+                ? env.store().create(Keys.log(state.shard(), object.position()), bytes)
                 : rollbackDetector.create(object.position(), bytes);
         created.handleAsync(
                         (rival, failure) -> {
@@ -304,7 +302,7 @@ public final class ShardLog {
                             } else if (failure != null) {
                                 LOG.warn(
                                         "shard {} cannot write its log: {}",
-                                        manifest.shard(),
+                                        state.shard(),
                                         TidewaterException.from(failure).getMessage());
                                 env.loop().schedule(RETRY_PAUSE, () -> store(object, bytes));
                             } else if (rival.isPresent()) {
@@ -319,7 +317,7 @@ public final class ShardLog {
     }
 
     private void counted(LogObject object) {
-        Iterator<Outcome> outcomes = manifest.apply(object).iterator();
+        Iterator<Outcome> outcomes = state.apply(object).iterator();
         readableUntilMillis = object.writtenAtMillis() + Objects.requireNonNull(object.retentionMillis());
         promisedUntilMillis = Math.max(promisedUntilMillis, readableUntilMillis);
         counters.increment(Counters.Count.LOG_OBJECTS);
@@ -336,9 +334,9 @@ public final class ShardLog {
         arrangeFlush();
     }
 
-    /** The manifest may be half changed, so nothing more is answered from it. */
+    /** The state may be half changed, so nothing more is answered from it. */
     private @Nullable Void halt(Throwable broken) {
-        LOG.error("shard {} stops on a broken invariant", manifest.shard(), broken);
+        LOG.error("shard {} stops on a broken invariant", state.shard(), broken);
         close("it broke an invariant");
         return null;
     }

@@ -11,7 +11,6 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.runtime.Copies;
 import io.tidewater.core.runtime.Environment;
-import io.tidewater.core.shard.state.Manifest;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
@@ -20,7 +19,7 @@ import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** One attempt to become a shard's owner: replay, claim, and make sure that the claim is real (rules R3 and R4). */
-public final class Takeover {
+public final class Takeover<S extends LogState> {
     public static final String AFTER_A_LOSS =
             "Put the missing objects back, or stop every node and run `tidewater accept-loss`";
 
@@ -43,24 +42,24 @@ public final class Takeover {
     }
 
     /** How the attempt ended. */
-    public sealed interface Outcome {}
+    public sealed interface Outcome<S> {}
 
-    /** The manifest's last claim names this node, and has not been served under before. */
-    public record Won(Manifest manifest, long snapshotPosition) implements Outcome {
+    /** The state's last claim names this node, and has not been served under before. */
+    public record Won<S extends LogState>(S state, long snapshotPosition) implements Outcome<S> {
         public long objectsReplayed() {
-            return manifest.position() - snapshotPosition;
+            return state.position() - snapshotPosition;
         }
     }
 
-    public record Yielded() implements Outcome {}
+    public record Yielded<S>() implements Outcome<S> {}
 
-    public record FoundSplit() implements Outcome {}
+    public record FoundSplit<S>() implements Outcome<S> {}
 
     /** The shard does not exist, since this ancestor has not split. A restore may have undone that. */
-    public record FoundNoSplit(ShardId ancestor) implements Outcome {}
+    public record FoundNoSplit<S>(ShardId ancestor) implements Outcome<S> {}
 
     private final Environment env;
-    private final Replay replay;
+    private final Replay<S> replay;
     private final ShardId shard;
     private final LogRecord.Claim mine;
     private final long servedEpoch;
@@ -76,7 +75,7 @@ public final class Takeover {
     /** @param servedEpoch the last epoch at which this run of the node served the shard, or 0 */
     public Takeover(
             Environment env,
-            Replay replay,
+            Replay<S> replay,
             HighWaterMarks highWater,
             ShardId shard,
             LogRecord.Claim mine,
@@ -93,24 +92,24 @@ public final class Takeover {
     }
 
     /** Completes on the loop. If it fails, a claim may still land, and a later attempt will find it. */
-    public CompletableFuture<Outcome> run() {
+    public CompletableFuture<Outcome<S>> run() {
         return runFrom(replay.load(shard));
     }
 
     /** For the node that has just split the parent, and need not read back what it holds. */
-    public CompletableFuture<Outcome> runAfterSplit(Snapshot parent) {
+    public CompletableFuture<Outcome<S>> runAfterSplit(Snapshot parent) {
         return runFrom(replay.inherit(shard, parent));
     }
 
     /** Goes on from a replay that was begun elsewhere. */
-    public CompletableFuture<Outcome> runFrom(CompletableFuture<Replay.Result> loaded) {
-        CompletableFuture<Replay.Result> replayed = marksRead.thenCompose(_ -> unlessOutlived(loaded));
-        CompletableFuture<Outcome> outcome = Futures.pending();
+    public CompletableFuture<Outcome<S>> runFrom(CompletableFuture<Replay.Result<S>> loaded) {
+        CompletableFuture<Replay.Result<S>> replayed = marksRead.thenCompose(_ -> unlessOutlived(loaded));
+        CompletableFuture<Outcome<S>> outcome = Futures.pending();
         Scheduler.Timer stuck = env.loop().schedule(STUCK, () -> {
             if (!replayed.isDone()) {
                 hasDescendant().thenAccept(split -> {
                     if (split && !replayed.isDone()) {
-                        outcome.complete(new FoundSplit());
+                        outcome.complete(new FoundSplit<S>());
                     }
                 });
             }
@@ -131,12 +130,12 @@ public final class Takeover {
     }
 
     /** A child's snapshot may have landed after a restore undid its split. An ancestor has then gone further than it has. */
-    private CompletableFuture<Replay.Result> unlessOutlived(CompletableFuture<Replay.Result> loaded) {
+    private CompletableFuture<Replay.Result<S>> unlessOutlived(CompletableFuture<Replay.Result<S>> loaded) {
         return loaded.handle((replayed, failure) -> {
                     if (failure != null && TidewaterException.from(failure).code() != ErrorCode.CORRUPT) {
                         return loaded;
                     }
-                    long position = failure == null ? replayed.manifest().position() : highWater.reached(shard);
+                    long position = failure == null ? replayed.state().position() : highWater.reached(shard);
                     return replay.ancestorsOf(shard).stream()
                             .filter(ancestor -> highWater.seen(ancestor.name()) > position)
                             .findFirst()
@@ -146,24 +145,24 @@ public final class Takeover {
                 .thenCompose(checked -> checked);
     }
 
-    private CompletableFuture<Outcome> goOnFrom(Replay.Result replayed) {
-        Manifest manifest = replayed.manifest();
-        boolean seemsNew = manifest.position() == replayed.snapshotPosition()
-                && (manifest.position() == 0 || replayed.inherited() != null);
+    private CompletableFuture<Outcome<S>> goOnFrom(Replay.Result<S> replayed) {
+        S state = replayed.state();
+        boolean seemsNew = state.position() == replayed.snapshotPosition()
+                && (state.position() == 0 || replayed.inherited() != null);
         CompletableFuture<Void> tracesRead =
-                seemsNew ? highWater.readTraces(shard, manifest.position(), manifest.epoch()) : Futures.done();
+                seemsNew ? highWater.readTraces(shard, state.position(), state.epoch()) : Futures.done();
         return env.loop()
                 .resume(tracesRead.thenCompose(_ -> saveInherited(replayed)))
                 .thenCompose(this::decide);
     }
 
-    private CompletableFuture<Outcome> unlessSplit(Throwable failure) {
+    private CompletableFuture<Outcome<S>> unlessSplit(Throwable failure) {
         if (TidewaterException.from(failure) instanceof Replay.Unsplit unsplit) {
-            return CompletableFuture.completedFuture(new FoundNoSplit(unsplit.ancestor));
+            return CompletableFuture.completedFuture(new FoundNoSplit<S>(unsplit.ancestor));
         }
         CompletableFuture<Boolean> split =
                 TidewaterException.from(failure).code().retryable() ? hasDescendant() : Futures.completed(false);
-        return split.thenCompose(found -> found ? Futures.completed(new FoundSplit()) : Futures.failed(failure));
+        return split.thenCompose(found -> found ? Futures.completed(new FoundSplit<S>()) : Futures.failed(failure));
     }
 
     /**
@@ -184,7 +183,7 @@ public final class Takeover {
     }
 
     /** A child's log is meaningless without its first state, so that is stored before any claim. */
-    private CompletableFuture<Replay.Result> saveInherited(Replay.Result replayed) {
+    private CompletableFuture<Replay.Result<S>> saveInherited(Replay.Result<S> replayed) {
         Snapshot first = replayed.inherited();
         if (first == null) {
             return Futures.completed(replayed);
@@ -194,34 +193,33 @@ public final class Takeover {
                 .thenApply(_ -> replayed);
     }
 
-    private CompletableFuture<Outcome> decide(Replay.Result replayed) {
-        Manifest manifest = replayed.manifest();
-        LogRecord.Claim last = manifest.claim();
-        if (manifest.isSplit()) {
-            return Futures.completed(new FoundSplit());
+    private CompletableFuture<Outcome<S>> decide(Replay.Result<S> replayed) {
+        S state = replayed.state();
+        LogRecord.Claim last = state.claim();
+        if (state.isSplit()) {
+            return Futures.completed(new FoundSplit<S>());
         }
-        if (owed == 0 && manifest.position() < highWater.reached(shard)) {
+        if (owed == 0 && state.position() < highWater.reached(shard)) {
             // Usually the replay is only older than the news.
             owed = highWater.reached(shard);
             return run();
         }
-        if (manifest.position() < owed) {
-            return unlessOvertaken(replayed, () -> refuse(manifest));
+        if (state.position() < owed) {
+            return unlessOvertaken(replayed, () -> refuse(state));
         }
-        if (mine.equals(last) && manifest.epoch() > servedEpoch) {
+        if (mine.equals(last) && state.epoch() > servedEpoch) {
             return confirm(replayed);
         }
-        if (manifest.epoch() != judgedEpoch) {
-            judgedEpoch = manifest.epoch();
+        if (state.epoch() != judgedEpoch) {
+            judgedEpoch = state.epoch();
             judgedSinceNanos = env.loop().nanoTime();
         }
         return switch (judge.judge(last, Duration.ofNanos(env.loop().nanoTime() - judgedSinceNanos))) {
-            case YIELD -> Futures.completed(new Yielded());
+            case YIELD -> Futures.completed(new Yielded<S>());
             case UNSURE -> env.loop().sleep(SECOND_THOUGHT).thenCompose(_ -> decide(replayed));
             // A claim at the end may have landed in a trimmed hole. One built on it could take the log's true next
             // position with an epoch that does not follow, and no replay would get past that.
-            case DISPLACE ->
-                manifest.endsWithFence() ? unlessOvertaken(replayed, () -> claim(replayed)) : claim(replayed);
+            case DISPLACE -> state.endsWithFence() ? unlessOvertaken(replayed, () -> claim(replayed)) : claim(replayed);
         };
     }
 
@@ -229,9 +227,9 @@ public final class Takeover {
      * A claim also lands in a log that a restore has wound back, and in the empty folder of a child whose split it has
      * undone, where no snapshot overtakes it. So the log and a child's descent are judged again, by what is read after the claim.
      */
-    private CompletableFuture<Outcome> confirm(Replay.Result claimed) {
+    private CompletableFuture<Outcome<S>> confirm(Replay.Result<S> claimed) {
         CompletableFuture<Boolean> founded = replay.isFounded(claimed);
-        CompletableFuture<Void> ancestry = readAncestry(claimed.manifest());
+        CompletableFuture<Void> ancestry = readAncestry(claimed.state());
         return unlessOvertaken(
                 claimed,
                 () -> env.loop()
@@ -239,7 +237,7 @@ public final class Takeover {
                         .thenCompose(stands -> stands ? winByDescent(claimed, ancestry) : run()));
     }
 
-    private CompletableFuture<Outcome> winByDescent(Replay.Result claimed, CompletableFuture<Void> ancestry) {
+    private CompletableFuture<Outcome<S>> winByDescent(Replay.Result<S> claimed, CompletableFuture<Void> ancestry) {
         return env.loop()
                 .resume(ancestry.thenCompose(_ -> unlessOutlived(Futures.completed(claimed))))
                 .handle((checked, failure) -> {
@@ -256,7 +254,7 @@ public final class Takeover {
      * ancestor whose bucket is down is passed over, but the parent only if the shard has been served before. A restore that
      * undid an earlier split took the parent's log too.
      */
-    private CompletableFuture<Void> readAncestry(Manifest claimed) {
+    private CompletableFuture<Void> readAncestry(S claimed) {
         long position = claimed.position();
         List<ShardId> ancestors = replay.ancestorsOf(shard);
         if (ancestors.isEmpty()) {
@@ -309,32 +307,32 @@ public final class Takeover {
         return split.thenCompose(found -> found.map(Futures::completed).orElseGet(() -> replay.requireSplit(ancestor)));
     }
 
-    private CompletableFuture<Outcome> win(Replay.Result claimed) {
-        highWater.vouchFor(shard, claimed.manifest().position());
-        return Futures.completed(new Won(claimed.manifest(), claimed.snapshotPosition()));
+    private CompletableFuture<Outcome<S>> win(Replay.Result<S> claimed) {
+        highWater.vouchFor(shard, claimed.state().position());
+        return Futures.completed(new Won<S>(claimed.state(), claimed.snapshotPosition()));
     }
 
     /** Serving it would pass the loss off as a shorter history, and overwrite the heartbeats that show otherwise. */
-    private CompletableFuture<Outcome> refuse(Manifest manifest) {
+    private CompletableFuture<Outcome<S>> refuse(S state) {
         return env.loop().resume(highWater.keep(shard.name(), owed)).thenApply(_ -> {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,
-                    "the log in " + Keys.logOf(shard) + " ends at position " + manifest.position()
-                            + ", but had reached " + owed + ". " + AFTER_A_LOSS);
+                    "the log in " + Keys.logOf(shard) + " ends at position " + state.position() + ", but had reached "
+                            + owed + ". " + AFTER_A_LOSS);
         });
     }
 
-    private CompletableFuture<Outcome> unlessOvertaken(
-            Replay.Result replayed, Supplier<CompletableFuture<Outcome>> next) {
+    private CompletableFuture<Outcome<S>> unlessOvertaken(
+            Replay.Result<S> replayed, Supplier<CompletableFuture<Outcome<S>>> next) {
         return env.loop().resume(replay.isOvertaken(replayed)).thenCompose(overtaken -> overtaken ? run() : next.get());
     }
 
-    private CompletableFuture<Outcome> claim(Replay.Result replayed) {
-        Manifest manifest = replayed.manifest();
+    private CompletableFuture<Outcome<S>> claim(Replay.Result<S> replayed) {
+        S state = replayed.state();
         var claim = new LogObject(
                 shard.name(),
-                manifest.position() + 1,
-                manifest.epoch() + 1,
+                state.position() + 1,
+                state.epoch() + 1,
                 env.loop().wallMillis(),
                 List.of(mine));
         CompletableFuture<LogObject> there = env.store()
@@ -344,11 +342,11 @@ public final class Takeover {
                                 .orElse(claim),
                         env.background());
         return env.loop().resume(there).thenCompose(object -> {
-            if (!manifest.isContinuedBy(object)) {
+            if (!state.isContinuedBy(object)) {
                 return run();
             }
-            manifest.apply(object);
-            boolean behindMyself = manifest.epoch() <= servedEpoch && object.holdsClaim();
+            state.apply(object);
+            boolean behindMyself = state.epoch() <= servedEpoch && object.holdsClaim();
             return behindMyself ? run() : decide(replayed);
         });
     }

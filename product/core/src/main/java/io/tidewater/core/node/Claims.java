@@ -21,6 +21,7 @@ import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
+import io.tidewater.core.shard.state.Manifest;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -81,7 +82,7 @@ final class Claims {
     }
 
     private interface Start {
-        CompletableFuture<Takeover.Outcome> run(Takeover takeover);
+        CompletableFuture<Takeover.Outcome<Manifest>> run(Takeover<Manifest> takeover);
     }
 
     private final LogRecord.Claim mine;
@@ -92,7 +93,7 @@ final class Claims {
     private final ShardMap map;
     private final Membership membership;
     private final ReplayMemory replayMemory;
-    private final Replay replay;
+    private final Replay<Manifest> replay;
     private final Standby standby;
     private final Transport peers;
     private final Listener listener;
@@ -118,7 +119,7 @@ final class Claims {
         this.map = map;
         this.membership = membership;
         this.replayMemory = new ReplayMemory(loop, node.settings().memoryBytes());
-        this.replay = new Replay(node.env().store(), node.env().background(), map.roots(), replayMemory);
+        this.replay = Shard.replay(node.env(), map.roots(), replayMemory);
         this.standby = new Standby(mine.address(), node, map, membership, replay, this::isHurried);
         this.peers = peers;
         this.listener = listener;
@@ -193,7 +194,7 @@ final class Claims {
     /** The same, and says on the loop when its log has been read, or could not be. */
     void takeAndTell(ShardId id, Runnable whenRead) {
         take(id, takeover -> {
-            CompletableFuture<Replay.Result> read = standby.replay(id);
+            CompletableFuture<Replay.Result<Manifest>> read = standby.replay(id);
             loop.resume(read).whenComplete((_, _) -> whenRead.run());
             return takeover.runFrom(read);
         });
@@ -219,7 +220,7 @@ final class Claims {
 
     private void attempt(ShardId id, Start start) {
         long began = loop.nanoTime();
-        var takeover = new Takeover(
+        var takeover = new Takeover<>(
                 node.env(),
                 replay,
                 membership.highWater(),
@@ -235,10 +236,10 @@ final class Claims {
                 return;
             }
             switch (outcome) {
-                case Takeover.Won won -> serve(id, won, Duration.ofNanos(loop.nanoTime() - began));
-                case Takeover.FoundSplit _ -> succeed(id, Takeover::run);
-                case Takeover.FoundNoSplit(ShardId ancestor) -> forgetSplit(ancestor, id);
-                case Takeover.Yielded _ -> enter(id, null);
+                case Takeover.Won<Manifest> won -> serve(id, won, Duration.ofNanos(loop.nanoTime() - began));
+                case Takeover.FoundSplit<Manifest> _ -> succeed(id, Takeover::run);
+                case Takeover.FoundNoSplit<Manifest>(ShardId ancestor) -> forgetSplit(ancestor, id);
+                case Takeover.Yielded<Manifest> _ -> enter(id, null);
             }
         });
     }
@@ -256,7 +257,7 @@ final class Claims {
         loop.schedule(timeout, cause.code().retryable() ? () -> enter(id, null) : () -> attempt(id, Takeover::run));
     }
 
-    private void serve(ShardId id, Takeover.Won won, Duration took) {
+    private void serve(ShardId id, Takeover.Won<Manifest> won, Duration took) {
         var shard = new Shard(won, node, pools.leaseTo(id), this::gather);
         LOG.info(
                 "serving shard {} at epoch {}, after {} ms and {} log objects",

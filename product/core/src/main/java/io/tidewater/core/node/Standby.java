@@ -14,6 +14,7 @@ import io.tidewater.core.pack.PackMirror;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Shard;
+import io.tidewater.core.shard.state.Manifest;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -54,7 +55,7 @@ final class Standby {
         Long lateNanos;
 
         @Nullable
-        LogFollower start;
+        LogFollower<Manifest> start;
 
         List<Snapshot.Pack> packs = List.of();
 
@@ -71,7 +72,7 @@ final class Standby {
     private final long mostBytes;
     private final ShardMap map;
     private final Membership membership;
-    private final Replay replay;
+    private final Replay<Manifest> replay;
     private final PackMirror mirror;
     private final CacheSweeper sweeper;
     private final BooleanSupplier busy;
@@ -87,7 +88,7 @@ final class Standby {
             NodeServices node,
             ShardMap map,
             Membership membership,
-            Replay replay,
+            Replay<Manifest> replay,
             BooleanSupplier hurried) {
         this.address = address;
         this.env = node.env();
@@ -157,7 +158,7 @@ final class Standby {
             return;
         }
         if (watch.start == null) {
-            watch.start = new LogFollower(replay, shard);
+            watch.start = new LogFollower<>(replay, shard);
         }
         if (!watch.start.hasBegun() && now - calmAtNanos < 0) {
             // A replay from the start costs as much as a takeover, and clients are waiting for these cores.
@@ -185,9 +186,9 @@ final class Standby {
     }
 
     /** Replays the shard for a takeover, from as far as this node has read. */
-    CompletableFuture<Replay.Result> replay(ShardId shard) {
+    CompletableFuture<Replay.Result<Manifest>> replay(ShardId shard) {
         Watch watch = watches.get(shard);
-        LogFollower start = watch == null ? null : watch.start;
+        LogFollower<Manifest> start = watch == null ? null : watch.start;
         if (watch == null || start == null) {
             return replay.load(shard);
         }

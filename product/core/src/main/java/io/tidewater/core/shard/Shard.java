@@ -12,6 +12,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.lease.Leases;
+import io.tidewater.core.log.Replay;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.log.Takeover;
 import io.tidewater.core.runtime.Counters;
@@ -69,8 +70,8 @@ public final class Shard {
      *
      * @param gather how long records may wait for others to share their write
      */
-    public Shard(Takeover.Won won, NodeServices node, Leases leases, Supplier<Duration> gather) {
-        Manifest manifest = won.manifest();
+    public Shard(Takeover.Won<Manifest> won, NodeServices node, Leases leases, Supplier<Duration> gather) {
+        Manifest manifest = won.state();
         context = new ShardContext(
                 manifest, node.env(), node.settings(), node.counters(), node.caller(), node.stalls(), gather);
         load = new OfferedLoad(node.env().loop());
@@ -100,6 +101,11 @@ public final class Shard {
         tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
         streams = new StreamCalls(context, lookup, node, leases, mergeTrigger, load);
         checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks, node.oldPeers());
+    }
+
+    /** What rebuilds shards' states from their logs, for a takeover or a standby. */
+    public static Replay<Manifest> replay(Environment env, int roots, Replay.Pacer pacer) {
+        return new Replay<>(Manifest::new, env.store(), env.background(), roots, pacer);
     }
 
     public ShardId id() {
@@ -234,7 +240,7 @@ public final class Shard {
 
     /** The keys of the packs that hold its unmerged rows. */
     public List<String> packsInUse() {
-        return manifest().holdings().packs().stream().map(Snapshot.Pack::key).toList();
+        return manifest().packs().stream().map(Snapshot.Pack::key).toList();
     }
 
     public int failingTablets() {

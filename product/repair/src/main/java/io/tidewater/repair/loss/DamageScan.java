@@ -181,7 +181,7 @@ final class DamageScan {
                 });
 
         long lastEpoch = Math.max(manifest.epoch(), uploadEpochs.getOrDefault(shard.name(), 0L));
-        boolean lacksEnd = !start.whole() || Reconciler.lacksRows(manifest) || lastEpoch > manifest.epoch();
+        boolean lacksEnd = !start.whole() || manifest.lacksRows() || lastEpoch > manifest.epoch();
         long reached = Math.max(witnessed, manifest.position() + (lacksEnd ? 1 : 0));
         reached = Math.max(reached, damaged.isEmpty() ? 0 : damaged.last());
         var fences = new TreeSet<>(manifest.snapshot().fences());

@@ -30,13 +30,13 @@ public final class StoredCluster {
     private final ObjectStore store;
     private final ShardMap map;
     private final List<ShardId> roots;
-    private final Replay replay;
+    private final Replay<Manifest> replay;
 
     public StoredCluster(ObjectStore store) {
         this.store = store;
         this.map = new ShardMap(await(ClusterFile.open(store)).roots());
         this.roots = map.shards();
-        this.replay = new Replay(store, ForkJoinPool.commonPool(), map.roots());
+        this.replay = new Replay<>(Manifest::new, store, ForkJoinPool.commonPool(), map.roots());
     }
 
     /** Gives the manifest of each unsplit shard in turn, as far as its log goes. */
@@ -104,11 +104,11 @@ public final class StoredCluster {
 
     private Manifest manifestAt(long position) {
         while (true) {
-            Replay.Result result = await(replay.load(map.shardAt(position)));
-            if (result.manifest().isSplit()) {
-                map.markSplit(result.manifest().shard());
+            Replay.Result<Manifest> result = await(replay.load(map.shardAt(position)));
+            if (result.state().isSplit()) {
+                map.markSplit(result.state().shard());
             } else if (!await(replay.isOvertaken(result))) {
-                return result.manifest();
+                return result.state();
             }
         }
     }

@@ -36,7 +36,7 @@ final class LogCheck {
     private final int roots;
     private final Inventory inventory;
     private final Faults faults;
-    private final Replay replay;
+    private final Replay<Manifest> replay;
     private final HighWaterMarks witness;
     private final Map<String, Long> reportedPositions = new ConcurrentHashMap<>();
     private final Queue<Manifest> manifests = new ConcurrentLinkedQueue<>();
@@ -47,7 +47,7 @@ final class LogCheck {
         this.inventory = inventory;
         this.faults = faults;
         this.witness = new HighWaterMarks(store);
-        this.replay = new Replay(store, ForkJoinPool.commonPool(), roots);
+        this.replay = new Replay<>(Manifest::new, store, ForkJoinPool.commonPool(), roots);
     }
 
     /** The manifests of the unsplit shards, but for those that do not replay. */
@@ -97,7 +97,7 @@ final class LogCheck {
 
     private void checkShard(ShardId shard) {
         Manifest manifest = faults.read(
-                        "shard " + shard, () -> await(replay.load(shard)).manifest())
+                        "shard " + shard, () -> await(replay.load(shard)).state())
                 .orElse(null);
         if (manifest == null) {
             checkChildren(shard, false);

@@ -86,7 +86,8 @@ class MissingRowsTest {
     }
 
     private Manifest replay() {
-        return Futures.await(new Replay(store, Runnable::run, 1).load(SHARD)).manifest();
+        return Futures.await(new Replay<>(Manifest::new, store, Runnable::run, 1).load(SHARD))
+                .state();
     }
 
     private void log(LogRecord... records) {

@@ -15,6 +15,7 @@ import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.InheritedPacks;
 import io.tidewater.core.format.snapshot.SavedTablet;
 import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.log.LogState;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.Collections;
@@ -29,7 +30,7 @@ import org.jspecify.annotations.Nullable;
  * The state that a shard's log gives. {@link #apply} is the only way to change it, reads no clock, and is the same for
  * the owner and for a replay (rule R1). One thread at a time may use it.
  */
-public final class Manifest {
+public final class Manifest implements LogState {
     /** A tombstone stops a late copy of a creation. The owner moves older ones to the store. */
     public static final int MOST_TOMBSTONES = 10_000;
 
@@ -80,7 +81,7 @@ public final class Manifest {
         saved.packs().forEach(holdings::dropIfUnused);
     }
 
-    /** An immutable copy of exactly this state. */
+    @Override
     public Snapshot snapshot() {
         var indexes = new LinkedHashMap<Schema, Integer>();
         List<SavedTablet> saved =
@@ -106,17 +107,14 @@ public final class Manifest {
                 saved);
     }
 
-    /**
-     * Whether the object can be the next in this log. One that cannot shows that a replay has met a claim that landed
-     * in a trimmed hole.
-     */
+    @Override
     public boolean isContinuedBy(LogObject object) {
         return !split
                 && object.position() == position + 1
                 && object.epoch() == (object.holdsClaim() ? epoch + 1 : epoch);
     }
 
-    /** Applies the next object, and gives each record's outcome. */
+    @Override
     public List<Outcome> apply(LogObject object) {
         if (!isContinuedBy(object)) {
             throw new IllegalStateException("shard " + shard + " at position " + position + ", epoch " + epoch
@@ -416,11 +414,12 @@ public final class Manifest {
         return Collections.unmodifiableSequencedSet(tombstones);
     }
 
+    @Override
     public ShardId shard() {
         return shard;
     }
 
-    /** The last position applied. */
+    @Override
     public long position() {
         return position;
     }
@@ -434,16 +433,17 @@ public final class Manifest {
         return lineage.includes(origin, position);
     }
 
+    @Override
     public long epoch() {
         return epoch;
     }
 
-    /** A wall time no later than the last instant at which this state was known to be the shard's newest. */
+    @Override
     public long writtenAtMillis() {
         return writtenAtMillis;
     }
 
-    /** The positions of claims and of a split, which trimming must leave. */
+    @Override
     public List<Long> fences() {
         return List.copyOf(fences);
     }
@@ -458,21 +458,38 @@ public final class Manifest {
         return rowsAdded;
     }
 
+    @Override
     public LogRecord.@Nullable Claim claim() {
         return claim;
     }
 
-    /** Whether the last object applied is a claim or a split. */
+    @Override
     public boolean endsWithFence() {
         return !fences.isEmpty() && fences.getLast() == position;
     }
 
+    @Override
     public boolean isSplit() {
         return split;
     }
 
     public List<InheritedPacks> estates() {
         return List.copyOf(estates);
+    }
+
+    @Override
+    public boolean lacksRows() {
+        return tablets.values().stream().anyMatch(tablet -> tablet.generations().lacksRows());
+    }
+
+    @Override
+    public long loggedBytes() {
+        return holdings.loggedBytes();
+    }
+
+    @Override
+    public List<Snapshot.Pack> packs() {
+        return holdings.packs();
     }
 
     public Garbage garbage() {

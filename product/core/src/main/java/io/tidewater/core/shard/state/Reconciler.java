@@ -60,12 +60,6 @@ public final class Reconciler {
                 .forEach(this::level);
     }
 
-    /** Whether the log lacks records that packed or merged rows which its snapshot left out. */
-    public static boolean lacksRows(Manifest manifest) {
-        return manifest.tablets().stream()
-                .anyMatch(tablet -> tablet.generations().lacksRows());
-    }
-
     /** The shards of a whole cluster that lack something which another's tablet shows that they had logged. Changes nothing. */
     public static Set<ShardId> behindOthers(List<Manifest> manifests) {
         var behind = new HashSet<ShardId>();

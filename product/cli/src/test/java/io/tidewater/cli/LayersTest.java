@@ -1,0 +1,147 @@
+package io.tidewater.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.cli.CompiledClasses.Use;
+import java.util.ArrayDeque;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+/** Holds the product's compiled classes to the layout that docs/architecture.md describes. */
+class LayersTest {
+    /**
+     * A layer is a module, or a package with those inside it. It may use the layers on its right, and whatever they may use.
+     * Only earlier rows can be named, so no two layers use each other.
+     */
+    private static final String LAYERS = """
+            api                 |
+            protocol            | api
+            client              | protocol
+            formats             | api
+            store               | api
+            s3                  | store
+
+            core.format         | store
+            core.port           | api
+            core.runtime        | core.port protocol store
+            core.connection     | core.runtime
+            core.rows           | core.format core.runtime
+            core.pack           | core.rows
+            core.log            | core.format core.runtime
+            core.lease          | core.pack
+            core.pool           | core.lease
+
+            core.shard.state    | core.log
+            core.shard.context  | core.shard.state core.lease
+            core.shard.pack     | core.shard.context
+            core.shard.deletion | core.shard.context
+            core.table          | core.shard.context
+            core.shard.merge    | core.table
+            core.shard.ingest   | core.shard.merge core.shard.pack
+            core.shard          | core.shard.ingest core.shard.deletion
+
+            core.control        | core.log
+            core.node           | core.shard core.pool core.control core.connection
+
+            lake                | core.rows
+            repair              | lake core.pack core.shard.state core.control
+            server              | core.node lake formats client s3
+            blob                | api
+            cluster             | server blob
+            bench               | cluster
+            cli                 | bench repair
+            """;
+
+    private static final CompiledClasses PRODUCT = CompiledClasses.ofProduct();
+    private static final Map<String, Set<String>> ALLOWED = readLayers();
+
+    @Test
+    void eachLayerUsesOnlyThoseBelowIt() {
+        assertThat(PRODUCT.uses()
+                        .filter(use -> !ALLOWED.get(layerOf(use.user())).contains(layerOf(use.used()))))
+                .as("uses that the table of layers does not allow")
+                .isEmpty();
+    }
+
+    @Test
+    void everyLayerHasClasses() {
+        assertThat(PRODUCT.names().map(LayersTest::layerOf)).containsAll(ALLOWED.keySet());
+    }
+
+    @Test
+    void noPackageUsesItselfThroughOthers() {
+        var used = new HashMap<String, Set<String>>();
+        List<Use> across = PRODUCT.uses()
+                .filter(use -> !packageOf(use.user()).equals(packageOf(use.used())))
+                .toList();
+        across.forEach(use -> used.computeIfAbsent(packageOf(use.user()), _ -> new HashSet<>())
+                .add(packageOf(use.used())));
+
+        assertThat(across.stream()
+                        .filter(use -> reachable(packageOf(use.used()), used).contains(packageOf(use.user()))))
+                .as("uses that lie on a cycle")
+                .isEmpty();
+    }
+
+    /** It may hand a replayed state on to the shard, and so name its type. */
+    @Test
+    void aNodeCallsNothingInsideAShard() {
+        assertThat(PRODUCT.calls()
+                        .filter(call -> call.user().startsWith("core.node."))
+                        .filter(call -> call.used()
+                                .matches("core\\.(shard\\.[a-z]+\\..*|table\\..*|log\\.(ShardLog|LogState|Trimmer))")))
+                .isEmpty();
+    }
+
+    /** The table keeps it from the node's pools and its membership. This keeps it from the node's connections. */
+    @Test
+    void aShardReachesOtherNodesOnlyThroughCalls() {
+        assertThat(PRODUCT.uses()
+                        .filter(use -> use.user().matches("core\\.(shard|table|log)\\..*"))
+                        .filter(use -> use.used().matches(".*\\.routing\\.(Transport|Router)")))
+                .isEmpty();
+    }
+
+    private static String layerOf(String type) {
+        String module = PRODUCT.moduleOf(type);
+        return ALLOWED.keySet().stream()
+                .filter(layer ->
+                        layer.equals(module) || (layer.startsWith(module + ".") && type.startsWith(layer + ".")))
+                .max(Comparator.comparingInt(String::length))
+                .orElseThrow(() -> new AssertionError(type + " is in no layer: give its package a row in the table"));
+    }
+
+    private static String packageOf(String type) {
+        return type.substring(0, type.lastIndexOf('.'));
+    }
+
+    private static Set<String> reachable(String start, Map<String, Set<String>> used) {
+        var reached = new HashSet<String>();
+        for (var next = new ArrayDeque<>(List.of(start)); !next.isEmpty(); ) {
+            used.getOrDefault(next.remove(), Set.of()).stream()
+                    .filter(reached::add)
+                    .forEach(next::add);
+        }
+        return reached;
+    }
+
+    private static Map<String, Set<String>> readLayers() {
+        var allowed = new LinkedHashMap<String, Set<String>>();
+        for (String row : LAYERS.lines().filter(line -> !line.isBlank()).toList()) {
+            List<String> names = List.of(row.split("[ |]+"));
+            var usable = new HashSet<>(Set.of(names.getFirst()));
+            for (String below : names.subList(1, names.size())) {
+                assertThat(allowed).as("the rows above " + names.getFirst()).containsKey(below);
+                usable.addAll(allowed.get(below));
+            }
+            allowed.put(names.getFirst(), usable);
+        }
+        return allowed;
+    }
+}
