@@ -1,3 +1,5 @@
+Superseded in part by [the cause of K14](k14-compiler-loses-a-local.md).
+
 # K14, K15: two failures that never came back
 
 **K14** was found by the server's own tests, on a change that was never released. In a JVM that other test classes had used,

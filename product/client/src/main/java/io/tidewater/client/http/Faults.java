@@ -1,6 +1,8 @@
 package io.tidewater.client.http;
 
 import io.netty.handler.codec.http.HttpResponse;
+import io.netty.util.internal.logging.InternalLoggerFactory;
+import io.tidewater.api.error.Defects;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
@@ -16,6 +18,11 @@ final class Faults {
     private Faults() {}
 
     static TidewaterException ofConnection(String address, Throwable thrown) {
+        if (Defects.isDefect(thrown)) {
+            // The call is sent again on a new connection, so nothing else would show this.
+            InternalLoggerFactory.getInstance(Faults.class)
+                    .warn("The connection to {} failed unexpectedly", address, thrown);
+        }
         for (Throwable cause = thrown; cause != null; cause = cause.getCause()) {
             if (cause instanceof CertificateException) {
                 return new TidewaterException(

@@ -19,6 +19,7 @@ import io.tidewater.protocol.frame.FrameReader;
 import io.tidewater.protocol.frame.Pipe;
 import io.tidewater.server.access.Grant;
 import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.SocketFailures;
 import io.tidewater.server.http.Upgraded;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -29,7 +30,6 @@ import java.util.concurrent.TimeUnit;
 import java.util.function.Function;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.LoggerFactory;
 
 /** Joins a WebSocket to its {@link Session}, and keeps the coding of large calls and replies off the event loop. */
 final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded {
@@ -153,7 +153,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     }
 
     private void hangUp(RuntimeException why) {
-        LoggerFactory.getLogger(ClientSocket.class).debug("A connection broke the protocol", why);
+        SocketFailures.log(why);
         closeWith(WebSocketCloseStatus.PROTOCOL_ERROR);
     }
 

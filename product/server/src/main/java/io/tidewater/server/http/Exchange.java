@@ -132,7 +132,7 @@ public final class Exchange {
             Upgraded handler = newHandler.apply(last.channel().eventLoop());
             handler.grantedTo(grant);
             socket.exceptionHandler(failure -> {
-                LOG.debug("A connection failed", failure);
+                SocketFailures.log(failure);
                 handler.close();
             });
             last.pipeline().addBefore(last.name(), "frames", handler);

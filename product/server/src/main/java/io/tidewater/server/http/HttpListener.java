@@ -33,12 +33,9 @@ import java.util.function.Supplier;
 import javax.net.ssl.SSLException;
 import javax.net.ssl.X509KeyManager;
 import org.jspecify.annotations.Nullable;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 
 /** The node's one port and the event loops behind it. */
 public final class HttpListener implements AutoCloseable {
-    private static final Logger LOG = LoggerFactory.getLogger(HttpListener.class);
 
     /** Thousands of jobs connect in one instant, and a dropped SYN costs a second. The kernel may cap this. */
     private static final int ACCEPT_BACKLOG = 16_384;
@@ -176,10 +173,10 @@ public final class HttpListener implements AutoCloseable {
                     accept(request, connections);
                 })
                 .invalidRequestHandler(HttpListener::refuseUnreadable)
-                .exceptionHandler(failure -> LOG.debug("A connection failed", failure))
+                .exceptionHandler(SocketFailures::log)
                 .connectionHandler(connection -> {
                     connections.opened(connection);
-                    connection.exceptionHandler(failure -> LOG.debug("A connection failed", failure));
+                    connection.exceptionHandler(SocketFailures::log);
                 });
         servers.add(server);
         Context loop = vertx.getOrCreateContext();
