@@ -18,8 +18,10 @@ trap 'stop_suites 143' TERM HUP
 
 run_logged() {
   local name=$1 log=$logs/$1.log start=$SECONDS
-  if "${@:2}" >"$log" 2>&1; then
-    printf 'passed  %-32s %4d s  %s\n' "$name" $((SECONDS - start)) "$(grep -E '^[0-9]+ passed' "$log" | tail -n 1 | sed 's/ in .*//')"
+  local TIMEFORMAT='%0U %0S' user system
+  if { time "${@:2}" >"$log" 2>&1; } 2>"$logs/$name.cpu"; then
+    read -r user system <"$logs/$name.cpu"
+    printf 'passed  %-32s %4d s %5d core-s  %s\n' "$name" $((SECONDS - start)) $((user + system)) "$(grep -E '^[0-9]+ passed' "$log" | tail -n 1 | sed 's/ in .*//')"
     sed -n "s/^SKIPPED \[[0-9]*\] /skipped $name: /p" "$log"
   else
     printf 'FAILED  %-32s %4d s\n%s\n' "$name" $((SECONDS - start)) "$(tail -n 150 "$log" | cut -c 1-400 | sed 's/^/    /')"
