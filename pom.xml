@@ -32,6 +32,7 @@
     <maven.compiler.release>25</maven.compiler.release>
     <iceberg.version>1.12.0</iceberg.version>
     <parquet.version>1.18.2</parquet.version>
+    <build.folder>target</build.folder>
     <test.reports>surefire-reports</test.reports>
   </properties>
 
@@ -196,6 +197,7 @@
   </dependencies>
 
   <build>
+    <directory>${project.basedir}/${build.folder}</directory>
     <plugins>
       <plugin>
         <artifactId>maven-compiler-plugin</artifactId>

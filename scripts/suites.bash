@@ -5,6 +5,7 @@ logs=target/test-logs
 rm -rf "$logs"
 mkdir -p "$logs"
 preparing=()
+queue=()
 chosen=0
 
 # Job control gives each suite a process group to stop it by, and keeps SIGINT from being ignored in it.
@@ -21,10 +22,10 @@ run_logged() {
   local TIMEFORMAT='%0U %0S' user system
   if { time "${@:2}" >"$log" 2>&1; } 2>"$logs/$name.cpu"; then
     read -r user system <"$logs/$name.cpu"
-    printf 'passed  %-32s %4d s %5d core-s  %s\n' "$name" $((SECONDS - start)) $((user + system)) "$(grep -E '^[0-9]+ passed' "$log" | tail -n 1 | sed 's/ in .*//')"
+    printf 'passed  %-38s %4d s %5d core-s  %s\n' "$name" $((SECONDS - start)) $((user + system)) "$(grep -E '^[0-9]+ passed' "$log" | tail -n 1 | sed 's/ in .*//')"
     sed -n "s/^SKIPPED \[[0-9]*\] /skipped $name: /p" "$log"
   else
-    printf 'FAILED  %-32s %4d s\n%s\n' "$name" $((SECONDS - start)) "$(tail -n 150 "$log" | cut -c 1-400 | sed 's/^/    /')"
+    printf 'FAILED  %-38s %4d s\n%s\n' "$name" $((SECONDS - start)) "$(tail -n 150 "$log" | cut -c 1-400 | sed 's/^/    /')"
     echo "FAILED  $name: see $log" >>"$logs/failed"
     return 1
   fi
@@ -59,11 +60,36 @@ finish_preparing() {
   done
 }
 
+seconds_of() {
+  awk -v name="$1" '$1 == name { seconds = $2 } END { print seconds + 0 }' scripts/slow-suites
+}
+
+enqueue() {
+  chosen=$((chosen + 1))
+  queue+=("$(printf '%q ' "$@")")
+}
+
 # suite NAME COMMAND...: a failure is remembered, and the other suites still run.
 suite() {
+  if is_chosen "$1"; then enqueue "$(seconds_of "$1")" "$@"; fi
+}
+
+# divisible_suite NAME FUNCTION ARGUMENT...: each part runs as FUNCTION K N ARGUMENT...
+divisible_suite() {
   is_chosen "$1" || return 0
-  chosen=$((chosen + 1))
-  start "$@"
+  local seconds parts part name=$1
+  seconds=$(seconds_of "$1")
+  parts=$((seconds > 0 ? (seconds + 199) / 200 : 1))
+  for ((part = 1; part <= parts; part++)); do
+    if [[ $parts -gt 1 ]]; then name=$1-$part; fi
+    enqueue $((seconds / parts)) "$name" "$2" "$part" "$parts" "${@:3}"
+  done
+}
+
+run_suites() {
+  local line
+  [[ ${#queue[@]} -gt 0 ]] || return 0
+  while read -r _ line; do eval "start $line"; done < <(printf '%s\n' "${queue[@]}" | sort -s -k 1,1rn)
 }
 
 # skip NAME REASON
