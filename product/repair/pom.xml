@@ -8,7 +8,7 @@
     <relativePath>../..</relativePath>
   </parent>
   <artifactId>tidewater-repair</artifactId>
-  <description>Work on a bucket that needs no node: verifying it, and accepting a loss</description>
+  <description>Work on a bucket that needs no node: backing it up, restoring it, verifying it, and accepting a loss</description>
 
   <dependencies>
     <dependency>

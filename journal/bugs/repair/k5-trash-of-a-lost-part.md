@@ -12,7 +12,7 @@ ends with that position too, which `verify` and `accept-loss` take as evidence. 
 left, and those without a position. It also sets aside a relative's list that names an inherited pack which is in use again, which it used to keep.
 
 Nodes do not read the position in the key. A copy whose trash is newer than both its logs and its marks is torn, and is for the
-[restore procedure](../../../docs/operations.md#backup-and-restore) to find.
+[restore procedure](../../../docs/backup.md) to find.
 
 **Tests.** `test_restore.py` and `SalvageTest`. The script now passes.
 

@@ -12,6 +12,8 @@ import static picocli.CommandLine.Model.UsageMessageSpec.SECTION_KEY_SYNOPSIS_HE
 
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import io.tidewater.cli.backup.BackupCommand;
+import io.tidewater.cli.backup.RestoreCommand;
 import io.tidewater.cli.bench.BenchCommand;
 import io.tidewater.cli.bench.DemoCommand;
 import io.tidewater.cli.checkpoint.CheckpointCommand;
@@ -86,6 +88,8 @@ final class Commands implements Group {
                 ManifestCommand.class,
                 ShardCommand.class,
                 BucketCommand.class,
+                BackupCommand.class,
+                RestoreCommand.class,
                 VerifyCommand.class,
                 AcceptLossCommand.class,
                 NodeCommand.class,

@@ -15,7 +15,11 @@ import java.util.UUID;
  * was given them in another order would see its shards as empty.
  */
 public final class StoreProbe {
-    private static final String KEY = "stripe";
+    public static final String KEY = "stripe";
+
+    /** In place of a place: what follows says why no node may use the bucket. */
+    public static final String RESERVED = "not for nodes: it ";
+
     private static final String NEVER_WRITTEN = Striping.PROBES + "absent";
     private static final String RACES = Striping.PROBES + "race-";
     private static final String FORGETFUL = "does not show an object that it has just stored";
@@ -35,6 +39,9 @@ public final class StoreProbe {
     /** Whether the bucket has been given a place. Throws if that is another. Writes nothing. */
     public static boolean isPlaced(BlockingBucket bucket, String place) {
         Optional<String> held = bucket.get(KEY).map(bytes -> new String(bytes, UTF_8));
+        if (held.isPresent() && held.get().startsWith(RESERVED)) {
+            throw bucket.unfit(held.get().substring(RESERVED.length()));
+        }
         if (held.isPresent() && !held.get().equals(place)) {
             throw bucket.unfit(
                     "is in use already: it was first used as %s, but is given as %s. Give the same buckets in the same order"

@@ -6,6 +6,7 @@ import io.tidewater.core.control.buckets.ClusterBuckets;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import io.tidewater.store.s3.S3Store;
+import java.util.Optional;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -42,18 +43,29 @@ public final class StoreFlags {
 
     /** The same for a command that adds a bucket. */
     public <T> T use(Terminal terminal, BiFunction<ClusterBuckets, ObjectStore, T> user) {
+        try (S3Store s3 = open(terminal);
+                var scheduler = new ThreadScheduler("store", thrown -> terminal.note("error: " + thrown))) {
+            var buckets = new ClusterBuckets(s3.stripes(), s3::beside);
+            return user.apply(buckets, new RetryingStore(buckets.open(), scheduler));
+        }
+    }
+
+    /** The connections alone, which check nothing. */
+    public S3Store open(Terminal terminal) {
         String url = store != null
                 ? store
                 : terminal.variable("TIDEWATER_STORE")
                         .orElseThrow(() -> new ParameterException(
                                 command.commandLine(), "give --store s3://BUCKET/PREFIX, or set TIDEWATER_STORE"));
-        String host = endpoint != null
-                ? endpoint
-                : terminal.variable("TIDEWATER_ENDPOINT").orElse(null);
-        try (S3Store s3 = S3Store.open(url, host);
-                var scheduler = new ThreadScheduler("store", thrown -> terminal.note("error: " + thrown))) {
-            var buckets = new ClusterBuckets(s3.stripes(), s3::beside);
-            return user.apply(buckets, new RetryingStore(buckets.open(), scheduler));
-        }
+        return S3Store.open(url, endpoints(terminal).orElse(null));
+    }
+
+    /** That of the cluster's first bucket, unless it is left to the AWS_* variables. */
+    public @Nullable String firstEndpoint(Terminal terminal) {
+        return endpoints(terminal).map(all -> all.split(",", -1)[0]).orElse(null);
+    }
+
+    private Optional<String> endpoints(Terminal terminal) {
+        return Optional.ofNullable(endpoint).or(() -> terminal.variable("TIDEWATER_ENDPOINT"));
     }
 }

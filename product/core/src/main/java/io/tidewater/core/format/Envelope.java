@@ -24,6 +24,8 @@ public enum Envelope {
     /** A pack is a row of these, so that any range of it can be checked alone. Its pages are compressed already. */
     PACK_BLOCK('P'),
     MERGE_LIST('M'),
+    /** The index of a backup, and the runs of a backup or a restore. */
+    BACKUP('B'),
     TRASH('T');
 
     private static final short MAGIC = 'T' << 8 | 'W';

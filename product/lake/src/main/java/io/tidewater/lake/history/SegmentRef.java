@@ -28,7 +28,7 @@ public record SegmentRef(String key, int snapshots, long replacedAtMillis) {
     }
 
     /** The table's properties, with these segments in place of its own. */
-    static Map<String, String> listedIn(Metadata metadata, List<SegmentRef> segments) {
+    public static Map<String, String> listedIn(Metadata metadata, List<SegmentRef> segments) {
         var properties = new LinkedHashMap<>(metadata.properties());
         properties.remove(PROPERTY);
         if (!segments.isEmpty()) {

@@ -2,6 +2,7 @@ package io.tidewater.lake.iceberg;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
@@ -9,19 +10,23 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import org.apache.avro.Schema;
 import org.apache.avro.file.DataFileConstants;
 import org.apache.avro.generic.GenericDatumReader;
+import org.apache.avro.generic.GenericDatumWriter;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.avro.io.BinaryDecoder;
 import org.apache.avro.io.DatumReader;
 import org.apache.avro.io.DecoderFactory;
+import org.apache.avro.io.Encoder;
+import org.apache.avro.io.EncoderFactory;
 
 /**
  * Reads files that {@link AvroFormat} wrote. Avro's own file reader parses each file's schema afresh, keeps what it
  * compiles for it for ever, and on first use unpacks a native library. A new owner reads hundreds at once. Thread-safe.
  */
-final class AvroFiles {
+public final class AvroFiles {
     /** By the schema's text, of which manifests have one for each way of partitioning. */
     private static final LoadingCache<String, DatumReader<GenericRecord>> READERS = Caffeine.newBuilder()
             .executor(Runnable::run)
@@ -45,6 +50,40 @@ final class AvroFiles {
                 in.skipFixed(DataFileConstants.SYNC_SIZE);
             }
             return rows;
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    /** The file with the same header, and those of its rows for which {@code change}, which may change them, says true. */
+    public static byte[] edit(byte[] file, Predicate<GenericRecord> change) {
+        var block = new ByteArrayOutputStream(file.length);
+        Encoder rows = EncoderFactory.get().binaryEncoder(block, null);
+        var edited = new ByteArrayOutputStream(file.length);
+        Encoder out = EncoderFactory.get().directBinaryEncoder(edited, null);
+        try {
+            long count = read(file, row -> change.test(row) && write(row, rows)).stream()
+                    .filter(kept -> kept)
+                    .count();
+            rows.flush();
+            BinaryDecoder in = DecoderFactory.get().binaryDecoder(file, null);
+            readHeader(in);
+            int markerAt = file.length - in.inputStream().available();
+            edited.write(file, 0, markerAt + DataFileConstants.SYNC_SIZE);
+            out.writeLong(count);
+            out.writeLong(block.size());
+            block.writeTo(edited);
+            edited.write(file, markerAt, DataFileConstants.SYNC_SIZE);
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+        return edited.toByteArray();
+    }
+
+    private static boolean write(GenericRecord row, Encoder out) {
+        try {
+            new GenericDatumWriter<>(row.getSchema()).write(row, out);
+            return true;
         } catch (IOException e) {
             throw new UncheckedIOException(e);
         }

@@ -23,6 +23,10 @@ public record ManifestEntry(
         Status(int code) {
             this.code = code;
         }
+
+        public int code() {
+            return code;
+        }
     }
 
     public static ManifestEntry appended(DataFile file, long snapshotId) {

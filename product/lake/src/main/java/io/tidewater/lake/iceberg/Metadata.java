@@ -224,7 +224,7 @@ public record Metadata(
         return metadata;
     }
 
-    static JsonNode tree(String json) {
+    public static JsonNode tree(String json) {
         try {
             return JSON.readTree(json);
         } catch (IOException e) {

@@ -27,6 +27,11 @@ public final class SnapshotIds {
         return at(base, base.lastSequenceNumber(), nowMillis) | REWRITE_BIT;
     }
 
+    /** For the first snapshot of a restored table, which stands for this version's. */
+    public static long ofCopyOf(Metadata copy) {
+        return at(copy, copy.lastSequenceNumber(), copy.lastUpdatedMs());
+    }
+
     /** It keeps the sequence number, which no other commit of its kind has, so none of them has this id. */
     static long ofSquashed(long snapshotId) {
         return snapshotId ^ (REWRITE_BIT >> 1);

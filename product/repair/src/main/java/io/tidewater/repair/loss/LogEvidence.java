@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /** What a store shows, outside the logs, of how far they had come. For commands: its methods block. */
-final class LogEvidence {
+public final class LogEvidence {
     private LogEvidence() {}
 
     /** Every bucket's copies, since one bucket may have been wound back alone. Like a node, it passes over a damaged one. */
@@ -38,7 +38,7 @@ final class LogEvidence {
     }
 
     /** The positions in heartbeats, marks and the names of trash lists. */
-    static HighWaterMarks positions(ObjectStore store, List<ShardId> roots) {
+    public static HighWaterMarks positions(ObjectStore store, List<ShardId> roots) {
         var highWater = new HighWaterMarks(store);
         for (NodeStatus status : heartbeats(store)) {
             highWater.saw(status);

@@ -10,17 +10,27 @@ import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
 import io.tidewater.core.format.Keys;
+import io.tidewater.lake.IcebergLake;
+import io.tidewater.lake.copy.IcebergCopier;
+import io.tidewater.repair.copy.Source;
+import io.tidewater.repair.copy.Workshop;
 import io.tidewater.repair.loss.StoredCluster;
+import io.tidewater.repair.restore.Destination;
+import io.tidewater.repair.restore.Restore;
+import io.tidewater.repair.restore.Sources;
 import io.tidewater.repair.verify.Findings;
 import io.tidewater.repair.verify.Verifier;
 import io.tidewater.scenarios.rig.Rig;
+import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.ObjectStore;
+import io.tidewater.store.RetryingStore;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
@@ -61,54 +71,81 @@ class FixtureTest {
     @ParameterizedTest
     @MethodSource("fixtures")
     void opensWhole(Path fixture, @TempDir Path dir) throws IOException {
-        var options =
-                Rig.brief(dir).withNodes(1).withNodeSettings(Map.of("store", Sample.STORE, "merge-age", "10000d"));
-        try (var rig = new Rig(options)) {
-            rig.cluster().startStore();
-            ObjectStore store = rig.store();
-            upload(fixture, store);
-
-            // Before a node runs, since one would finish the sealed generations and empty the trash.
-            Findings stored = Verifier.verify(store, _ -> {});
-            assertThat(stored.faults()).isEmpty();
-            assertThat(stored.strays()).isEmpty();
-            assertThat(stored.baseRows() + stored.unpublishedRows())
-                    .isEqualTo(
-                            Sample.TABLES.stream().mapToLong(Sample.Table::rows).sum());
-            List<Reply.Table> bases = new StoredCluster(store).tables();
-            assertThat(bases).hasSameSizeAs(Sample.TABLES);
-            for (int i = 0; i < bases.size(); i++) {
-                Sample.Table table = Sample.TABLES.get(i);
-                Table base = openWithIceberg(store, bases.get(i).receipt().metadataLocation());
-                assertRows(rowsOf(IcebergGenerics.read(base)), table, table.baseRows());
-                assertEverySnapshotReads(base);
-            }
-
-            // Maintenance would replace the stored data files before a scan had read them.
-            rig.gated().gate().hold(request -> request.puts(".parquet"));
-            rig.cluster().startNodes();
-            Tidewater client = rig.client();
-            assertThat(client.listTables())
-                    .map(TableName::toString)
-                    .isEqualTo(Sample.TABLES.stream().map(Sample.Table::name).toList());
-            Sample.TABLES.forEach(table -> assertScans(client, table));
-            rig.gate().open();
-
-            until(
-                    "the files that stock readers misread are written again, with no commit to start it",
-                    () -> hasOnlyNewFiles(rig));
-            for (Sample.Table table : Sample.TABLES) {
-                assertScans(client, table);
-                assertRows(
-                        rowsOf(IcebergGenerics.read(openWithIceberg(
-                                store, client.checkpoint(table.name()).metadataLocation()))),
-                        table,
-                        table.rows());
-                assertStreamsResume(client, table);
-            }
-            assertMaintenanceGoesOn(rig);
-            rig.killAndVerify();
+        try (Rig rig = rigOn(Sample.STORE, dir)) {
+            upload(fixture, rig.store());
+            assertOpensWhole(rig);
         }
+    }
+
+    /** As the manual once told people to keep it: a copy under another name. */
+    @ParameterizedTest
+    @MethodSource("fixtures")
+    void isRestoredWholeFromACopy(Path fixture, @TempDir Path dir) throws IOException {
+        try (Rig rig = rigOn("s3://tidewater/restored", dir);
+                var loop = new ThreadScheduler("restore", Throwable::printStackTrace)) {
+            var copy = new MemoryBucket("s3://vault/monday");
+            upload(fixture, new RetryingStore(copy, loop));
+            ObjectStore store = rig.store();
+            var shop = new Workshop(loop, loop, IcebergLake.forOneReading(store), new IcebergCopier(loop), 1L << 30);
+            Source source = Sources.any(List.of(copy), MemoryBucket::new, shop);
+            assertThat(source.provenance().buckets()).contains(Sample.STORE + "/");
+
+            var to = new Destination(store, List.of(store));
+            assertThat(await(Restore.run(source, copy.locationOf(""), to, false, shop))
+                            .finished())
+                    .isTrue();
+            assertOpensWhole(rig);
+        }
+    }
+
+    private static Rig rigOn(String store, Path dir) {
+        var rig = new Rig(Rig.brief(dir).withNodes(1).withNodeSettings(Map.of("store", store, "merge-age", "10000d")));
+        rig.cluster().startStore();
+        return rig;
+    }
+
+    private static void assertOpensWhole(Rig rig) throws IOException {
+        ObjectStore store = rig.store();
+
+        // Before a node runs, since one would finish the sealed generations and empty the trash.
+        Findings stored = Verifier.verify(store, _ -> {});
+        assertThat(stored.faults()).isEmpty();
+        assertThat(stored.strays()).isEmpty();
+        assertThat(stored.baseRows() + stored.unpublishedRows())
+                .isEqualTo(Sample.TABLES.stream().mapToLong(Sample.Table::rows).sum());
+        List<Reply.Table> bases = new StoredCluster(store).tables();
+        assertThat(bases).hasSameSizeAs(Sample.TABLES);
+        for (int i = 0; i < bases.size(); i++) {
+            Sample.Table table = Sample.TABLES.get(i);
+            Table base = openWithIceberg(store, bases.get(i).receipt().metadataLocation());
+            assertRows(rowsOf(IcebergGenerics.read(base)), table, table.baseRows());
+            assertEverySnapshotReads(base);
+        }
+
+        // Maintenance would replace the stored data files before a scan had read them.
+        rig.gated().gate().hold(request -> request.puts(".parquet"));
+        rig.cluster().startNodes();
+        Tidewater client = rig.client();
+        assertThat(client.listTables())
+                .map(TableName::toString)
+                .isEqualTo(Sample.TABLES.stream().map(Sample.Table::name).toList());
+        Sample.TABLES.forEach(table -> assertScans(client, table));
+        rig.gate().open();
+
+        until(
+                "the files that stock readers misread are written again, with no commit to start it",
+                () -> hasOnlyNewFiles(rig));
+        for (Sample.Table table : Sample.TABLES) {
+            assertScans(client, table);
+            assertRows(
+                    rowsOf(IcebergGenerics.read(openWithIceberg(
+                            store, client.checkpoint(table.name()).metadataLocation()))),
+                    table,
+                    table.rows());
+            assertStreamsResume(client, table);
+        }
+        assertMaintenanceGoesOn(rig);
+        rig.killAndVerify();
     }
 
     private static void assertScans(Tidewater client, Sample.Table table) {

@@ -15,6 +15,8 @@ import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Identity;
 import io.tidewater.core.format.TrashList;
+import io.tidewater.core.format.backup.IndexPart;
+import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.MergeList;
@@ -59,6 +61,8 @@ class FormatDocumentTest {
                         Heartbeat.class,
                         LogObject.class,
                         MergeList.class,
+                        IndexPart.class,
+                        RunEntry.class,
                         Snapshot.class,
                         TrashList.class)
                 .forEach(root -> nameOf(Cbor.MAPPER.constructType(root)));

@@ -98,6 +98,18 @@ public final class Ledger {
         scannedBase(tableId, began, ids);
     }
 
+    /** The rows of a table that was restored from a backup which began at the step {@code began}. Gives their batches. */
+    BitSet restored(String tableId, long began, long[] ids) {
+        BitSet held = batchesIn(tableId, ids, "a restored table");
+        require(Promise.RestoresAreExact, tableId, held, batch -> batch.acknowledgedAt < began, "a restored table");
+        return held;
+    }
+
+    /** The id of the table that this row was sent to. */
+    public String tableOf(long rowId) {
+        return batches.get((int) (rowId / MOST_ROWS)).session.tableId;
+    }
+
     /** Earlier tokens are fenced for good, so what each open said must still be true at the end. */
     public void checkOffsets() {
         sessions.forEach(this::checkOffset);
@@ -173,7 +185,7 @@ public final class Ledger {
         }
     }
 
-    private List<Batch> batchesOf(String tableId) {
+    List<Batch> batchesOf(String tableId) {
         return batchesByTable.computeIfAbsent(tableId, _ -> new ArrayList<>());
     }
 }

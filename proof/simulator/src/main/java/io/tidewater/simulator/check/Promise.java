@@ -16,7 +16,8 @@ public enum Promise {
     EverythingFinishes,
     TheRestFinishes,
     FailuresAreExplicit,
-    OnlyLiveDataRemains;
+    OnlyLiveDataRemains,
+    RestoresAreExact;
 
     public AssertionError broken(String how) {
         return new AssertionError(this + ": " + how);

@@ -41,6 +41,15 @@ public final class Cluster {
         this.auditors = new Auditors(world, store, network, settings);
     }
 
+    /** On a bucket with a history that the checks have not seen, so they are not attached to it. */
+    public Cluster(World world, Settings settings, SimulatedStore restored) {
+        this.world = world;
+        this.settings = settings;
+        this.store = restored;
+        this.network = new Network(world);
+        this.auditors = new Auditors(world, new SimulatedStore(world), new Network(world), settings);
+    }
+
     public World world() {
         return world;
     }

@@ -10,6 +10,7 @@ import io.tidewater.simulator.world.Dice;
 import io.tidewater.simulator.world.World;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -46,14 +47,14 @@ public final class RandomRun {
         var world = new World(seed, trace);
         Throwable failure = null;
         try {
-            live(world, seed % SEEDS_FOR_ONE_LARGE_CLUSTER == 0 ? LARGE_SIZES : SIZES);
+            live(world, seed % SEEDS_FOR_ONE_LARGE_CLUSTER == 0 ? LARGE_SIZES : SIZES, Backups.runIn(seed));
         } catch (AssertionError | RuntimeException thrown) {
             failure = thrown;
         }
         return new Result(seed, world.steps(), world.lived(), world.digest(), world.coverage(), failure);
     }
 
-    private static void live(World world, List<Integer> sizes) {
+    private static void live(World world, List<Integer> sizes, boolean backedUp) {
         Dice dice = world.dice();
         var cluster = new Cluster(world, drawSettings(dice));
         world.note(() -> cluster.settings().toString());
@@ -67,6 +68,7 @@ public final class RandomRun {
         var nemesis = new Nemesis(cluster, workload::clientNames);
         workload.start();
         nemesis.start();
+        Optional<Backups> backups = Optional.of(cluster).filter(_ -> backedUp).map(Backups::start);
         // The long runs outlast the half minute for which a store request is retried.
         world.runFor(dice.chance(0.1) ? dice.millis(60_000, 120_000) : dice.millis(5_000, 40_000));
 
@@ -79,6 +81,7 @@ public final class RandomRun {
         ending.awaitNone(Promise.EverythingFinishes, Ending.PATIENCE, "unfinished", workload::unfinished);
         new LastingDamage(cluster, workload).inflictByChance();
         workload.killClients();
+        backups.ifPresent(operator -> operator.end(ending));
         ending.awaitUnattendedWork();
         ending.useEveryTable();
         ending.awaitCleanBucket();

@@ -58,6 +58,9 @@ class SeedsTest {
                                 "finished FINISH_SAVED_TICKET",
                                 "finished ADD_COLUMN",
                                 "finished DROP",
+                                "finished a backup",
+                                "finished a restore",
+                                "failed a backup",
                                 "failed SCAN with unavailable"))
                 .flatMap(names -> names);
     }

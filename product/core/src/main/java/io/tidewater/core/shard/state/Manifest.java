@@ -24,6 +24,7 @@ import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.SequencedSet;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -57,6 +58,10 @@ public final class Manifest implements LogState {
     private long rowsAdded;
     private LogRecord.@Nullable Claim claim;
     private boolean split;
+
+    /** Whether it has forgotten tablets, and so lacks the garbage that they make. */
+    private boolean partial;
+
     private @Nullable Long ration;
     private long streamBytes;
 
@@ -161,7 +166,11 @@ public final class Manifest implements LogState {
             case LogRecord.Remove remove -> remove(remove);
             case LogRecord.Fence fence -> fence(fence);
             case LogRecord.Packed packed -> pack(packed);
-            case LogRecord.Filed filed -> garbage.apply(filed);
+            case LogRecord.Filed filed -> {
+                if (!partial) {
+                    garbage.apply(filed);
+                }
+            }
             case LogRecord.Creating creating -> ledger.apply(creating);
             case LogRecord.Swept swept -> ledger.apply(swept);
             case LogRecord.Released released -> release(released.ancestor());
@@ -305,6 +314,17 @@ public final class Manifest implements LogState {
     void leap(long toPosition, long toEpoch) {
         position = toPosition;
         epoch = toEpoch;
+    }
+
+    /** For a reader that follows only some tables, and stores nothing of this state. */
+    public void forgetTablesBut(Set<TableName> wanted) {
+        partial = true;
+        for (Tablet tablet : List.copyOf(tablets.values())) {
+            if (!wanted.contains(tablet.ref().table())) {
+                tablet.remove();
+                tablets.remove(new Key(tablet.ref().table(), tablet.index()));
+            }
+        }
     }
 
     private void fence(LogRecord.Fence fence) {

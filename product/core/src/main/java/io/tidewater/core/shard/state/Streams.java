@@ -42,7 +42,7 @@ public final class Streams {
     private long lastToken;
     private long entryBytes;
 
-    Streams(List<StreamEntry> saved, List<SavedTablet.FormerWriter> formerWriters, long lastToken) {
+    public Streams(List<StreamEntry> saved, List<SavedTablet.FormerWriter> formerWriters, long lastToken) {
         saved.forEach(this::put);
         this.formerWriters = new FormerWriters(formerWriters);
         this.lastToken = lastToken;
@@ -78,18 +78,18 @@ public final class Streams {
         return Optional.ofNullable(entries.get(stream)).map(Streams::stateOf);
     }
 
-    List<StreamEntry> entries() {
+    public List<StreamEntry> entries() {
         return List.copyOf(entries.values());
     }
 
     /** Fences every writer, and leaves out the next {@code skipped} tokens. See {@link Reconciler}. */
-    void replaceTokens(long skipped) {
+    public void replaceTokens(long skipped) {
         lastToken += skipped;
         entries().forEach(entry -> put(entry.heldBy(entry.writer(), ++lastToken, entry.epoch())));
     }
 
     /** For a tablet that lacks rows which these offsets count. */
-    void stopThoseWithRows() {
+    public void stopThoseWithRows() {
         entries().stream().filter(entry -> entry.nextOffset() > 0).forEach(this::stop);
     }
 
@@ -97,7 +97,7 @@ public final class Streams {
      * For a tablet that holds rows of streams whose opens may be lost too. A stream of no rows stands for all those, so
      * that an operator can let them in by deleting it.
      */
-    void stopAll(int tablet, int tablets) {
+    public void stopAll(int tablet, int tablets) {
         String standIn = IntStream.iterate(1, n -> n + 1)
                 .mapToObj(n -> STAND_IN + n)
                 .filter(name -> HashSpace.tabletOf(name, tablets) == tablet)
@@ -139,7 +139,7 @@ public final class Streams {
                 + "`, and send only the others");
     }
 
-    long lastToken() {
+    public long lastToken() {
         return lastToken;
     }
 

@@ -1,0 +1,74 @@
+package io.tidewater.cli.backup;
+
+import io.tidewater.api.text.Words;
+import io.tidewater.cli.command.Action;
+import io.tidewater.cli.command.Exit;
+import io.tidewater.cli.command.StoreFlags;
+import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.cli.terminal.Units;
+import io.tidewater.repair.backup.Backup;
+import io.tidewater.repair.copy.Runs;
+import io.tidewater.repair.copy.Workshop;
+import io.tidewater.repair.restore.Sources;
+import io.tidewater.store.ObjectStore;
+import io.tidewater.store.s3.S3Store;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "backup",
+        header = "Bring a backup of the whole cluster up to date, while it runs.",
+        description =
+                "It holds every row that was acknowledged before it began. It copies only what is new, and is safe to kill and run again.",
+        footer = "tidewater backup --to \"$TIDEWATER_STORE-backup\"")
+public final class BackupCommand extends Action {
+    @Mixin
+    private StoreFlags store;
+
+    @Option(
+            names = "--to",
+            required = true,
+            paramLabel = "URL",
+            description = "The backup's s3://BUCKET/PREFIX: an empty one, or this cluster's last backup.")
+    private String to = "";
+
+    @Option(names = "--to-endpoint", paramLabel = "URL", description = "Its store, if that is not the cluster's.")
+    private @Nullable String endpoint;
+
+    /** @param asOfMillis when it began */
+    record Report(String to, long asOfMillis, long tables, long rows, long objectsWritten, long bytesWritten) {}
+
+    @Override
+    public Exit run(Terminal terminal) {
+        if (to.contains(",")) {
+            throw badUsage("--to takes one prefix, however many buckets the cluster has");
+        }
+        return store.read(terminal, cluster -> {
+            try (S3Store s3 = S3Store.open(to, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+                    var job = new Job(terminal)) {
+                ObjectStore backup = job.storeOn(s3.stripes().getFirst());
+                Workshop shop = job.workshop(cluster);
+                Runs.Run run = job.await(shop, Backup.run(Sources.wholeCluster(cluster, shop), cluster, backup, shop));
+                var report = new Report(
+                        backup.locationOf(""),
+                        run.entry().beganAtMillis(),
+                        run.result().tables(),
+                        run.result().rows(),
+                        shop.progress().objects(),
+                        shop.progress().bytes());
+                return report(
+                        terminal,
+                        report,
+                        "%s holds %s and %s, with every row that was acknowledged before %s.\n%s."
+                                .formatted(
+                                        report.to,
+                                        Words.counted(report.tables, "table"),
+                                        Words.counted(report.rows, "row"),
+                                        Units.instant(report.asOfMillis),
+                                        job.written(shop)));
+            }
+        });
+    }
+}

@@ -1,0 +1,129 @@
+package io.tidewater.cli.backup;
+
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.text.Words;
+import io.tidewater.cli.command.Action;
+import io.tidewater.cli.command.Exit;
+import io.tidewater.cli.command.StoreFlags;
+import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.cli.terminal.Units;
+import io.tidewater.core.format.ShardStriping;
+import io.tidewater.core.format.backup.Loss;
+import io.tidewater.repair.copy.Source;
+import io.tidewater.repair.copy.Workshop;
+import io.tidewater.repair.restore.Destination;
+import io.tidewater.repair.restore.Restore;
+import io.tidewater.repair.restore.Sources;
+import io.tidewater.store.StripedBucket;
+import io.tidewater.store.s3.S3Store;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+
+@Command(
+        name = "restore",
+        header = "Make a new cluster from a backup, or from a copy of a cluster's buckets.",
+        description = {
+            "--store must never have been used. It changes nothing in --from, and is safe to kill and run again.",
+            "If the source has lost something, it says what and exits with 1, unless it is given --yes."
+        },
+        footer = "tidewater restore --from \"$TIDEWATER_STORE-backup\" --store \"$TIDEWATER_STORE-restored\"")
+public final class RestoreCommand extends Action {
+    private static final int LOSSES_SHOWN = 50;
+    private static final int TABLES_SHOWN = 10;
+
+    @Mixin
+    private StoreFlags store;
+
+    @Option(
+            names = "--from",
+            required = true,
+            paramLabel = "URL",
+            description =
+                    "A backup, a copy of a cluster, or a cluster that was wound back. Separate a cluster's buckets by commas.")
+    private String from = "";
+
+    @Option(
+            names = "--from-endpoint",
+            paramLabel = "URL",
+            description = "Its store, if that is not the new cluster's. Or one for each bucket.")
+    private @Nullable String endpoint;
+
+    @Option(
+            names = {"-y", "--yes"},
+            description = "Finish even if the source has lost something.")
+    private boolean yes;
+
+    /** @param asOfMillis when the backup began, if the source is one */
+    record Report(
+            boolean finished,
+            @Nullable Long asOfMillis,
+            long tables,
+            long rows,
+            long objectsWritten,
+            long bytesWritten,
+            List<Loss> losses) {}
+
+    @Override
+    public Exit run(Terminal terminal) {
+        try (S3Store target = store.open(terminal);
+                S3Store origin = S3Store.open(from, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+                var job = new Job(terminal)) {
+            var to = new Destination(
+                    job.storeOn(new StripedBucket(target.stripes(), ShardStriping.INSTANCE, target::beside)),
+                    target.stripes().stream().map(job::storeOn).toList());
+            Workshop shop = job.workshop(to.store());
+            Source source = Sources.any(origin.stripes(), origin::beside, shop);
+            Restore.Outcome outcome = job.await(
+                    shop, Restore.run(source, origin.stripes().getFirst().locationOf(""), to, yes, shop));
+            var report = new Report(
+                    outcome.finished(),
+                    outcome.source().asOfMillis(),
+                    outcome.result().tables(),
+                    outcome.result().rows(),
+                    shop.progress().objects(),
+                    shop.progress().bytes(),
+                    outcome.result().losses());
+            report(terminal, report, describe(report, to, job.written(shop)));
+            return outcome.finished() ? Exit.DONE : Exit.FAILED;
+        }
+    }
+
+    private static String describe(Report report, Destination to, String written) {
+        var lines = new ArrayList<String>();
+        if (!report.losses.isEmpty()) {
+            lines.add("The source is not whole:");
+            report.losses.stream()
+                    .limit(LOSSES_SHOWN)
+                    .map(RestoreCommand::describe)
+                    .forEach(lines::add);
+        }
+        if (report.losses.size() > LOSSES_SHOWN) {
+            lines.add("  and " + Units.number(report.losses.size() - LOSSES_SHOWN) + " more, which --json lists");
+        }
+        String contents = Words.counted(report.tables, "table") + " and " + Words.counted(report.rows, "row")
+                + (report.asOfMillis == null ? "" : ", as of " + Units.instant(report.asOfMillis));
+        if (report.finished) {
+            lines.add("Restored " + contents + ". " + written + ".");
+            lines.add("Start the nodes with --store " + String.join(",", to.urls()) + ", and then the writers.");
+        } else {
+            lines.add("The restore is not finished, and no node can start on it.");
+            lines.add("Put back what is missing and run it again, or add --yes to go on with " + contents + ".");
+        }
+        return String.join("\n", lines);
+    }
+
+    private static String describe(Loss loss) {
+        List<TableName> tables = loss.tables();
+        if (tables.isEmpty() || loss.what().startsWith(tables.getFirst() + " ")) {
+            return "  " + loss.what();
+        }
+        return "  " + loss.what() + ": "
+                + tables.stream().limit(TABLES_SHOWN).map(TableName::toString).collect(Collectors.joining(", "))
+                + (tables.size() > TABLES_SHOWN ? " and " + Units.number(tables.size() - TABLES_SHOWN) + " more" : "");
+    }
+}

@@ -1,0 +1,53 @@
+package io.tidewater.core.format.backup;
+
+import io.tidewater.core.format.record.SavedBase;
+import io.tidewater.core.format.record.SavedDefinition;
+import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.snapshot.SavedGeneration;
+import io.tidewater.core.format.snapshot.StreamEntry;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Some tables of a backup, and where their objects are.
+ *
+ * @param packs those that any of these tables has rows in
+ */
+public record IndexPart(List<IndexedTable> tables, List<Copy> packs) {
+    public static final String FOLDER = "index/";
+
+    /**
+     * A table.
+     *
+     * @param baseRows how many the base table holds
+     * @param baseObjects all that the base table's current snapshot reaches
+     * @param mergedFiles those of merges that are not in the base table
+     */
+    public record IndexedTable(
+            SavedDefinition definition,
+            SavedBase base,
+            long baseRows,
+            List<Copy> baseObjects,
+            List<Copy> mergedFiles,
+            List<IndexedTablet> tablets) {}
+
+    /** A tablet. Its merges follow the generation that is {@code published}, and its other generations follow those. */
+    public record IndexedTablet(
+            List<StreamEntry> streams,
+            long lastToken,
+            long published,
+            List<SavedMerge> merges,
+            List<SavedGeneration> generations,
+            long sealedThrough) {}
+
+    public static String keyOf(long run, int part) {
+        return FOLDER + run + "-" + part;
+    }
+
+    public Stream<Copy> copies() {
+        return Stream.concat(
+                packs.stream(),
+                tables.stream()
+                        .flatMap(table -> Stream.concat(table.baseObjects.stream(), table.mergedFiles.stream())));
+    }
+}

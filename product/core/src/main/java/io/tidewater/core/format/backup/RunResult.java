@@ -1,0 +1,11 @@
+package io.tidewater.core.format.backup;
+
+import java.util.List;
+
+/**
+ * What a run of a backup or a restore has made.
+ *
+ * @param parts how many objects a backup's index has
+ * @param losses those that a restore has accepted
+ */
+public record RunResult(long tables, long rows, int parts, List<Loss> losses) {}

@@ -1,0 +1,257 @@
+package io.tidewater.lake.copy;
+
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.port.BaseCopier;
+import io.tidewater.core.port.Lake.Upload;
+import io.tidewater.lake.history.SegmentRef;
+import io.tidewater.lake.iceberg.AvroFiles;
+import io.tidewater.lake.iceberg.Manifest;
+import io.tidewater.lake.iceberg.ManifestEntry.Status;
+import io.tidewater.lake.iceberg.ManifestLists;
+import io.tidewater.lake.iceberg.Manifests;
+import io.tidewater.lake.iceberg.Metadata;
+import io.tidewater.lake.iceberg.Snapshot;
+import io.tidewater.lake.iceberg.SnapshotIds;
+import io.tidewater.lake.iceberg.Summary;
+import io.tidewater.lake.iceberg.Summary.Amount;
+import io.tidewater.lake.object.CheckedKeys;
+import io.tidewater.lake.object.LakeStore;
+import java.nio.charset.StandardCharsets;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.stream.IntStream;
+import org.apache.avro.generic.GenericRecord;
+
+/**
+ * Copies Iceberg tables. A copy begins with one {@code append} that adds every file, so a reader that follows the table
+ * from its start gets every row. Manifests keep their statistics and their names' ends, by which maintenance knows them.
+ */
+public final class IcebergCopier implements BaseCopier {
+    private static final int CHECKSUM_DIGITS = 8;
+
+    private final Executor executor;
+
+    /** A manifest at the target, and its files. */
+    private record Relisted(Manifest manifest, List<File> files) {}
+
+    public IcebergCopier(Executor executor) {
+        this.executor = executor;
+    }
+
+    @Override
+    public void check(String key, byte[] bytes) {
+        CheckedKeys.verify(key, bytes);
+    }
+
+    @Override
+    public boolean isVersion(String key) {
+        return key.endsWith(".metadata.json");
+    }
+
+    @Override
+    public CompletableFuture<Outline> outline(String metadataKey, Origin origin) {
+        return origin.fetch(metadataKey)
+                .thenApplyAsync(json -> Metadata.parse(metadataKey, json), executor)
+                .thenCompose(metadata -> manifestsOf(metadata, origin)
+                        .thenCompose(manifests -> LakeStore.inTurns(
+                                manifests,
+                                manifest -> origin.fetch(keyOf(manifest.path()))
+                                        .thenApplyAsync(IcebergCopier::filesIn, executor)))
+                        .thenApply(files -> outline(metadataKey, metadata, files)));
+    }
+
+    private static Outline outline(String key, Metadata metadata, List<List<File>> files) {
+        Snapshot current = metadata.currentSnapshot();
+        return new Outline(
+                current == null
+                        ? new BaseTable(key, null, null, true)
+                        : new BaseTable(key, keyOf(current.manifestList()), current.snapshotId(), true),
+                Summary.of(current).totalGenerations(),
+                metadata.schemas().stream().map(Schema::fromJson).toList(),
+                files.stream().flatMap(List::stream).toList());
+    }
+
+    @Override
+    public CompletableFuture<BaseTable> relocate(BaseTable base, Origin origin, TableDefinition table, Target target) {
+        return origin.fetch(base.metadataKey())
+                .thenApplyAsync(json -> parseAs(table.id(), base.metadataKey(), json), executor)
+                .thenCompose(metadata -> {
+                    var copy = new Copy(base, metadata, origin, target);
+                    return manifestsOf(metadata, origin)
+                            .thenCompose(manifests -> LakeStore.inTurns(manifests, copy::relist))
+                            .thenComposeAsync(
+                                    relisted -> copy.finish(
+                                            table,
+                                            relisted.stream()
+                                                    .flatMap(Optional::stream)
+                                                    .toList()),
+                                    executor);
+                });
+    }
+
+    private static Metadata parseAs(String tableId, String key, byte[] json) {
+        var fields = (ObjectNode) Metadata.tree(new String(json, StandardCharsets.UTF_8));
+        return Metadata.parse(key, fields.put("table-uuid", tableId).toString().getBytes(StandardCharsets.UTF_8));
+    }
+
+    private CompletableFuture<List<Manifest>> manifestsOf(Metadata metadata, Origin origin) {
+        Snapshot current = metadata.currentSnapshot();
+        return current == null
+                ? Futures.completed(List.of())
+                : origin.fetch(keyOf(current.manifestList())).thenApplyAsync(ManifestLists::read, executor);
+    }
+
+    private static List<File> filesIn(byte[] manifest) {
+        return Manifests.parseLocations(manifest).withoutStatistics().stream()
+                .map(file -> new File(keyOf(file.location()), file.recordCount(), file.fileSizeInBytes()))
+                .toList();
+    }
+
+    private static String keyOf(String location) {
+        return location.substring(Math.max(0, location.lastIndexOf(Keys.UPLOADS)));
+    }
+
+    /** One version on its way. */
+    private final class Copy {
+        private final BaseTable base;
+        private final Metadata metadata;
+        private final Snapshot last;
+        private final long snapshotId;
+        private final Origin origin;
+        private final Target target;
+
+        Copy(BaseTable base, Metadata metadata, Origin origin, Target target) {
+            this.base = base;
+            this.metadata = metadata;
+            this.last = Objects.requireNonNull(metadata.currentSnapshot(), "a version without rows");
+            this.snapshotId = SnapshotIds.ofCopyOf(metadata);
+            this.origin = origin;
+            this.target = target;
+        }
+
+        /** Nothing if none of the manifest's files is left. */
+        CompletableFuture<Optional<Relisted>> relist(Manifest manifest) {
+            return origin.fetch(keyOf(manifest.path()))
+                    .handleAsync(
+                            (bytes, failure) -> {
+                                if (failure != null) {
+                                    target.doWithout(manifest.rows(), failure);
+                                    return Futures.completed(Optional.<Relisted>empty());
+                                }
+                                return copyAll(filesIn(bytes))
+                                        .thenComposeAsync(files -> relist(manifest, bytes, files), executor);
+                            },
+                            executor)
+                    .thenCompose(relisted -> relisted);
+        }
+
+        private CompletableFuture<List<File>> copyAll(List<File> files) {
+            return LakeStore.inTurns(files, target::copy)
+                    .thenApply(kept -> IntStream.range(0, files.size())
+                            .filter(kept::get)
+                            .mapToObj(files::get)
+                            .toList());
+        }
+
+        private CompletableFuture<Optional<Relisted>> relist(Manifest old, byte[] bytes, List<File> files) {
+            if (files.isEmpty()) {
+                return Futures.completed(Optional.empty());
+            }
+            var kept = new HashSet<>(files.stream().map(File::key).toList());
+            Upload upload = rename(keyOf(old.path()), AvroFiles.edit(bytes, entry -> adopt(entry, old, kept)));
+            var manifest = new Manifest(
+                    target.locationOf(upload.key()),
+                    upload.bytes().length,
+                    old.partitionSpecId(),
+                    last.sequenceNumber(),
+                    old.minSequenceNumber(),
+                    snapshotId,
+                    files.size(),
+                    0,
+                    0,
+                    files.stream().mapToLong(File::rows).sum(),
+                    0L,
+                    0L,
+                    old.partitions());
+            return store(upload).thenApply(_ -> Optional.of(new Relisted(manifest, files)));
+        }
+
+        /** Makes the entry one of the new snapshot's, with the sequence numbers that it had inherited spelt out. */
+        private boolean adopt(GenericRecord entry, Manifest manifest, Set<String> kept) {
+            var file = (GenericRecord) entry.get("data_file");
+            String key = keyOf(file.get("file_path").toString());
+            if ((int) entry.get("status") == Status.DELETED.code() || !kept.contains(key)) {
+                return false;
+            }
+            file.put("file_path", target.locationOf(target.keyFor(key)));
+            entry.put("status", Status.ADDED.code());
+            entry.put("snapshot_id", snapshotId);
+            for (String field : List.of("sequence_number", "file_sequence_number")) {
+                entry.put(field, Objects.requireNonNullElse(entry.get(field), manifest.sequenceNumber()));
+            }
+            return true;
+        }
+
+        CompletableFuture<BaseTable> finish(TableDefinition table, List<Relisted> relisted) {
+            List<Manifest> manifests = relisted.stream().map(Relisted::manifest).toList();
+            Upload list = rename(
+                    keyOf(last.manifestList()),
+                    ManifestLists.write(snapshotId, null, last.sequenceNumber(), manifests));
+            String listLocation = target.locationOf(list.key());
+            var first = new Snapshot(
+                    last.sequenceNumber(),
+                    snapshotId,
+                    null,
+                    metadata.lastUpdatedMs(),
+                    summaryOf(relisted.stream()
+                                    .flatMap(some -> some.files().stream())
+                                    .toList())
+                            .entries(),
+                    listLocation,
+                    last.schemaId());
+            Upload version = rename(
+                    base.metadataKey(),
+                    metadata.next(table, List.of(first), manifests, metadata.lastUpdatedMs())
+                            .with(
+                                    listLocation.substring(0, listLocation.lastIndexOf('/')),
+                                    SegmentRef.listedIn(metadata, List.of()))
+                            .toJson());
+            boolean wantsMaintenance = base.wantsMaintenance() || table.schemaId() > metadata.currentSchemaId();
+            return Futures.allOf(store(list), store(version))
+                    .thenApply(_ -> new BaseTable(version.key(), list.key(), snapshotId, wantsMaintenance));
+        }
+
+        private Summary summaryOf(List<File> files) {
+            List<Merge> everything = Summary.of(last).totalGenerations().entrySet().stream()
+                    .map(tablet -> new Merge(tablet.getKey(), 1, tablet.getValue(), List.of()))
+                    .toList();
+            var amount = new Amount(
+                    files.size(),
+                    files.stream().mapToLong(File::rows).sum(),
+                    files.stream().mapToLong(File::sizeBytes).sum());
+            return Summary.of(null).afterAppend(everything, amount);
+        }
+
+        /** The object's key at the target, with the checksum of its new bytes. */
+        private Upload rename(String originalKey, byte[] bytes) {
+            String key = target.keyFor(originalKey);
+            int dash = key.lastIndexOf('-');
+            return CheckedKeys.name(key.substring(0, dash), key.substring(dash + 1 + CHECKSUM_DIGITS), bytes);
+        }
+
+        private CompletableFuture<Void> store(Upload upload) {
+            return target.store(upload.key(), upload.bytes());
+        }
+    }
+}

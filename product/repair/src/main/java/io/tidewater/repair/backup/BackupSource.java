@@ -1,0 +1,142 @@
+package io.tidewater.repair.backup;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.text.Words;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.backup.Copy;
+import io.tidewater.core.format.backup.IndexPart;
+import io.tidewater.core.format.backup.Loss;
+import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.repair.copy.Reservation;
+import io.tidewater.repair.copy.Runs;
+import io.tidewater.repair.copy.Source;
+import io.tidewater.repair.copy.TableImage;
+import io.tidewater.repair.copy.Unreadable;
+import io.tidewater.repair.copy.Workshop;
+import io.tidewater.store.ObjectStore;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** The tables of the last complete backup in a prefix. */
+public final class BackupSource implements Source {
+    private final ObjectStore backup;
+    private final Workshop shop;
+    private final Runs runs;
+    private final Runs.Run run;
+
+    private BackupSource(ObjectStore backup, Workshop shop, Runs runs, Runs.Run run) {
+        this.backup = backup;
+        this.shop = shop;
+        this.runs = runs;
+        this.run = run;
+    }
+
+    /** Nothing if the prefix is not a backup's. */
+    public static CompletableFuture<Optional<Source>> open(ObjectStore backup, Workshop shop) {
+        return Reservation.has(backup, Backup.RESERVATION)
+                .thenCompose(isBackup ->
+                        isBackup ? latest(backup, shop).thenApply(Optional::of) : Futures.completed(Optional.empty()));
+    }
+
+    private static CompletableFuture<Source> latest(ObjectStore backup, Workshop shop) {
+        var runs = new Runs(backup, Backup.RUNS);
+        return runs.lastFinished()
+                .thenApply(last -> new BackupSource(
+                        backup,
+                        shop,
+                        runs,
+                        last.orElseThrow(() -> new TidewaterException(
+                                ErrorCode.BAD_REQUEST,
+                                "no backup to " + backup.locationOf("")
+                                        + " has finished yet. Run `tidewater backup` again, and let it end"))));
+    }
+
+    @Override
+    public Provenance provenance() {
+        return run.entry().source();
+    }
+
+    /** A backup that finishes meanwhile deletes what only this one needed. */
+    @Override
+    public CompletableFuture<Optional<Source>> successor() {
+        return runs.lastFinished()
+                .thenApply(last -> last.filter(newest -> newest.number() > run.number())
+                        .map(newest -> new BackupSource(backup, shop, runs, newest)));
+    }
+
+    @Override
+    public CompletableFuture<Void> copyTo(Sink sink) {
+        return shop.batches()
+                .each(IntStream.range(0, run.result().parts()).boxed().toList(), part -> copyPart(part, sink))
+                .thenRun(() -> {});
+    }
+
+    private CompletableFuture<Void> copyPart(int number, Sink sink) {
+        return Index.read(backup, run.number(), number, shop)
+                .handle((part, failure) -> {
+                    if (failure == null) {
+                        return sink.copy(new Part(part));
+                    }
+                    sink.lose(new Loss(
+                            List.of(),
+                            "some of the backup's " + Words.counted(run.result().tables(), "table")
+                                    + " are left out, since "
+                                    + Unreadable.from(failure).getMessage()));
+                    return Futures.done();
+                })
+                .thenCompose(copied -> copied);
+    }
+
+    private final class Part implements Batch {
+        private final List<TableImage> tables;
+        private final Map<String, Copy> copies = new HashMap<>();
+
+        Part(IndexPart part) {
+            tables = part.tables().stream().map(Index::imageOf).toList();
+            part.copies().forEach(copy -> copies.put(copy.original(), copy));
+        }
+
+        @Override
+        public List<TableImage> tables() {
+            return tables;
+        }
+
+        @Override
+        public CompletableFuture<byte[]> fetch(String key) {
+            return backup.get(copyOf(key).key());
+        }
+
+        @Override
+        public CompletableFuture<byte[]> fetchRange(String key, long offset, int length) {
+            return backup.getRange(copyOf(key).key(), offset, length);
+        }
+
+        @Override
+        public int sizeOfPack(String key) {
+            return copyOf(key).packBytes();
+        }
+
+        /** A backup has no other version of a table. */
+        @Override
+        public CompletableFuture<List<String>> listFolders(TableDefinition table) {
+            return Futures.completed(List.of());
+        }
+
+        @Override
+        public boolean isLost(TableName table, String key) {
+            return true;
+        }
+
+        private Copy copyOf(String key) {
+            return Objects.requireNonNull(copies.get(key), key);
+        }
+    }
+}

@@ -1,0 +1,71 @@
+package io.tidewater.repair.backup;
+
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.backup.Copy;
+import io.tidewater.core.format.backup.IndexPart;
+import io.tidewater.core.format.record.SavedBase;
+import io.tidewater.core.format.record.SavedDefinition;
+import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.snapshot.SavedGeneration;
+import io.tidewater.repair.copy.TableImage;
+import io.tidewater.repair.copy.TabletImage;
+import io.tidewater.repair.copy.Unreadable;
+import io.tidewater.repair.copy.Workshop;
+import io.tidewater.store.ObjectStore;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Between tables and their entries in a backup's index. */
+final class Index {
+    private Index() {}
+
+    static CompletableFuture<IndexPart> read(ObjectStore backup, long run, int part, Workshop shop) {
+        String key = IndexPart.keyOf(run, part);
+        return Unreadable.ifDamaged(
+                key,
+                backup.get(key)
+                        .thenApplyAsync(bytes -> Envelope.BACKUP.read(key, bytes, IndexPart.class), shop.background()));
+    }
+
+    static IndexPart.IndexedTable entryOf(TableImage image, Stock.Base base, List<Copy> mergedFiles) {
+        return new IndexPart.IndexedTable(
+                SavedDefinition.of(image.definition()),
+                SavedBase.of(image.base()),
+                base.rows(),
+                base.objects(),
+                mergedFiles,
+                image.tablets().stream().map(Index::entryOf).toList());
+    }
+
+    private static IndexPart.IndexedTablet entryOf(TabletImage tablet) {
+        return new IndexPart.IndexedTablet(
+                tablet.streams(),
+                tablet.lastToken(),
+                tablet.published(),
+                tablet.merges().stream().map(SavedMerge::of).toList(),
+                tablet.generations().stream().map(SavedGeneration::of).toList(),
+                tablet.sealedThrough());
+    }
+
+    static TableImage imageOf(IndexPart.IndexedTable table) {
+        return new TableImage(
+                table.definition().restore(),
+                table.base().restore(),
+                IntStream.range(0, table.tablets().size())
+                        .mapToObj(index -> imageOf(index, table.tablets().get(index)))
+                        .toList());
+    }
+
+    private static TabletImage imageOf(int index, IndexPart.IndexedTablet tablet) {
+        return new TabletImage(
+                index,
+                tablet.streams(),
+                tablet.lastToken(),
+                tablet.published(),
+                tablet.merges().stream().map(SavedMerge::restore).toList(),
+                tablet.generations().stream().map(SavedGeneration::restore).toList(),
+                tablet.sealedThrough(),
+                List.of());
+    }
+}

@@ -1,0 +1,242 @@
+package io.tidewater.repair.backup;
+
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.backup.Copy;
+import io.tidewater.core.format.backup.IndexPart;
+import io.tidewater.repair.copy.Gate;
+import io.tidewater.repair.copy.LoggedPacks;
+import io.tidewater.repair.copy.Runs;
+import io.tidewater.repair.copy.Unreadable;
+import io.tidewater.repair.copy.Workshop;
+import io.tidewater.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Gatherers;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a backup's prefix holds, as one run sees it: what it may use again, and what it may delete. Thread-safe.
+ *
+ * <p>A deletion can land long after its sender has died, so only what no later run will use is deleted. A run uses the
+ * objects of the last complete backup, and those that later runs copied from the cluster and that its tables still name.
+ */
+final class Stock {
+    private static final int SWEPT_AT_ONCE = 32;
+    private static final int DELETED_IN_A_ROW = 20_000;
+
+    private final ObjectStore backup;
+    private final Workshop shop;
+    private final Runs runs;
+    private final long run;
+
+    /** By original key. */
+    private final Map<String, Copy> usable = new HashMap<>();
+
+    /** Those of unfinished runs that this one has not used yet. */
+    private final Set<Copy> leftovers = new LinkedHashSet<>();
+
+    /** The last backup's base tables, by the key of their metadata. */
+    private final Map<String, Base> bases = new HashMap<>();
+
+    private final Set<Copy> listed = new LinkedHashSet<>();
+
+    /** What the last backup needs, until that is sorted out, and then what this run's does. */
+    private final Set<Copy> indexed = new HashSet<>();
+
+    private boolean indexIsWhole = true;
+    private volatile boolean closed;
+
+    /** A version of a base table, all of whose objects are in the backup. */
+    record Base(long rows, List<Copy> objects) {}
+
+    private Stock(ObjectStore backup, Workshop shop, Runs runs, long run) {
+        this.backup = backup;
+        this.shop = shop;
+        this.runs = runs;
+        this.run = run;
+    }
+
+    /** Takes stock for a run that has just begun, and deletes what killed runs left that is of no use. */
+    static CompletableFuture<Stock> take(ObjectStore backup, Workshop shop, Runs runs, Runs.Run run) {
+        var stock = new Stock(backup, shop, runs, run.number());
+        return Futures.all(Copy.folders().stream()
+                        .map(folder -> backup.list(folder).thenAcceptAsync(stock::noteListed, shop.background()))
+                        .toList())
+                .thenCompose(_ -> runs.lastFinished())
+                .thenCompose(last -> stock.readIndex(last).thenCompose(_ -> stock.sort(last)))
+                .thenApply(_ -> stock);
+    }
+
+    private synchronized void noteListed(List<String> keys) {
+        keys.forEach(key -> Copy.at(key).filter(copy -> copy.run() < run).ifPresent(listed::add));
+    }
+
+    /** A part that is damaged only makes this run copy its tables again. */
+    private CompletableFuture<?> readIndex(Optional<Runs.Run> last) {
+        if (last.isEmpty()) {
+            return Futures.done();
+        }
+        long number = last.get().number();
+        if (number > run) {
+            throw runs.superseded();
+        }
+        return shop.batches()
+                .each(
+                        IntStream.range(0, last.get().result().parts()).boxed().toList(),
+                        part -> Index.read(backup, number, part, shop)
+                                .thenAccept(this::noteIndexed)
+                                .exceptionally(this::noteDamaged));
+    }
+
+    private synchronized void noteIndexed(IndexPart part) {
+        part.copies().filter(listed::contains).forEach(copy -> usable.put(copy.original(), copy));
+        for (IndexPart.IndexedTable table : part.tables()) {
+            if (listed.containsAll(table.baseObjects())) {
+                bases.put(table.base().metadataKey(), new Base(table.baseRows(), table.baseObjects()));
+            }
+        }
+        part.copies().forEach(indexed::add);
+    }
+
+    private synchronized @Nullable Void noteDamaged(Throwable failure) {
+        var _ = Unreadable.from(failure);
+        indexIsWhole = false;
+        return null;
+    }
+
+    private CompletableFuture<Void> sort(Optional<Runs.Run> last) {
+        long finished = last.map(Runs.Run::number).orElse(0L);
+        var useless = new ArrayList<Copy>();
+        synchronized (this) {
+            for (Copy copy : listed) {
+                if (copy.run() <= finished) {
+                    if (indexIsWhole && !indexed.contains(copy)) {
+                        useless.add(copy);
+                    }
+                } else if (copy.original().startsWith(LoggedPacks.FOLDER)) {
+                    useless.add(copy);
+                } else {
+                    usable.putIfAbsent(copy.original(), copy);
+                    leftovers.add(copy);
+                }
+            }
+            useless.forEach(listed::remove);
+            indexed.clear();
+        }
+        return Futures.allOf(delete(useless), deleteIndexesBut(finished));
+    }
+
+    /** The copy of this object, if the backup has one. */
+    synchronized Optional<Copy> find(String original, int packBytes) {
+        Optional<Copy> found = Optional.ofNullable(usable.get(original)).filter(copy -> copy.packBytes() == packBytes);
+        found.ifPresent(leftovers::remove);
+        return found;
+    }
+
+    synchronized Optional<Base> findBase(String metadataKey) {
+        return Optional.ofNullable(bases.get(metadataKey));
+    }
+
+    CompletableFuture<Copy> add(String original, int packBytes, byte[] bytes) {
+        var copy = new Copy(original, run, packBytes);
+        return shop.upload(backup, copy.key(), bytes).thenApply(_ -> {
+            synchronized (this) {
+                usable.put(original, copy);
+                listed.add(copy);
+            }
+            return copy;
+        });
+    }
+
+    /** The backup that this run makes needs these. */
+    synchronized void keep(IndexPart part) {
+        part.copies().forEach(indexed::add);
+    }
+
+    /**
+     * Deletes the leftovers that the cluster has deleted, which no table will name again. So a backup stays bounded even
+     * if no run ever finishes. Packs go first, since they are replaced soonest.
+     */
+    CompletableFuture<Void> sweep(ObjectStore cluster) {
+        List<List<Copy>> rounds;
+        synchronized (this) {
+            rounds = leftovers.stream()
+                    .filter(copy -> cluster.buckets().numberOf(copy.original()).isPresent())
+                    .sorted(Comparator.comparing(copy -> copy.packBytes() == 0))
+                    .gather(Gatherers.windowFixed(SWEPT_AT_ONCE))
+                    .toList();
+        }
+        return new Gate(shop.loop(), 1)
+                .each(rounds, some -> sweep(some, cluster))
+                .thenRun(() -> {});
+    }
+
+    private CompletableFuture<Void> sweep(List<Copy> some, ObjectStore cluster) {
+        return Futures.all(some.stream()
+                        .filter(this::isLeftover)
+                        .map(copy -> cluster.peek(copy.original(), 0, 1)
+                                .thenApply(found -> Optional.of(copy).filter(_ -> found.isEmpty())))
+                        .toList())
+                .thenCompose(looks -> {
+                    List<Copy> gone = looks.stream().flatMap(Optional::stream).toList();
+                    // A run that began before they went may be using them.
+                    return gone.isEmpty()
+                            ? Futures.done()
+                            : runs.hasEntryAfter(run)
+                                    .thenCompose(followed -> followed ? Futures.done() : delete(withdraw(gone)));
+                });
+    }
+
+    private synchronized boolean isLeftover(Copy copy) {
+        return !closed && leftovers.contains(copy);
+    }
+
+    private synchronized List<Copy> withdraw(List<Copy> gone) {
+        List<Copy> unused = gone.stream().filter(leftovers::contains).toList();
+        for (Copy copy : unused) {
+            leftovers.remove(copy);
+            listed.remove(copy);
+            usable.remove(copy.original(), copy);
+        }
+        return unused;
+    }
+
+    /** Ends the sweep. */
+    void close() {
+        closed = true;
+    }
+
+    /** Once this run has finished, deletes all that its backup does not need. */
+    CompletableFuture<Void> prune() {
+        List<Copy> spent;
+        synchronized (this) {
+            spent = listed.stream().filter(copy -> !indexed.contains(copy)).toList();
+        }
+        return deleteIndexesBut(run).thenCompose(_ -> delete(spent));
+    }
+
+    private CompletableFuture<Void> deleteIndexesBut(long kept) {
+        return backup.list(IndexPart.FOLDER)
+                .thenCompose(keys -> backup.delete(keys.stream()
+                        .filter(key -> Keys.numberIn(key) < run && Keys.numberIn(key) != kept)
+                        .toList()));
+    }
+
+    private CompletableFuture<Void> delete(List<Copy> copies) {
+        return Futures.allOf(copies.stream()
+                .map(Copy::key)
+                .gather(Gatherers.windowFixed(DELETED_IN_A_ROW))
+                .map(backup::delete)
+                .toArray(CompletableFuture[]::new));
+    }
+}

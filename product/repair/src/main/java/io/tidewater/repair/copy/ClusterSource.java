@@ -1,0 +1,219 @@
+package io.tidewater.repair.copy;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.AddedBucket;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.store.ObjectStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListMap;
+
+/**
+ * A cluster's tables, read from its buckets. It asks nothing of the nodes, and holds back no deletion: a table whose
+ * objects go before they are copied is read again, and only what is new is copied then.
+ */
+public final class ClusterSource implements Source {
+    private static final int MOST_TABLES_IN_A_COHORT = 5_000;
+
+    /** A table of several tablets, as far as the shards that were read so far show it. */
+    private record Spread(int tablets, long loggedBytes) {
+        Spread plus(Spread other) {
+            return new Spread(Math.max(tablets, other.tablets), loggedBytes + other.loggedBytes);
+        }
+    }
+
+    private final ObjectStore store;
+    private final Workshop shop;
+    private final ShardReader reader;
+    private final Provenance provenance;
+    private final Map<String, Integer> packSizes = new ConcurrentHashMap<>();
+    private final Map<TableName, Spread> spread = new ConcurrentSkipListMap<>();
+    private final Set<TableName> single = ConcurrentHashMap.newKeySet();
+    private final Set<Map.Entry<TableName, String>> missed = ConcurrentHashMap.newKeySet();
+
+    public ClusterSource(ObjectStore store, Workshop shop, ShardReader reader, Provenance provenance) {
+        this.store = store;
+        this.shop = shop;
+        this.reader = reader;
+        this.provenance = provenance;
+    }
+
+    @Override
+    public Provenance provenance() {
+        return provenance;
+    }
+
+    /** A few shards at a time, so that memory holds only their logged rows. Tables of several tablets follow. */
+    @Override
+    public CompletableFuture<Void> copyTo(Sink sink) {
+        return copyShards(reader.roots(), sink)
+                .thenCompose(_ -> shop.batches().each(cohorts(), tables -> copyCohort(tables, sink)))
+                .thenRun(() -> {});
+    }
+
+    private CompletableFuture<Void> copyShards(List<ShardId> shards, Sink sink) {
+        return shards.isEmpty()
+                ? Futures.done()
+                : shop.batches()
+                        .each(shards, shard -> copyShard(shard, sink))
+                        .thenCompose(children -> copyShards(
+                                children.stream().flatMap(List::stream).toList(), sink));
+    }
+
+    /** Gives the shard's children, if it has split. */
+    private CompletableFuture<List<ShardId>> copyShard(ShardId shard, Sink sink) {
+        return reader.follow(shard, _ -> {}, sink::lose)
+                .read()
+                .thenComposeAsync(
+                        manifests -> manifests.getFirst().isSplit()
+                                ? Futures.completed(shard.children())
+                                : copy(singleTablesIn(manifests), sink).thenApply(_ -> List.of()),
+                        shop.background());
+    }
+
+    private List<TableImage> singleTablesIn(List<Manifest> manifests) {
+        var images = new ArrayList<TableImage>();
+        for (Manifest manifest : manifests) {
+            notePacks(manifest, packSizes);
+            for (Tablet tablet : manifest.tablets()) {
+                TableDefinition table = tablet.definition();
+                if (table.tablets() > 1) {
+                    spread.merge(
+                            table.name(),
+                            new Spread(table.tablets(), tablet.generations().loggedBytes()),
+                            Spread::plus);
+                } else if (!tablet.isDropped()) {
+                    single.add(table.name());
+                    images.add(new TableImage(table, tablet.home().base(), List.of(TabletImage.of(tablet))));
+                }
+            }
+        }
+        return images;
+    }
+
+    static void notePacks(Manifest manifest, Map<String, Integer> sizes) {
+        manifest.holdings().packs().forEach(pack -> sizes.put(pack.key(), pack.sizeBytes()));
+    }
+
+    private List<Map<TableName, Integer>> cohorts() {
+        var cohorts = new ArrayList<Map<TableName, Integer>>();
+        long bytes = 0;
+        for (var table : spread.entrySet()) {
+            // The name has passed to or from a table of one tablet since the copying began.
+            if (single.contains(table.getKey())) {
+                continue;
+            }
+            bytes += table.getValue().loggedBytes;
+            if (cohorts.isEmpty()
+                    || bytes > shop.cohortBytes()
+                    || cohorts.getLast().size() == MOST_TABLES_IN_A_COHORT) {
+                cohorts.add(new TreeMap<>());
+                bytes = table.getValue().loggedBytes;
+            }
+            cohorts.getLast().put(table.getKey(), table.getValue().tablets);
+        }
+        return cohorts;
+    }
+
+    private CompletableFuture<Void> copyCohort(Map<TableName, Integer> tables, Sink sink) {
+        return Futures.done()
+                .thenComposeAsync(_ -> new Cohort(reader, shop, tables, packSizes, sink::lose).read(), shop.loop())
+                .thenCompose(images -> copy(images, sink));
+    }
+
+    private CompletableFuture<Void> copy(List<TableImage> images, Sink sink) {
+        var again = new ConcurrentSkipListMap<TableName, Integer>();
+        return LoggedPacks.of(images, shop)
+                .thenCombine(AddedBucket.learnAll(store), (packed, _) -> new Reading(packed, again))
+                .thenCompose(sink::copy)
+                .thenCompose(_ -> again.isEmpty() ? Futures.done() : copyCohort(again, sink));
+    }
+
+    /** Tables as they were at one reading, whose logged rows are in packs that exist only in memory. */
+    private final class Reading implements Batch {
+        private final LoggedPacks packed;
+        private final Map<TableName, Integer> again;
+        private final Map<TableName, Integer> tablets = new HashMap<>();
+        private final Map<TableName, Boolean> verdicts = new ConcurrentHashMap<>();
+
+        Reading(LoggedPacks packed, Map<TableName, Integer> again) {
+            this.packed = packed;
+            this.again = again;
+            packed.tables()
+                    .forEach(table -> tablets.put(table.name(), table.tablets().size()));
+        }
+
+        @Override
+        public List<TableImage> tables() {
+            return packed.tables();
+        }
+
+        @Override
+        public CompletableFuture<byte[]> fetch(String key) {
+            byte[] held = packed.packs().get(key);
+            return held != null ? Futures.completed(held) : inKnownBucket(key).thenCompose(_ -> store.get(key));
+        }
+
+        @Override
+        public CompletableFuture<byte[]> fetchRange(String key, long offset, int length) {
+            byte[] held = packed.packs().get(key);
+            return held != null
+                    ? Futures.completed(Arrays.copyOfRange(held, (int) offset, (int) offset + length))
+                    : store.getRange(key, offset, length);
+        }
+
+        private CompletableFuture<Void> inKnownBucket(String key) {
+            return store.buckets().numberOf(key).isPresent()
+                    ? Futures.done()
+                    : Futures.failed(new TidewaterException(
+                            ErrorCode.CORRUPT,
+                            key + " is in an added bucket whose record, "
+                                    + AddedBucket.keyOf(store.buckets().known()) + ", is missing"));
+        }
+
+        @Override
+        public int sizeOfPack(String key) {
+            byte[] held = packed.packs().get(key);
+            return held != null ? held.length : Objects.requireNonNull(packSizes.get(key), key);
+        }
+
+        @Override
+        public CompletableFuture<List<String>> listFolders(TableDefinition table) {
+            return Futures.all(TableFolders.of(table).all(store.buckets()).stream()
+                            .map(store::list)
+                            .toList())
+                    .thenApply(folders -> folders.stream().flatMap(List::stream).toList());
+        }
+
+        /**
+         * Nodes delete nothing that a table names (rule R12), so an object is lost if a later reading still names it. The
+         * answer is the same for all of a table's objects in one reading, so that no table is both kept and read again.
+         */
+        @Override
+        public boolean isLost(TableName table, String key) {
+            boolean lost = !missed.add(Map.entry(table, key));
+            return verdicts.computeIfAbsent(table, _ -> {
+                if (!lost) {
+                    again.put(table, Objects.requireNonNull(tablets.get(table)));
+                }
+                return lost;
+            });
+        }
+    }
+}

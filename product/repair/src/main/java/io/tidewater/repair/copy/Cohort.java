@@ -1,0 +1,260 @@
+package io.tidewater.repair.copy;
+
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.backup.Loss;
+import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.shard.state.Home;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.BiConsumer;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Reads some tables so that each one's offsets match its rows, although its tablets are in several logs that go on
+ * growing. Runs on the loop.
+ *
+ * <p>The home is read first and the other tablets after it, since a later base table would hold rows beyond their
+ * offsets. A tablet may meanwhile retire merges that the home's base table lacked. So every log is followed from before
+ * the home is read, and each merge that passes is remembered. A busy table then needs no luck.
+ */
+final class Cohort {
+    /** Well within the time between a snapshot's position and the trim of the log before it. */
+    private static final Duration POLL = Duration.ofMillis(100);
+
+    private static final int LOADS_AT_ONCE = 4;
+
+    /** A tablet as it was at one reading. */
+    private record Seen(
+            TableDefinition definition, @Nullable Home home, TabletImage image) {}
+
+    /** A tablet that does not fit its home. Passing changes explain that once, but never twice with the same home. */
+    private record Misfit(TabletRef tablet, String kind, long atHome) {}
+
+    private final ShardReader reader;
+    private final Workshop shop;
+    private final Consumer<Loss> losses;
+    private final Gate loads;
+
+    /** The tables that are still to be read, each with its count of tablets. */
+    private final Map<TableName, Integer> pending;
+
+    private final Set<TableName> wanted;
+    private final Map<ShardId, ShardReader.Tail> tails = new HashMap<>();
+    private final Set<ShardId> split = new HashSet<>();
+
+    /** By tablet, and by each one's last generation. */
+    private final Map<TabletRef, Map<Long, Merge>> merges = new ConcurrentHashMap<>();
+
+    private final Set<Misfit> misfits = new HashSet<>();
+    private final List<TableImage> images = new ArrayList<>();
+    private final Map<String, Integer> packSizes;
+
+    /** @param packSizes is told of each pack that the images name */
+    Cohort(
+            ShardReader reader,
+            Workshop shop,
+            Map<TableName, Integer> tables,
+            Map<String, Integer> packSizes,
+            Consumer<Loss> losses) {
+        this.reader = reader;
+        this.shop = shop;
+        this.pending = new TreeMap<>(tables);
+        this.wanted = Set.copyOf(tables.keySet());
+        this.packSizes = packSizes;
+        this.losses = losses;
+        this.loads = new Gate(shop.loop(), LOADS_AT_ONCE);
+    }
+
+    /** The tables that still exist. */
+    CompletableFuture<List<TableImage>> read() {
+        return readLogs().thenCompose(first -> {
+            if (pending.values().stream().allMatch(tablets -> tablets == 1)) {
+                settle(first, first);
+            }
+            return readRest();
+        });
+    }
+
+    private CompletableFuture<List<TableImage>> readRest() {
+        if (pending.isEmpty()) {
+            return Futures.completed(images);
+        }
+        return readLogs()
+                .thenCompose(homes -> readLogs().thenAccept(others -> settle(homes, others)))
+                .thenCompose(_ -> readRest());
+    }
+
+    /** The pending tables' tablets, by table and index, each as of some moment after this call. */
+    private CompletableFuture<Map<TabletRef, Seen>> readLogs() {
+        var positions = new TreeSet<Long>();
+        pending.forEach((table, tablets) ->
+                IntStream.range(0, tablets).forEach(index -> positions.add(HashSpace.positionOf(table, index))));
+        var seen = new HashMap<TabletRef, Seen>();
+        var following = new ArrayList<CompletableFuture<Void>>();
+        CompletableFuture<Void> allRead = Futures.pending();
+        BiConsumer<ShardReader.Tail, List<Manifest>> arrived = (tail, manifests) -> {
+            manifests.forEach(manifest -> note(manifest, seen));
+            following.add(keepUp(tail, allRead));
+        };
+        return readAll(reader.roots(), positions, arrived)
+                .whenComplete((_, _) -> allRead.complete(null))
+                .thenCompose(_ -> shop.loop().resume(Futures.all(following)))
+                .thenApply(_ -> seen);
+    }
+
+    private CompletableFuture<Void> readAll(
+            List<ShardId> shards, NavigableSet<Long> positions, BiConsumer<ShardReader.Tail, List<Manifest>> arrived) {
+        return shop.loop()
+                .resume(Futures.allOf(shards.stream()
+                        .filter(shard ->
+                                !positions.subSet(shard.start(), shard.end()).isEmpty())
+                        .map(shard -> read(shard, positions, arrived))
+                        .toArray(CompletableFuture[]::new)));
+    }
+
+    private CompletableFuture<Void> read(
+            ShardId shard, NavigableSet<Long> positions, BiConsumer<ShardReader.Tail, List<Manifest>> arrived) {
+        if (split.contains(shard)) {
+            return readAll(shard.children(), positions, arrived);
+        }
+        boolean isNew = !tails.containsKey(shard);
+        ShardReader.Tail tail = tails.computeIfAbsent(shard, _ -> reader.follow(shard, this::watch, losses));
+        return shop.loop()
+                .resume(isNew ? loads.pass(1, tail::read) : tail.read())
+                .thenCompose(manifests -> {
+                    if (manifests.getFirst().isSplit()) {
+                        split.add(shard);
+                        tails.remove(shard);
+                        return read(shard, positions, arrived);
+                    }
+                    arrived.accept(tail, manifests);
+                    return Futures.done();
+                });
+    }
+
+    /** A log that was left alone while a slower one is read would be trimmed, and the merges in it missed. */
+    private CompletableFuture<Void> keepUp(ShardReader.Tail tail, CompletableFuture<Void> until) {
+        return Futures.anyOf(until, shop.loop().sleep(POLL))
+                .thenCompose(_ -> until.isDone() ? Futures.done() : tail.read().thenCompose(_ -> keepUp(tail, until)));
+    }
+
+    /** On the replay's thread. Other tables' rows are not kept. */
+    private void watch(Manifest manifest) {
+        manifest.forgetTablesBut(wanted);
+        for (Tablet tablet : manifest.tablets()) {
+            if (!tablet.isHome()) {
+                Map<Long, Merge> known = merges.computeIfAbsent(tablet.ref(), _ -> new ConcurrentHashMap<>());
+                tablet.generations().merges().forEach(merge -> known.put(merge.to(), merge));
+            }
+        }
+    }
+
+    private void note(Manifest manifest, Map<TabletRef, Seen> seen) {
+        ClusterSource.notePacks(manifest, packSizes);
+        for (Tablet tablet : manifest.tablets()) {
+            seen.put(
+                    placeOf(tablet.ref().table(), tablet.index()),
+                    new Seen(tablet.definition(), tablet.isHome() ? tablet.home() : null, TabletImage.of(tablet)));
+        }
+    }
+
+    private static TabletRef placeOf(TableName table, int index) {
+        return new TabletRef(table, null, index);
+    }
+
+    private void settle(Map<TabletRef, Seen> homes, Map<TabletRef, Seen> others) {
+        for (var table : List.copyOf(pending.entrySet())) {
+            TableName name = table.getKey();
+            Seen first = homes.get(placeOf(name, 0));
+            if (first != null && first.definition.tablets() > table.getValue()) {
+                pending.put(name, first.definition.tablets());
+            } else if (first == null ? isGone(name, table.getValue(), others) : isRead(first, others)) {
+                pending.remove(name);
+            }
+        }
+    }
+
+    /** A home is the first of a table's tablets to be made, and the last to be removed. */
+    private boolean isGone(TableName name, int tablets, Map<TabletRef, Seen> others) {
+        List<Misfit> homeless = IntStream.range(0, tablets)
+                .mapToObj(index -> others.get(placeOf(name, index)))
+                .filter(Objects::nonNull)
+                .map(seen -> new Misfit(new TabletRef(name, seen.definition.id(), 0), "homeless", 0))
+                .distinct()
+                .toList();
+        if (homeless.isEmpty()) {
+            return true;
+        }
+        if (!isLasting(homeless)) {
+            return false;
+        }
+        losses.accept(new Loss(
+                List.of(name),
+                name + " is left out: the log of its first tablet, which held its base table, no longer has it"));
+        return true;
+    }
+
+    private boolean isRead(Seen first, Map<TabletRef, Seen> others) {
+        Home home = Objects.requireNonNull(first.home);
+        if (home.dropped()) {
+            return true;
+        }
+        TableDefinition table = first.definition;
+        var found = new ArrayList<Misfit>();
+        var tablets = new ArrayList<>(List.of(first.image));
+        for (int index = 1; index < table.tablets(); index++) {
+            var ref = new TabletRef(table.name(), table.id(), index);
+            long published = home.published().get(index);
+            Seen seen = others.get(placeOf(table.name(), index));
+            TabletImage image;
+            if (seen == null || !seen.definition.id().equals(table.id())) {
+                found.add(new Misfit(ref, "absent", published + home.installedSchemas()));
+                image = TabletImage.empty(index);
+                if (home.installedSchemas() > 0) {
+                    image = image.withFlaw("tablet " + index + " is gone, with its streams and its unpublished rows");
+                }
+            } else {
+                if (seen.definition.schemaId() > first.definition.schemaId()) {
+                    found.add(new Misfit(ref, "later schema", first.definition.schemaId()));
+                    table = seen.definition.schemaId() > table.schemaId() ? seen.definition : table;
+                }
+                image = seen.image.recalling(merges.getOrDefault(ref, Map.of()), published);
+            }
+            TabletImage fitted = image.fittedTo(published, table.tablets());
+            if (fitted.flaws().size() > image.flaws().size()) {
+                found.add(new Misfit(ref, "other generations", published));
+            }
+            tablets.add(fitted);
+        }
+        if (!found.isEmpty() && !isLasting(found)) {
+            return false;
+        }
+        images.add(new TableImage(table, home.base(), tablets));
+        return true;
+    }
+
+    /** Whether every one of these was found at an earlier reading too. */
+    private boolean isLasting(List<Misfit> found) {
+        return !misfits.addAll(found);
+    }
+}

@@ -1,0 +1,158 @@
+package io.tidewater.repair.copy;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.backup.Loss;
+import io.tidewater.core.format.snapshot.Snapshot;
+import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.log.Replay;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.store.ObjectStore;
+import java.time.Instant;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
+
+/** Reads shards' logs to their ends, as a standby does, and claims nothing. Thread-safe. */
+public final class ShardReader {
+    /** What is left of a shard whose log may have lost objects, and how far that log is known to have come. */
+    public record Remains(Manifest manifest, long reached, Set<TableName> tablesBeyond) {}
+
+    /** Reads a shard that does not replay whole. */
+    public interface Salvager {
+        /** Gives what is left of the unsplit shards in this one's range, or fails. */
+        CompletableFuture<List<Remains>> salvage(ShardId shard, TidewaterException damage);
+    }
+
+    /** One shard's states, from one reading to the next. One reading at a time. */
+    final class Tail {
+        private final ShardId shard;
+        private final Replay<Manifest> replay;
+        private final Consumer<Manifest> watcher;
+        private final Consumer<Loss> losses;
+        private @Nullable Manifest building;
+        private Replay.@Nullable Result<Manifest> last;
+        private @Nullable List<Manifest> salvaged;
+
+        /** @param watcher sees each state, and may forget tablets */
+        Tail(ShardId shard, Consumer<Manifest> watcher, Consumer<Loss> losses) {
+            this.shard = shard;
+            this.watcher = watcher;
+            this.losses = losses;
+            this.replay = new Replay<>(this::begin, store, shop.background(), roots, new Replay.Pacer() {
+                @Override
+                public void holds(ShardId replayed, long bytes) {
+                    watcher.accept(Objects.requireNonNull(building));
+                }
+            });
+        }
+
+        private Manifest begin(Snapshot snapshot) {
+            var manifest = new Manifest(snapshot);
+            watcher.accept(manifest);
+            building = manifest;
+            return manifest;
+        }
+
+        /**
+         * A state that holds all that was logged before this call. It may be that of a split. A damaged shard gives
+         * what is left of it or of its descendants.
+         */
+        CompletableFuture<List<Manifest>> read() {
+            if (salvaged != null) {
+                return Futures.completed(salvaged);
+            }
+            return readToEnd()
+                    .thenApply(result -> List.of(requireWhole(result.state())))
+                    .exceptionallyCompose(this::salvage);
+        }
+
+        /** Rule R4. The log after a state is trimmed only once a snapshot beyond that state is stored. */
+        private CompletableFuture<Replay.Result<Manifest>> readToEnd() {
+            return (last == null ? replay.load(shard) : replay.resume(shard, Futures.completed(last)))
+                    .thenCompose(result -> {
+                        last = result;
+                        return store.list(
+                                        Keys.snapshotsOf(shard),
+                                        Keys.snapshot(shard, result.state().position()),
+                                        1)
+                                .thenCompose(newer -> newer.isEmpty() ? Futures.completed(result) : readToEnd());
+                    });
+        }
+
+        /** A log that has lost its end still replays. */
+        private Manifest requireWhole(Manifest manifest) {
+            if (!manifest.isSplit() && manifest.position() < marks.reached(shard)) {
+                throw new TidewaterException(ErrorCode.CORRUPT, shortfall(manifest, marks.reached(shard)));
+            }
+            return manifest;
+        }
+
+        private CompletableFuture<List<Manifest>> salvage(Throwable failure) {
+            TidewaterException cause = TidewaterException.from(failure);
+            if (cause.code() != ErrorCode.CORRUPT) {
+                throw cause;
+            }
+            last = null;
+            return salvager.salvage(shard, cause).thenApply(shards -> {
+                shards.stream()
+                        .filter(left -> left.manifest.position() < left.reached)
+                        .map(ShardReader::lossOf)
+                        .forEach(losses);
+                salvaged = shards.stream().map(Remains::manifest).toList();
+                salvaged.forEach(watcher);
+                return salvaged;
+            });
+        }
+    }
+
+    private final ObjectStore store;
+    private final Workshop shop;
+    private final int roots;
+    private final HighWaterMarks marks;
+    private final Salvager salvager;
+
+    /** The {@code marks} must be older than any reading, or a log that has only grown would look short. */
+    public ShardReader(ObjectStore store, Workshop shop, int roots, HighWaterMarks marks, Salvager salvager) {
+        this.store = store;
+        this.shop = shop;
+        this.roots = roots;
+        this.marks = marks;
+        this.salvager = salvager;
+    }
+
+    List<ShardId> roots() {
+        return new ShardMap(roots).shards();
+    }
+
+    Tail follow(ShardId shard, Consumer<Manifest> watcher, Consumer<Loss> losses) {
+        return new Tail(shard, watcher, losses);
+    }
+
+    private static Loss lossOf(Remains left) {
+        var tables = new TreeSet<>(left.tablesBeyond);
+        left.manifest.tablets().stream()
+                .filter(tablet -> !tablet.isDropped())
+                .forEach(tablet -> tables.add(tablet.ref().table()));
+        long keptMillis = left.manifest.writtenAtMillis();
+        return new Loss(
+                List.copyOf(tables),
+                shortfall(left.manifest, left.reached) + ". What it was sent"
+                        + (keptMillis == 0 ? "" : " after " + Instant.ofEpochMilli(keptMillis))
+                        + " is gone, new tables too, and its streams resume from before that");
+    }
+
+    private static String shortfall(Manifest manifest, long reached) {
+        return "the log of shard " + manifest.shard() + " ends at position " + manifest.position()
+                + ", but had reached " + reached;
+    }
+}

@@ -1,0 +1,62 @@
+package io.tidewater.repair.copy;
+
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.backup.Loss;
+import io.tidewater.core.format.backup.Provenance;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Where tables are copied from: a cluster's buckets, whether or not its nodes run, or a backup. */
+public interface Source {
+    Provenance provenance();
+
+    /** Gives each table to the sink, and again for as long as it asks for a later state. */
+    CompletableFuture<Void> copyTo(Sink sink);
+
+    /** A later state of the whole source, which would explain why objects of this one are missing. */
+    default CompletableFuture<Optional<Source>> successor() {
+        return Futures.completed(Optional.empty());
+    }
+
+    /** Where tables go. Any thread may call it. */
+    interface Sink {
+        /** Ends once it has copied each table, or has been told by {@link Batch#isLost} that it will come again. */
+        CompletableFuture<Void> copy(Batch batch);
+
+        /** For a loss that is not of one table's objects. It may throw, to end the copying. */
+        void lose(Loss loss);
+    }
+
+    /** Some tables, and the objects that they name. A missing object fails as {@code CORRUPT}. Thread-safe. */
+    interface Batch {
+        List<TableImage> tables();
+
+        CompletableFuture<byte[]> fetch(String key);
+
+        CompletableFuture<byte[]> fetchRange(String key, long offset, int length);
+
+        int sizeOfPack(String key);
+
+        /** Every key in the table's folders. */
+        CompletableFuture<List<String>> listFolders(TableDefinition table);
+
+        /** Whether the table has lost this object. If not, a later state of it follows, and this one is to be left. */
+        boolean isLost(TableName table, String key);
+
+        /** An object of a base table, which has passed its checksum. It fails as {@link Unreadable}. */
+        default CompletableFuture<byte[]> fetchChecked(String key, Workshop shop) {
+            return Unreadable.ifDamaged(
+                    key,
+                    fetch(key)
+                            .thenApplyAsync(
+                                    bytes -> {
+                                        shop.bases().check(key, bytes);
+                                        return bytes;
+                                    },
+                                    shop.background()));
+        }
+    }
+}

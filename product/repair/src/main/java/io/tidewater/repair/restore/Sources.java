@@ -1,0 +1,212 @@
+package io.tidewater.repair.restore;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.AddedBucket;
+import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Identity;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.ShardStriping;
+import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.repair.backup.BackupSource;
+import io.tidewater.repair.copy.ClusterSource;
+import io.tidewater.repair.copy.Runs;
+import io.tidewater.repair.copy.ShardReader;
+import io.tidewater.repair.copy.Source;
+import io.tidewater.repair.copy.Workshop;
+import io.tidewater.repair.loss.DamagedShards;
+import io.tidewater.repair.loss.LogEvidence;
+import io.tidewater.store.BlockingBucket;
+import io.tidewater.store.Bucket;
+import io.tidewater.store.ObjectStore;
+import io.tidewater.store.RetryingStore;
+import io.tidewater.store.StoreProbe;
+import io.tidewater.store.StripedBucket;
+import io.tidewater.store.Striping;
+import java.nio.charset.StandardCharsets;
+import java.util.Arrays;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Function;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import java.util.stream.IntStream;
+
+/** Opens what a backup or a restore reads. Its methods block, and write nothing. */
+public final class Sources {
+    private static final int MOST_SHARDS = 1000;
+    private static final int KEYS_SEARCHED = 1000;
+    private static final Pattern PLACE = Pattern.compile("bucket (\\d+) of (\\d+)");
+    private static final Pattern LOCATION = Pattern.compile("\"location\":\"([^\"]*?/)(?:objects/)?tables/");
+
+    private Sources() {}
+
+    /** A cluster that has been opened as its nodes open it, and whose logs must be whole. */
+    public static Source wholeCluster(ObjectStore store, Workshop shop) {
+        return cluster(store, Futures.await(ClusterFile.open(store)), List.of(), shop, (shard, damage) -> {
+            throw new TidewaterException(
+                    ErrorCode.CORRUPT,
+                    "the cluster is damaged, so the last backup stays as it was: " + damage.getMessage(),
+                    damage);
+        });
+    }
+
+    /**
+     * A backup, or a cluster's buckets in any state and under any URLs.
+     *
+     * @param given the buckets that the cluster began with, and then any of those that were added, in order
+     * @param opener opens an added bucket that is not given, by the URL that the cluster knows
+     */
+    public static Source any(List<Bucket> given, Function<String, Bucket> opener, Workshop shop) {
+        var first = new BlockingBucket(given.getFirst());
+        Optional<Source> backup =
+                Futures.await(BackupSource.open(new RetryingStore(first.bucket(), shop.loop()), shop));
+        if (backup.isPresent()) {
+            if (given.size() > 1) {
+                throw first.unfit("is a backup, which holds every bucket's tables. Give it alone");
+            }
+            return backup.get();
+        }
+        int count = countFirstBuckets(given);
+        ClusterFile file = first.get(Keys.CLUSTER)
+                .map(ClusterFile::read)
+                .or(() -> Identity.in(first).map(Identity::cluster))
+                .orElseThrow(() -> first.unfit("holds neither a backup nor a cluster"));
+        requireOfOneCluster(given);
+        var added = new ConcurrentHashMap<String, Bucket>();
+        var store = new RetryingStore(
+                new StripedBucket(
+                        given.subList(0, count),
+                        new ShardStriping(file.childrenApart()),
+                        url -> added.computeIfAbsent(url, opener)),
+                shop.loop());
+        Futures.await(AddedBucket.learnAll(store));
+        List<String> recorded = store.buckets().added();
+        for (int number = count; number < Math.max(given.size(), store.buckets().known()); number++) {
+            if (number >= given.size()) {
+                requireAddedTo(first, new BlockingBucket(opener.apply(recorded.get(number - count))));
+            } else {
+                // A first bucket that was wound back has lost the records of later ones.
+                store.buckets().add(number, given.get(number).locationOf(""));
+                added.put(store.buckets().added().get(number - count), given.get(number));
+            }
+        }
+        Identity.in(first).ifPresent(identity -> store.buckets().identify(identity.id()));
+        List<ShardId> roots = new ShardMap(file.roots()).shards();
+        var damage = new DamagedShards(store, roots);
+        return cluster(
+                store,
+                file,
+                given.stream().map(bucket -> bucket.locationOf("")).toList(),
+                shop,
+                (shard, _) -> Futures.supplyAsync(() -> damage.read(shard), Thread::startVirtualThread));
+    }
+
+    /** Checks that they are given in their order. */
+    private static int countFirstBuckets(List<Bucket> given) {
+        var first = new BlockingBucket(given.getFirst());
+        Optional<String> place = first.get(StoreProbe.KEY).map(bytes -> new String(bytes, StandardCharsets.UTF_8));
+        int count = place.map(PLACE::matcher)
+                .filter(Matcher::matches)
+                .map(parts -> Integer.parseInt(parts.group(2)))
+                .or(() -> Identity.in(first).map(identity -> identity.buckets().size()))
+                .orElse(1);
+        if (given.size() < count) {
+            throw first.unfit(
+                    "is of a cluster that began with " + count + " buckets. Give them all, separated by commas");
+        }
+        for (int i = 0; i < given.size(); i++) {
+            var bucket = new BlockingBucket(given.get(i));
+            boolean fits = i < count
+                    ? StoreProbe.isPlaced(bucket, StoreProbe.placeOf(i, count)) || count == 1
+                    : bucket.get(StoreProbe.KEY)
+                            .filter(bytes ->
+                                    new String(bytes, StandardCharsets.UTF_8).startsWith(StoreProbe.placeBeside("")))
+                            .isPresent();
+            if (!fits && (i >= count || Identity.in(bucket).isEmpty())) {
+                throw bucket.unfit("is not " + (i < count ? StoreProbe.placeOf(i, count) : "an added bucket")
+                        + " of a cluster. Check its URL and its endpoint, and that it was copied whole");
+            }
+        }
+        return count;
+    }
+
+    private static void requireOfOneCluster(List<Bucket> given) {
+        Identity.in(new BlockingBucket(given.getFirst()))
+                .ifPresent(ours -> given.stream()
+                        .map(BlockingBucket::new)
+                        .forEach(bucket -> Identity.in(bucket).ifPresent(theirs -> ours.requireSame(theirs, bucket))));
+    }
+
+    /** Beside a copy of the first bucket, the original of an added one has gone on changing. */
+    private static void requireAddedTo(BlockingBucket first, BlockingBucket added) {
+        byte[] place = StoreProbe.placeBeside(first.url()).getBytes(StandardCharsets.UTF_8);
+        if (added.get(StoreProbe.KEY).filter(held -> Arrays.equals(held, place)).isEmpty()) {
+            throw first.unfit("is of a cluster that was given the bucket " + added.url()
+                    + ". Give the copy of that too, after the others");
+        }
+    }
+
+    private static Source cluster(
+            ObjectStore store, ClusterFile file, List<String> given, Workshop shop, ShardReader.Salvager salvager) {
+        List<ShardId> roots = new ShardMap(file.roots()).shards();
+        HighWaterMarks marks = LogEvidence.positions(store, roots);
+        Futures.await(Futures.all(roots.stream()
+                .map(root -> store.list(Keys.SHARDS + root + "/", "", 1)
+                        .thenCompose(keys -> keys.isEmpty() ? marks.readTraces(root, 0, 0) : Futures.done()))
+                .toList()));
+        var provenance = new Provenance(
+                store.buckets().clusterId().orElse(null),
+                knownUrls(store, given, shop),
+                Math.min(MOST_SHARDS, Futures.await(countShards(store, roots))),
+                null);
+        return new ClusterSource(store, shop, new ShardReader(store, shop, file.roots(), marks, salvager), provenance);
+    }
+
+    private static CompletableFuture<Integer> countShards(ObjectStore store, List<ShardId> shards) {
+        return Futures.all(shards.stream()
+                        .map(shard -> store.list(
+                                        Keys.snapshotsOf(shard.children().getFirst()), "", 1)
+                                .thenCompose(keys ->
+                                        keys.isEmpty() ? Futures.completed(1) : countShards(store, shard.children())))
+                        .toList())
+                .thenApply(counts -> counts.stream().mapToInt(Integer::intValue).sum());
+    }
+
+    /** The cluster's own first bucket comes first. */
+    private static List<String> knownUrls(ObjectStore store, List<String> given, Workshop shop) {
+        var urls = new LinkedHashSet<String>();
+        Futures.await(store.find(Identity.KEY))
+                .map(bytes -> Envelope.CLUSTER.read(Identity.KEY, bytes, Identity.class))
+                .ifPresentOrElse(
+                        identity -> urls.addAll(identity.buckets()),
+                        () -> urlInATable(store, shop).ifPresent(urls::add));
+        IntStream.range(0, store.buckets().first())
+                .mapToObj(number -> Striping.PROBES + number)
+                .forEach(key -> urls.add(store.locationOf(key).replaceFirst(key + "$", "")));
+        urls.addAll(given);
+        urls.addAll(store.buckets().added());
+        Futures.await(new Runs(store, Runs.OF_A_RESTORE).last())
+                .ifPresent(restore -> urls.addAll(restore.entry().source().buckets()));
+        return List.copyOf(urls);
+    }
+
+    /** Before there were identities, only Iceberg's metadata said where a cluster lay. */
+    private static Optional<String> urlInATable(ObjectStore store, Workshop shop) {
+        return Futures.await(store.list(Keys.UPLOADS, "", KEYS_SEARCHED)).stream()
+                .filter(shop.bases()::isVersion)
+                .findFirst()
+                .flatMap(key -> Futures.await(store.find(key)))
+                .map(json -> LOCATION.matcher(new String(json, StandardCharsets.UTF_8)))
+                .filter(Matcher::find)
+                .map(location -> location.group(1));
+    }
+}

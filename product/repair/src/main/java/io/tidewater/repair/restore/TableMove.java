@@ -1,0 +1,297 @@
+package io.tidewater.repair.restore;
+
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.Merge;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.text.Words;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.UploadKey;
+import io.tidewater.core.pack.CheckedRange;
+import io.tidewater.core.pack.UnmergedRows;
+import io.tidewater.core.port.BaseCopier;
+import io.tidewater.lake.object.LakeStore;
+import io.tidewater.repair.copy.Source;
+import io.tidewater.repair.copy.TableImage;
+import io.tidewater.repair.copy.TabletImage;
+import io.tidewater.repair.copy.Unreadable;
+import io.tidewater.repair.copy.Workshop;
+import java.util.Comparator;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.concurrent.atomic.LongAdder;
+import java.util.stream.Stream;
+
+/**
+ * Copies one table into the new cluster, and keeps all that it can of one that has lost objects. It fails as {@link
+ * Unreadable} if an object has only been replaced. Used once.
+ */
+final class TableMove implements BaseCopier.Target {
+    /**
+     * @param image with its new id and keys
+     * @param keys of every object that it uses
+     * @param packs their sizes
+     */
+    record Moved(TableImage image, long rows, Set<String> keys, Map<String, Integer> packs) {}
+
+    private final Source.Batch batch;
+    private final Repacker repacker;
+    private final NewCluster cluster;
+    private final Workshop shop;
+    private final TableName name;
+    private final String uploads;
+    private final Set<String> keys = ConcurrentHashMap.newKeySet();
+    private final Map<String, Integer> packs = new ConcurrentHashMap<>();
+    private final LongAdder baseRows = new LongAdder();
+    private final Set<String> lostFromBase = new ConcurrentSkipListSet<>();
+
+    private TableMove(TableImage table, Source.Batch batch, Repacker repacker, NewCluster cluster, Workshop shop) {
+        this.batch = batch;
+        this.repacker = repacker;
+        this.cluster = cluster;
+        this.shop = shop;
+        this.name = table.name();
+        this.uploads = cluster.uploadsOf(cluster.renew(table.definition()));
+    }
+
+    static CompletableFuture<Moved> of(
+            TableImage table, Source.Batch batch, Repacker repacker, NewCluster cluster, Workshop shop) {
+        return new TableMove(table, batch, repacker, cluster, shop).move(table);
+    }
+
+    private CompletableFuture<Moved> move(TableImage old) {
+        return moveBase(old)
+                .exceptionallyCompose(failure -> fallBack(old, lost(failure)).thenCompose(this::moveBase))
+                .thenCompose(table -> Futures.all(table.tablets().stream()
+                                .map(tablet -> moveTablet(table.definition(), tablet))
+                                .toList())
+                        .thenApply(tablets -> new TableImage(table.definition(), table.base(), tablets)))
+                .thenApply(table -> new Moved(table, baseRows.sum() + table.rowsOutsideBase(), keys, packs));
+    }
+
+    private CompletableFuture<TableImage> moveBase(TableImage old) {
+        TableDefinition table = cluster.renew(old.definition());
+        CompletableFuture<BaseTable> base = old.hasBase()
+                ? shop.bases().relocate(old.base(), this::fetch, table, this)
+                : shop.lake()
+                        .create(
+                                table,
+                                NewCluster.prefixFor(uploads, old.base().metadataKey()),
+                                cluster.createdAtMillis())
+                        .thenCompose(version -> Futures.all(version.uploads().stream()
+                                        .map(upload -> store(upload.key(), upload.bytes()))
+                                        .toList())
+                                .thenApply(_ -> version.base()));
+        return base.thenApply(moved -> {
+            var image = new TableImage(table, moved, old.tablets());
+            for (String flaw : lostFromBase) {
+                image = image.withTablets(tablet -> tablet.lacking(flaw));
+            }
+            return image;
+        });
+    }
+
+    private CompletableFuture<byte[]> fetch(String key) {
+        return shop.transfer(0, () -> batch.fetchChecked(key, shop));
+    }
+
+    /** The object that is gone for good. Throws any other failure. */
+    private Unreadable lost(Throwable failure) {
+        Unreadable object = Unreadable.from(failure);
+        if (!batch.isLost(name, object.key())) {
+            throw object;
+        }
+        return object;
+    }
+
+    /**
+     * The table on the newest whole version in its folders, as when their bucket is from another instant than its home's.
+     * Even one that was never committed holds only sealed generations, whole.
+     */
+    private CompletableFuture<TableImage> fallBack(TableImage old, Unreadable cause) {
+        return batch.listFolders(old.definition())
+                .thenCompose(listed -> newestWhole(
+                        listed.stream()
+                                .filter(shop.bases()::isVersion)
+                                .flatMap(key -> UploadKey.of(key).map(upload -> Map.entry(upload, key)).stream())
+                                .sorted(Map.Entry.<UploadKey, String>comparingByKey(
+                                                Comparator.comparingLong(UploadKey::epoch)
+                                                        .thenComparingLong(UploadKey::number))
+                                        .reversed())
+                                .map(Map.Entry::getValue)
+                                .iterator(),
+                        Set.copyOf(listed)))
+                .thenApply(found -> on(old, found, cause));
+    }
+
+    private CompletableFuture<Optional<BaseCopier.Outline>> newestWhole(Iterator<String> versions, Set<String> listed) {
+        if (!versions.hasNext()) {
+            return Futures.completed(Optional.empty());
+        }
+        return shop.bases()
+                .outline(versions.next(), this::fetch)
+                .thenApply(outline -> Optional.of(outline)
+                        .filter(_ -> outline.files().stream()
+                                .map(BaseCopier.File::key)
+                                .allMatch(key -> listed.contains(key) || !key.startsWith(TableFolders.ALL))))
+                .exceptionally(failure -> {
+                    var _ = Unreadable.from(failure);
+                    return Optional.empty();
+                })
+                .thenCompose(found -> found.isPresent() ? Futures.completed(found) : newestWhole(versions, listed));
+    }
+
+    private static TableImage on(TableImage old, Optional<BaseCopier.Outline> version, Unreadable cause) {
+        TableDefinition table = old.definition();
+        List<Schema> schemas = version.map(BaseCopier.Outline::schemas).orElse(List.of());
+        for (Schema later :
+                schemas.subList(Math.min(schemas.size(), table.schemas().size()), schemas.size())) {
+            table = table.withSchema(later);
+        }
+        Map<Integer, Long> held = version.map(BaseCopier.Outline::generations).orElse(Map.of());
+        BaseTable base = version.map(BaseCopier.Outline::base)
+                .orElseGet(() -> new BaseTable(old.base().metadataKey(), null, null, false));
+        return new TableImage(table, base, old.tablets()).withTablets(tablet -> {
+            TabletImage fitted = tablet.fittedTo(
+                    held.getOrDefault(tablet.index(), 0L), old.definition().tablets());
+            return fitted.flaws().equals(tablet.flaws()) ? fitted : fitted.withFlaw(String.valueOf(cause.getMessage()));
+        });
+    }
+
+    @Override
+    public String keyFor(String originalKey) {
+        return NewCluster.keyFor(uploads, originalKey);
+    }
+
+    @Override
+    public String locationOf(String key) {
+        return cluster.store().locationOf(key);
+    }
+
+    @Override
+    public CompletableFuture<Void> store(String key, byte[] bytes) {
+        keys.add(key);
+        return shop.transfer(bytes.length, () -> cluster.put(key, bytes));
+    }
+
+    @Override
+    public CompletableFuture<Boolean> copy(BaseCopier.File file) {
+        return copyFile(file.key(), file.sizeBytes()).handle((_, failure) -> {
+            if (failure == null) {
+                baseRows.add(file.rows());
+            } else {
+                doWithout(file.rows(), failure);
+            }
+            return failure == null;
+        });
+    }
+
+    @Override
+    public void doWithout(long rows, Throwable failure) {
+        lostFromBase.add(wentWith(rows, failure));
+    }
+
+    private String wentWith(long rows, Throwable failure) {
+        return lost(failure).getMessage() + ", which held " + Words.counted(rows, "row");
+    }
+
+    private CompletableFuture<Void> copyFile(String original, long sizeBytes) {
+        String key = keyFor(original);
+        return (cluster.has(key)
+                        ? Futures.done()
+                        : shop.transfer(
+                                sizeBytes,
+                                () -> batch.fetchChecked(original, shop).thenCompose(bytes -> cluster.put(key, bytes))))
+                .thenRun(() -> keys.add(key));
+    }
+
+    private CompletableFuture<TabletImage> moveTablet(TableDefinition table, TabletImage old) {
+        var flaws = new ConcurrentSkipListSet<String>();
+        return LakeStore.inTurns(old.merges(), merge -> moveMerge(merge, flaws))
+                .thenCombine(
+                        Futures.all(old.generations().stream()
+                                .map(generation -> moveGeneration(table, generation, flaws))
+                                .toList()),
+                        (merges, generations) -> {
+                            TabletImage moved = old.withMerges(merges).withGenerations(generations);
+                            for (String flaw : flaws) {
+                                moved = moved.lacking(flaw);
+                            }
+                            return moved;
+                        });
+    }
+
+    private CompletableFuture<Merge> moveMerge(Merge merge, Set<String> flaws) {
+        return LakeStore.inTurns(
+                        merge.files(),
+                        file -> copyFile(file.key(), file.sizeBytes()).handle((_, failure) -> {
+                            if (failure != null) {
+                                flaws.add(wentWith(file.rows(), failure));
+                                return Stream.<DataFile>empty();
+                            }
+                            return Stream.of(
+                                    new DataFile(keyFor(file.key()), file.rows(), file.sizeBytes(), file.details()));
+                        }))
+                .thenApply(files -> new Merge(
+                        merge.tablet(),
+                        merge.from(),
+                        merge.to(),
+                        files.stream().flatMap(kept -> kept).toList()));
+    }
+
+    private CompletableFuture<Generation> moveGeneration(TableDefinition table, Generation old, Set<String> flaws) {
+        var causes = new ConcurrentSkipListSet<String>();
+        return Futures.all(old.packed().stream()
+                        .map(range -> repacker.moveOf(range)
+                                .thenApply(moved -> {
+                                    keys.add(moved.range().key());
+                                    packs.put(moved.range().key(), moved.packBytes());
+                                    return Optional.of(moved.range());
+                                })
+                                .exceptionally(failure -> {
+                                    causes.add(String.valueOf(lost(failure).getMessage()));
+                                    return Optional.empty();
+                                }))
+                        .toList())
+                .thenCompose(moved -> {
+                    List<Generation.PackRange> kept =
+                            moved.stream().flatMap(Optional::stream).toList();
+                    return (causes.isEmpty() ? Futures.completed(old.rows()) : countRows(table, kept))
+                            .thenApply(rows -> {
+                                if (!causes.isEmpty()) {
+                                    flaws.add(String.join(" and ", causes) + ", which held "
+                                            + Words.counted(old.rows() - rows, "row"));
+                                }
+                                return new Generation(
+                                        old.number(), rows, old.bytes(), old.openedAtMillis(), kept, List.of());
+                            });
+                });
+    }
+
+    private CompletableFuture<Long> countRows(TableDefinition table, List<Generation.PackRange> ranges) {
+        return LakeStore.inTurns(
+                        ranges,
+                        range -> shop.transfer(
+                                range.length(),
+                                () -> cluster.store()
+                                        .getRange(range.key(), range.offset(), range.length())
+                                        .thenApplyAsync(
+                                                bytes -> UnmergedRows.count(
+                                                        table,
+                                                        range.key(),
+                                                        new CheckedRange(range.key(), bytes),
+                                                        shop.lake().blocks()),
+                                                shop.background())))
+                .thenApply(counts -> counts.stream().mapToLong(Long::longValue).sum());
+    }
+}

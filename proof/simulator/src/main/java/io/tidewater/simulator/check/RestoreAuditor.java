@@ -1,0 +1,160 @@
+package io.tidewater.simulator.check;
+
+import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.StreamState;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.ClusterFile;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.log.Replay;
+import io.tidewater.core.pack.CheckedRange;
+import io.tidewater.core.pack.UnmergedRows;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.shard.state.WriterTokens;
+import io.tidewater.simulator.lake.Metadata;
+import io.tidewater.simulator.lake.Rows;
+import io.tidewater.simulator.lake.ToyBlocks;
+import io.tidewater.simulator.lake.ToyLake;
+import io.tidewater.simulator.world.Host;
+import io.tidewater.simulator.world.SimulatedStore;
+import io.tidewater.simulator.world.World;
+import io.tidewater.store.ObjectStore;
+import io.tidewater.store.RetryingStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** Holds a restored cluster's bucket against what the old cluster's clients sent and were told. */
+public final class RestoreAuditor {
+    private final World world;
+    private final Ledger ledger;
+    private final SimulatedStore bucket;
+    private final ObjectStore store;
+
+    /** A restored table, and its rows in order. */
+    public record Table(String id, List<Long> rows, List<StreamState> streams, boolean published) {}
+
+    public RestoreAuditor(World world, Ledger ledger, SimulatedStore bucket) {
+        this.world = world;
+        this.ledger = ledger;
+        this.bucket = bucket;
+        this.store = new RetryingStore(bucket.direct(), new Host(world, "auditor"));
+    }
+
+    /** What a node that started now would find. */
+    public CompletableFuture<Map<TableName, Table>> read() {
+        int roots = ClusterFile.read(bytesOf(Keys.CLUSTER)).roots();
+        var replay = new Replay<>(Manifest::new, store, Runnable::run, roots);
+        return load(replay, new ShardMap(roots).shards())
+                .thenApply(shards -> shards.stream()
+                        .flatMap(shard -> shard.tablets().stream())
+                        .sorted(Comparator.comparingInt(Tablet::index))
+                        .collect(Collectors.groupingBy(
+                                tablet -> tablet.ref().table(),
+                                TreeMap::new,
+                                Collectors.collectingAndThen(Collectors.toList(), this::tableOf))));
+    }
+
+    private static CompletableFuture<List<Manifest>> load(Replay<Manifest> replay, List<ShardId> shards) {
+        return Futures.all(shards.stream()
+                        .map(shard -> replay.load(shard)
+                                .thenCompose(result -> result.state().isSplit()
+                                        ? load(replay, shard.children())
+                                        : Futures.completed(List.of(result.state()))))
+                        .toList())
+                .thenApply(all -> all.stream().flatMap(List::stream).toList());
+    }
+
+    private Table tableOf(List<Tablet> tablets) {
+        Tablet home = tablets.getFirst();
+        TableDefinition table = home.definition();
+        require(tablets.size() == table.tablets(), table.name() + " has the tablets " + tablets);
+        var files = new ArrayList<>(
+                Metadata.decode(bytesOf(home.home().base().metadataKey())).files());
+        var rows = new ArrayList<Long>();
+        boolean published = true;
+        for (Tablet tablet : tablets) {
+            long inBase = home.home().published().get(tablet.index());
+            published &= inBase == tablet.generations().sealedThrough();
+            tablet.generations().merges().stream()
+                    .filter(merge -> merge.to() > inBase)
+                    .forEach(merge -> merge.files().forEach(file -> files.add(file.key())));
+            for (Generation generation : tablet.generations().unmerged()) {
+                List<CheckedRange> ranges =
+                        generation.packed().stream().map(this::read).toList();
+                Arrays.stream(Rows.idsOf(UnmergedRows.batches(table, generation, ranges, new ToyBlocks())))
+                        .forEach(rows::add);
+            }
+        }
+        files.forEach(key -> Arrays.stream(ToyLake.idsIn(bytesOf(key))).forEach(rows::add));
+        List<StreamState> streams = tablets.stream()
+                .flatMap(tablet -> tablet.streams().states().stream())
+                .toList();
+        return new Table(table.id(), rows.stream().sorted().toList(), streams, published);
+    }
+
+    private CheckedRange read(Generation.PackRange range) {
+        int from = (int) range.offset();
+        return new CheckedRange(range.key(), Arrays.copyOfRange(bytesOf(range.key()), from, from + range.length()));
+    }
+
+    private byte[] bytesOf(String key) {
+        byte[] bytes = bucket.objects().get(key);
+        if (bytes == null) {
+            throw Promise.RestoresAreExact.broken("the restored cluster lacks " + key);
+        }
+        return bytes;
+    }
+
+    /** The table had the id {@code oldId}, and its backup began at the step {@code began}. */
+    public void check(Table table, String oldId, long began) {
+        require(!table.id.equals(oldId), "table " + oldId + " has kept its id");
+        long[] ids = table.rows.stream().mapToLong(Long::longValue).toArray();
+        BitSet held = ledger.restored(oldId, began, ids);
+        var streams = new TreeMap<String, StreamState>();
+        table.streams.forEach(stream -> streams.put(stream.name(), stream));
+        ledger.batchesOf(oldId).stream()
+                .sorted(Comparator.comparingLong(batch -> WriterTokens.counterIn(batch.session.opened.token())))
+                .collect(Collectors.groupingBy(batch -> batch.session.opened.name(), TreeMap::new, Collectors.toList()))
+                .forEach((name, sent) -> checkStream(streams.get(name), sent, held, began));
+    }
+
+    /** A batch without rows leaves no trace but its cursor, so it may be held or not unless it was acknowledged in time. */
+    private void checkStream(@Nullable StreamState stream, List<Batch> sent, BitSet held, long began) {
+        long rows = 0;
+        var cursors = new ArrayList<@Nullable String>();
+        cursors.add(null);
+        for (Batch batch : sent) {
+            boolean isHeld = batch.rows > 0 ? held.get(batch.number) : batch.acknowledgedAt < began;
+            rows += isHeld ? batch.rows : 0;
+            if (isHeld && batch.savesCursor) {
+                cursors.clear();
+                cursors.add(batch.cursor());
+            } else if (batch.rows == 0 && (batch.previous == null || held.get(batch.previous.number))) {
+                cursors.add(batch.cursor());
+            }
+        }
+        require(
+                rows == (stream == null ? 0 : stream.nextOffset())
+                        && cursors.contains(stream == null ? null : stream.cursor()),
+                "the restored table holds " + rows + " rows of " + sent.getFirst().session + ", ending with one of "
+                        + cursors + ", yet has it as " + stream);
+    }
+
+    private void require(boolean holds, String otherwise) {
+        if (!holds) {
+            world.fail(Promise.RestoresAreExact.broken(otherwise));
+        }
+    }
+}

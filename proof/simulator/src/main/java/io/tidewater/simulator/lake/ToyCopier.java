@@ -1,0 +1,52 @@
+package io.tidewater.simulator.lake;
+
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.port.BaseCopier;
+import java.util.List;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/** Copies the versions of a {@link ToyLake}. */
+public final class ToyCopier implements BaseCopier {
+    @Override
+    public CompletableFuture<Outline> outline(String metadataKey, Origin origin) {
+        return origin.fetch(metadataKey).thenApply(Metadata::decode).thenApply(version -> {
+            var generations = new TreeMap<Integer, Long>();
+            version.added().forEach(added -> generations.put(added.tablet(), added.to()));
+            return new Outline(new BaseTable(metadataKey, null, 1L, false), generations, List.of(), filesOf(version));
+        });
+    }
+
+    /** A toy version does not count its rows. */
+    private static List<File> filesOf(Metadata version) {
+        return version.files().stream().map(key -> new File(key, 0, 0)).toList();
+    }
+
+    @Override
+    public CompletableFuture<BaseTable> relocate(BaseTable base, Origin origin, TableDefinition table, Target target) {
+        return origin.fetch(base.metadataKey()).thenApply(Metadata::decode).thenCompose(old -> {
+            String key = target.keyFor(base.metadataKey());
+            return Futures.all(filesOf(old).stream().map(target::copy).toList())
+                    .thenApply(kept -> IntStream.range(0, kept.size())
+                            .filter(kept::get)
+                            .mapToObj(i -> target.keyFor(old.files().get(i)))
+                            .toList())
+                    .thenCompose(files ->
+                            target.store(key, new Metadata(table.id(), old.schemaId(), files, old.added()).encode()))
+                    .thenApply(_ -> new BaseTable(key, null, base.snapshotId(), base.wantsMaintenance()));
+        });
+    }
+
+    @Override
+    public void check(String key, byte[] bytes) {
+        // The simulated store damages nothing.
+    }
+
+    @Override
+    public boolean isVersion(String key) {
+        return key.endsWith(ToyLake.METADATA_SUFFIX);
+    }
+}

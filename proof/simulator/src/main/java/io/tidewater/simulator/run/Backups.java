@@ -1,0 +1,299 @@
+package io.tidewater.simulator.run;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.core.log.HighWaterMarks;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.repair.backup.Backup;
+import io.tidewater.repair.backup.BackupSource;
+import io.tidewater.repair.copy.ClusterSource;
+import io.tidewater.repair.copy.Runs;
+import io.tidewater.repair.copy.ShardReader;
+import io.tidewater.repair.copy.Source;
+import io.tidewater.repair.copy.Workshop;
+import io.tidewater.repair.restore.Destination;
+import io.tidewater.repair.restore.Restore;
+import io.tidewater.simulator.check.Ledger;
+import io.tidewater.simulator.check.Promise;
+import io.tidewater.simulator.check.RestoreAuditor;
+import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.simulator.cluster.Ending;
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.lake.ToyCopier;
+import io.tidewater.simulator.lake.ToyLake;
+import io.tidewater.simulator.world.Dice;
+import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.Host;
+import io.tidewater.simulator.world.SimulatedStore;
+import io.tidewater.simulator.world.StoreRequest;
+import io.tidewater.simulator.world.World;
+import io.tidewater.store.ObjectStore;
+import io.tidewater.store.RetryingStore;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+
+/**
+ * An operator who keeps backing the cluster up, and restoring that backup or the running cluster itself. Runs are killed
+ * and paused at any moment, overlap, and meet the store's faults. Every restore that finishes must be exact.
+ */
+final class Backups {
+    private static final int SEEDS_FOR_ONE = 4;
+    private static final String CLUSTER_URL = "s3://old/";
+    private static final String VAULT_URL = "s3://vault/";
+
+    /** Little enough that tables of several tablets are read in several cohorts, and transfers queue. */
+    private static final List<Long> MEMORIES = List.of(4_000L, 4L << 30);
+
+    /** When a reading of the cluster began, and the tables that existed then. */
+    private record Start(long step, List<TableDefinition> tables) {}
+
+    private final Cluster cluster;
+    private final World world;
+    private final Dice dice;
+    private final SimulatedStore vault;
+    private final List<SimulatedStore> stores = new ArrayList<>();
+    private final List<Host> hosts = new ArrayList<>();
+    private final Map<Long, Start> startsByTime = new HashMap<>();
+    private final SimulatedStore.Weather weather;
+    private long newestFinishedMillis;
+    private boolean stopped;
+
+    private Backups(Cluster cluster) {
+        this.cluster = cluster;
+        this.world = cluster.world();
+        this.dice = world.dice();
+        this.weather = new SimulatedStore.Weather(
+                dice.pick(List.of(2, 30)),
+                dice.pick(List.of(0.0, 0.03, 0.15)),
+                Arrays.stream(Fate.values())
+                        .filter(fate -> fate != Fate.SUCCEEDS && fate != Fate.HELD)
+                        .toList(),
+                dice.pick(List.of(2, 1000)));
+        this.vault = newStore();
+    }
+
+    static boolean runIn(long seed) {
+        return seed % SEEDS_FOR_ONE == 1;
+    }
+
+    static Backups start(Cluster cluster) {
+        var backups = new Backups(cluster);
+        backups.actLater();
+        return backups;
+    }
+
+    private SimulatedStore newStore() {
+        var store = new SimulatedStore(world);
+        store.setWeather(stopped ? SimulatedStore.Weather.CALM : weather);
+        stores.add(store);
+        return store;
+    }
+
+    private void actLater() {
+        world.after(dice.millis(200, 8_000), () -> {
+            if (stopped) {
+                return;
+            }
+            if (dice.chance(0.7)) {
+                backUp(mortalHost("backup"));
+            } else if (newestFinishedMillis > 0 || dice.chance(0.3)) {
+                new Restoring(newestFinishedMillis == 0 || dice.chance(0.2)).keepTrying();
+            }
+            actLater();
+        });
+    }
+
+    private Host mortalHost(String name) {
+        var host = new Host(world, name);
+        hosts.add(host);
+        if (!stopped && dice.chance(0.5)) {
+            world.after(dice.millis(5, 3_000), dice.chance(0.5) ? host::kill : host::pause);
+            world.after(dice.millis(3_000, 20_000), host::wake);
+        }
+        return host;
+    }
+
+    private Workshop workshopOn(Host host, ObjectStore store) {
+        Executor threads = host.pool(() -> dice.millis(0.01, 2));
+        return new Workshop(
+                host, threads, new ToyLake(store, threads, _ -> false), new ToyCopier(), dice.pick(MEMORIES));
+    }
+
+    private Source clusterSource(ObjectStore store, Workshop shop) {
+        int roots = cluster.settings().shards();
+        var reader =
+                new ShardReader(store, shop, roots, new HighWaterMarks(store), (_, damage) -> Futures.failed(damage));
+        return new ClusterSource(
+                store, shop, reader, new Provenance("old", List.of(CLUSTER_URL), dice.between(1, 3), null));
+    }
+
+    private Start now() {
+        return new Start(
+                world.steps(),
+                cluster.auditors().history().manifests().stream()
+                        .flatMap(manifest -> manifest.tablets().stream())
+                        .filter(Tablet::isHome)
+                        .map(Tablet::definition)
+                        .toList());
+    }
+
+    private CompletableFuture<Runs.Run> backUp(Host host) {
+        var store = new RetryingStore(cluster.store().seenFrom(host), host);
+        Workshop shop = workshopOn(host, store);
+        startsByTime.putIfAbsent(host.wallMillis(), now());
+        return watch(
+                        "backup",
+                        Backup.run(
+                                clusterSource(store, shop), store, new RetryingStore(vault.seenFrom(host), host), shop))
+                .thenApply(run -> {
+                    newestFinishedMillis =
+                            Math.max(newestFinishedMillis, run.entry().beganAtMillis());
+                    return run;
+                });
+    }
+
+    /** A run may only find the store out of reach, or that another has taken over. */
+    private <T> CompletableFuture<T> watch(String what, CompletableFuture<T> run) {
+        return run.whenComplete((_, failure) -> {
+            world.note(() -> "a " + what + " ended" + (failure == null ? "" : ": " + failure));
+            world.coverage().count((failure == null ? "finished a " : "failed a ") + what);
+            if (failure != null && TidewaterException.from(failure).code() != ErrorCode.UNAVAILABLE) {
+                world.fail(Promise.RestoresAreExact.broken("a " + what + " failed: " + failure)
+                        .initCause(failure));
+            }
+        });
+    }
+
+    /** One restore, in as many runs as it takes. */
+    private final class Restoring {
+        private final boolean ofTheCluster;
+        private final SimulatedStore target = newStore();
+        private final RestoreAuditor auditor =
+                new RestoreAuditor(world, cluster.auditors().ledger(), target);
+        private final Start start = now();
+
+        private boolean finished;
+
+        Restoring(boolean ofTheCluster) {
+            this.ofTheCluster = ofTheCluster;
+        }
+
+        void keepTrying() {
+            if (!finished && !stopped) {
+                run(mortalHost("restore"));
+                world.after(dice.millis(1_000, 15_000), this::keepTrying);
+            }
+        }
+
+        CompletableFuture<Map<TableName, RestoreAuditor.Table>> run(Host host) {
+            var store = new RetryingStore(target.seenFrom(host), host);
+            Workshop shop = workshopOn(host, store);
+            var to = new Destination(store, List.of(store));
+            CompletableFuture<Source> source = ofTheCluster
+                    ? Futures.completed(
+                            clusterSource(new RetryingStore(cluster.store().seenFrom(host), host), shop))
+                    : BackupSource.open(new RetryingStore(vault.seenFrom(host), host), shop)
+                            .thenApply(Optional::orElseThrow);
+            return watch("restore", source.thenCompose(from -> Restore.run(from, VAULT_URL, to, false, shop)))
+                    .thenCompose(outcome -> {
+                        finished = true;
+                        return auditor.read().whenComplete((tables, failure) -> {
+                            if (failure != null) {
+                                world.fail(failure);
+                            } else {
+                                check(outcome, tables);
+                            }
+                        });
+                    });
+        }
+
+        private void check(Restore.Outcome outcome, Map<TableName, RestoreAuditor.Table> tables) {
+            if (!outcome.finished()) {
+                world.fail(Promise.RestoresAreExact.broken(
+                        "a restore found " + outcome.result().losses()));
+            }
+            Start began = ofTheCluster
+                    ? start
+                    : Objects.requireNonNull(startsByTime.get(outcome.source().asOfMillis()));
+            Ledger ledger = cluster.auditors().ledger();
+            tables.values().stream()
+                    .filter(table -> !table.rows().isEmpty())
+                    .forEach(table ->
+                            auditor.check(table, ledger.tableOf(table.rows().getFirst()), began.step));
+            for (TableDefinition old : began.tables) {
+                RestoreAuditor.Table table = tables.get(old.name());
+                if (ledger.mayBeDropped(old.id())) {
+                    continue;
+                }
+                if (table == null) {
+                    world.fail(Promise.RestoresAreExact.broken("the restored cluster lacks " + old.name()));
+                } else {
+                    auditor.check(table, old.id(), began.step);
+                }
+            }
+        }
+    }
+
+    /**
+     * In a healed cluster, the last backup must have outlived all that killed runs had sent. One more must leave nothing in
+     * the backup that a restore does not need, and a node must merge all that is restored.
+     */
+    void end(Ending ending) {
+        stopped = true;
+        stores.forEach(SimulatedStore::heal);
+        hosts.forEach(Host::wake);
+        world.runFor(dice.millis(1, 5_000));
+        hosts.forEach(Host::kill);
+        world.runUntil(() -> stores.stream().noneMatch(SimulatedStore::hasStragglers), Ending.PATIENCE);
+        if (newestFinishedMillis > 0) {
+            ending.await("a restore", new Restoring(false).run(mortalHost("restore")));
+        }
+        ending.await("a backup", backUp(mortalHost("backup")));
+
+        var unread = new TreeSet<>(vault.objects().keySet());
+        vault.observe(new SimulatedStore.Observer() {
+            @Override
+            public void sent(StoreRequest request) {
+                unread.remove(request.key());
+            }
+        });
+        var last = new Restoring(false);
+        Map<TableName, RestoreAuditor.Table> restored = ending.await("a restore", last.run(mortalHost("restore")));
+        if (!unread.isEmpty()) {
+            throw Promise.OnlyLiveDataRemains.broken("the backup holds " + unread);
+        }
+        serve(last, restored, ending);
+    }
+
+    private void serve(Restoring restoring, Map<TableName, RestoreAuditor.Table> restored, Ending ending) {
+        Machine node = new Cluster(world, cluster.settings(), restoring.target).addMachine();
+        ending.awaitNone(
+                Promise.RestoresAreExact,
+                Ending.PATIENCE,
+                "restored tables whose base tables do not hold just their rows",
+                () -> {
+                    Map<TableName, RestoreAuditor.Table> now = ending.await("a replay", restoring.auditor.read());
+
+                    return restored.entrySet().stream()
+                            .filter(table -> !published(table.getValue()).equals(now.get(table.getKey())))
+                            .toList();
+                });
+        node.kill();
+    }
+
+    private static RestoreAuditor.Table published(RestoreAuditor.Table table) {
+        return new RestoreAuditor.Table(table.id(), table.rows(), table.streams(), true);
+    }
+}
