@@ -1,6 +1,5 @@
 """Tidewater encodes Parquet and Iceberg itself. Here the examples' engines read every type and partition transform."""
 
-import contextlib
 import math
 import operator
 import os
@@ -16,6 +15,7 @@ import read_with_polars
 import read_with_pyiceberg
 import read_with_spark
 import tidewater
+from pyiceberg.catalog.rest import RestCatalog
 from pyiceberg.expressions import EqualTo, GreaterThanOrEqual, In, IsNull, LessThan
 from pyiceberg.manifest import ManifestEntryStatus
 from pyiceberg.table.snapshots import Snapshot
@@ -30,6 +30,9 @@ from harness import SPARK_ENV, Cluster, DevCluster, MinioCluster, iceberg_jars, 
 from known import known, the_fault
 
 Reader = Callable[[Receipt], pa.Table]
+
+# So long that a busy machine does not decide what a reader is given.
+REWRITE_WAIT = "10m"
 
 TRANSFORMS = [
     *(column for column in PRIMITIVES if column not in ("single", "wide", "visit")),
@@ -47,10 +50,10 @@ def cluster(tmp_path_factory: pytest.TempPathFactory, pytestconfig: pytest.Confi
     directory = tmp_path_factory.mktemp("cluster")
     if pytestconfig.getoption("minio"):
         minio = MinioCluster(directory)
-        minio.env["TIDEWATER_WORKERS"] = "3"
+        minio.env |= {"TIDEWATER_WORKERS": "3", "TIDEWATER_REWRITE_WAIT": REWRITE_WAIT}
         yield from running(minio)
     else:
-        yield from running(DevCluster(directory, "workers=3"))
+        yield from running(DevCluster(directory, "workers=3", f"rewrite-wait={REWRITE_WAIT}"))
 
 
 @pytest.fixture(scope="module")
@@ -94,17 +97,6 @@ def create(tw: Client, schema: pa.Schema, **options: Any) -> str:
 def store(tw: Client, table: str, rows: list[Row], stream: str = "job") -> Receipt:
     with tw.stream(table, stream) as writer:
         writer.append(rows)
-    return tw.checkpoint(table)
-
-
-def once_renewed(tw: Client, table: str) -> Receipt:
-    """A receipt from when every data file has the table's current schema, which its name gives."""
-
-    def is_renewed() -> bool:
-        stored = read_with_pyiceberg.pinned(tw.checkpoint(table))
-        return all(f"-s{stored.schema().schema_id}-" in task.file.file_path for task in stored.scan().plan_files())
-
-    wait_until(is_renewed, "maintenance to write the older files again")
     return tw.checkpoint(table)
 
 
@@ -174,7 +166,7 @@ def test_pyiceberg_lists_the_files_that_compaction_added_and_deleted(tw: Client)
     assert [entry["status"] for entry in deleted] == [ManifestEntryStatus.DELETED] * added["data_file"]["record_count"]
 
 
-def test_old_files_and_old_writers_read_in_the_new_schema(tw: Client, engine: str, read: Reader) -> None:
+def test_old_files_and_old_writers_read_in_the_new_schema(tw: Client, read: Reader) -> None:
     table = create(tw, pa.schema({"id": pa.int32(), "ratio": pa.float32(), "cents": pa.decimal128(9, 2)}))
     store(tw, table, [{"id": 1, "ratio": 0.5, "cents": -1}])
     with tw.stream(table, "old") as old:
@@ -189,8 +181,6 @@ def test_old_files_and_old_writers_read_in_the_new_schema(tw: Client, engine: st
     receipt = store(tw, table, [new])
 
     assert comparable(receipt.to_polars().to_arrow()) == expected
-    if engine == "polars":  # Its own Iceberg reader cannot widen a decimal.
-        receipt = once_renewed(tw, table)
     assert comparable(read(receipt)) == expected
 
 
@@ -337,7 +327,7 @@ def modelled(request: pytest.FixtureRequest, tw: Client) -> tuple[Receipt, list[
     rows = model.file_of(0, model.EARLY | model.LATE)
     store(tw, table, rows)
     tw.add_column(table, "added", model.ADDED["added"][0])
-    once_renewed(tw, table)  # Now, so that its round joins none of the later files.
+    tw.checkpoint(table)  # Now, so that the rewrite joins none of the later files.
     for number in range(1, 5):
         store(tw, table, file := model.file_of(number, model.COLUMNS))
         rows += file
@@ -346,7 +336,6 @@ def modelled(request: pytest.FixtureRequest, tw: Client) -> tuple[Receipt, list[
             tw.widen_column(table, column, wider)
     if request.param == "widened and compacted":
         tw.add_column(table, "last", "int")
-        return once_renewed(tw, table), rows
     return tw.checkpoint(table), rows
 
 
@@ -415,10 +404,57 @@ def test_filters_on_columns_widened_after_a_merge(tw: Client) -> None:
 
     assert read_with_pyiceberg.pinned(receipt).scan("n = 5 and x > 0.25 and d < 0.00").to_arrow().num_rows == 1
     assert read_with_polars.pinned(receipt).filter(pl.col("n") == 5).select("n").collect().height == 1
-    # Until the file is written again it cannot widen the decimal, but it must not skip the file in silence.
-    with contextlib.suppress(pl.exceptions.SchemaError):
-        assert read_with_polars.pinned(receipt).filter(pl.col("d") < 0).collect().height == 1
-    assert read_with_polars.pinned(once_renewed(tw, table)).filter(pl.col("d") < 0).collect().height == 1
+    assert read_with_polars.pinned(receipt).filter(pl.col("d") < 0).collect().height == 1
+
+
+# As a float, 0.1 is 0.10000000149 and 0.7 is 0.69999998808.
+AFTER_WIDENING = {
+    "{x} > 0.1": [1, 2],
+    "{x} < 0.7": [1, 2, 3],
+    "{x} = 0.1": [],
+    "{x} != 0.1": [1, 2, 3],
+    "{x} in (0.1, 0.7)": [],
+    "{n} in (5, 3000000000)": [2],
+    "{n} != 3000000000": [1, 2, 3],
+    "{n} < 3000000000": [1, 2, 3],
+    "{d} < 1234567.50": [1, 2, 3],
+}
+
+
+@pytest.mark.parametrize("through", ["a receipt", "the catalog"])
+@pytest.mark.parametrize("path", ["", "s."])
+@pytest.mark.parametrize(("column", "wider"), [("x", "double"), ("n", "long"), ("d", "decimal(12,2)")])
+def test_pyiceberg_filters_straight_after_a_widening(
+    tw: Client, column: str, wider: str, path: str, through: str
+) -> None:
+    narrow = {"x": pa.float32(), "n": pa.int32(), "d": pa.decimal128(5, 2)}
+    table = create(tw, pa.schema({"id": pa.int64(), **narrow, "s": pa.struct(narrow)}), tablets=2)
+    values = [{"x": x, "n": n, "d": 1} for x, n in [(0.1, 2**31 - 1), (0.7, 5), (0.01, 7)]]
+    rows = [{"id": number, **row, "s": row} for number, row in enumerate(values, 1)]
+    store(tw, table, rows[:2])
+    with tw.stream(table, "unmerged") as stream:
+        stream.append(rows[2:])
+    if through == "the catalog":
+        tw.checkpoint(table)
+
+    tw.widen_column(table, path + column, wider)
+
+    if through == "the catalog":
+        loaded = RestCatalog("tidewater", uri=os.environ["TIDEWATER_URL"].split(",")[0] + "/iceberg").load_table(table)
+    else:
+        loaded = read_with_pyiceberg.pinned(tw.checkpoint(table))
+    tests = {test: ids for test, ids in AFTER_WIDENING.items() if test.startswith("{" + column)}
+    scans = {test: loaded.scan(test.format(**{column: path + column})) for test in tests}
+    assert {test: sorted(scan.to_arrow()["id"].to_pylist()) for test, scan in scans.items()} == tests
+
+
+def test_pyiceberg_filters_straight_after_a_column_is_added(tw: Client) -> None:
+    table = create(tw, pa.schema({"id": pa.int64()}))
+    store(tw, table, [{"id": 1}])
+
+    tw.add_column(table, "status", "string")
+
+    assert read_with_pyiceberg.pinned(tw.checkpoint(table)).scan("status != 'ok'").to_arrow().num_rows == 0
 
 
 def test_filters_on_fields_that_older_rows_lack(tw: Client) -> None:
@@ -427,7 +463,7 @@ def test_filters_on_fields_that_older_rows_lack(tw: Client) -> None:
     with tw.stream(table, "old") as old:
         tw.add_column(table, "status", "string")
         tw.add_column(table, "s.b", "long")
-        once_renewed(tw, table)
+        tw.checkpoint(table)
         old.append([{"s": {"a": 2}}])
     receipt = store(tw, table, [{"s": {"a": 3, "b": 4}, "status": "bad"}])
 
@@ -442,7 +478,6 @@ def test_older_rows_gain_hundreds_of_columns_of_every_type(tw: Client, spark: Sp
     tw.add_column(table, "box", pa.struct([pa.field("tags", pa.list_(pa.string()), nullable=False)]))
     for name, (kind, _) in PRIMITIVES.items():
         tw.add_column(table, name, kind)
-    once_renewed(tw, table)
     receipt = store(tw, table, [{"id": -1, "text": "bad"}])
 
     assert read_with_pyiceberg.pinned(receipt).scan("text != 'ok'").to_arrow().num_rows == 1

@@ -16,7 +16,7 @@ import io.tidewater.lake.change.Committer;
 import io.tidewater.lake.commit.Commit;
 import io.tidewater.lake.commit.VersionCache;
 import io.tidewater.lake.commit.VersionCache.Contents;
-import io.tidewater.lake.compat.StaleManifests;
+import io.tidewater.lake.commit.VersionNames;
 import io.tidewater.lake.history.History;
 import io.tidewater.lake.history.WholeHistory;
 import io.tidewater.lake.iceberg.Manifest;
@@ -151,9 +151,8 @@ public final class IcebergLake implements Lake {
     }
 
     @Override
-    public boolean wantsMaintenance(TableDefinition table, BaseTable base) {
-        return base.wantsMaintenance()
-                || (base.manifestListKey() != null && Commit.isInherited(base) && StaleManifests.mayBeInherited(table));
+    public Upkeep upkeepOf(TableDefinition table, BaseTable base) {
+        return VersionNames.upkeepOf(table, base);
     }
 
     @Override

@@ -7,6 +7,7 @@ import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
+import io.tidewater.core.port.Lake.Upkeep;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.object.CheckedKeys;
 import java.math.BigDecimal;
@@ -70,7 +71,7 @@ class FirstReleaseTest {
         table.store.objects.put(stored.key(), stored.bytes());
         table.base = new BaseTable(stored.key(), table.base.manifestListKey(), table.base.snapshotId(), false);
         assertThat(isListedAsRequired(table)).isTrue();
-        assertThat(table.lake.wantsMaintenance(table.definition, table.base)).isTrue();
+        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.RENEWAL);
 
         table.finish(table.startRewrite());
 

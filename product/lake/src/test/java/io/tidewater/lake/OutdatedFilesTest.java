@@ -2,7 +2,6 @@ package io.tidewater.lake;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.RowBatch;
@@ -13,6 +12,8 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Rewrite;
+import io.tidewater.core.port.Lake.Upkeep;
+import io.tidewater.lake.parquet.ParquetReader;
 import io.tidewater.lake.parquet.ParquetWriter;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -28,8 +29,6 @@ import org.apache.parquet.format.Util;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 /** Stock readers misread files that lack a column, and some that earlier releases wrote. */
 class OutdatedFilesTest {
@@ -60,31 +59,67 @@ class OutdatedFilesTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "N32: older files lack a column until maintenance reaches them",
-            withExceptions = MultipleFailuresError.class)
-    void theVersionThatAddsAColumnHasItInEveryFile() {
+    void aVersionAsksReadersToWaitUntilEveryFileHasAnAddedColumn() {
         var table = new TestTable("id long, part int");
         table.append(rows(table, 1));
 
         table.alter(table.schema().addColumn("status", Type.STRING));
+        renew(table);
 
-        assertSoftly(fault -> fault.assertThat(highestIds(table)).containsOnly(3));
+        assertThat(highestIds(table)).containsOnly(3);
+    }
+
+    @ParameterizedTest
+    @CsvSource({
+        "x int, x, long",
+        "x float, x, double",
+        "'x decimal(12,2)', x, 'decimal(38,2)'",
+        "x struct<a struct<b float>>, x.a.b, double",
+        "'x list<decimal(5,2)>', x.element, 'decimal(6,2)'"
+    })
+    void andUntilEveryFileHasAWidenedType(String column, String path, String wider) {
+        var table = new TestTable("id long, " + column);
+        RowBatch narrow = Rows.of(Schema.parse("id long"), 1, _ -> List.of(0)).project(table.schema());
+        table.append(narrow);
+
+        table.alter(table.schema().widen(path, Type.parse(wider)));
+        renew(table);
+        table.append(narrow);
+
+        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.NONE);
+        assertThat(keysOf(table))
+                .extracting(key -> ParquetReader.ofDataFile(key, 1, table.store.objects.get(key))
+                        .storedSchema())
+                .containsOnly(table.schema());
     }
 
     @Test
-    @ExpectedToFail(
-            value = "N65: older files keep a decimal's narrow type until maintenance reaches them",
-            withExceptions = MultipleFailuresError.class)
-    void theVersionThatWidensADecimalHasItsNewTypeInEveryFile() {
-        var table = new TestTable("d decimal(12,2)");
-        table.append(Rows.of(table.schema(), 1, _ -> List.of("-5.00")));
+    void aNumberThatIsWidenedInsideAListCostsNoRewrite() {
+        var table = new TestTable("id long, x list<float>");
+        table.append(Rows.of(Schema.parse("id long"), 1, _ -> List.of(0)).project(table.schema()));
 
-        table.alter(table.schema().widen("d", Type.parse("decimal(38,2)")));
+        table.alter(table.schema().widen("x.element", Type.DOUBLE));
+        table.maintain();
 
-        assertSoftly(fault -> fault.assertThat(
-                        fieldsIn(table).map(fields -> fields.getLast().getPrecision()))
-                .containsOnly(38));
+        assertThat(table.rewrittenRows).isZero();
+    }
+
+    @Test
+    void aTableThatTheLastReleaseWidenedIsRenewedAndItsOthersAreLetBe() {
+        var table = new TestTable("x float");
+        table.append(Rows.of(table.schema(), 1, _ -> List.of(0.5f)));
+        assertThat(upkeepIfNamed(table, "v-2-")).isEqualTo(Upkeep.NONE);
+
+        table.alter(table.schema().widen("x", Type.DOUBLE));
+
+        assertThat(upkeepIfNamed(table, "v-2-")).isEqualTo(Upkeep.RENEWAL);
+    }
+
+    /** Runs rounds for as long as the current version would hold readers back. */
+    private static void renew(TestTable table) {
+        while (table.lake.upkeepOf(table.definition, table.base) == Upkeep.RENEWAL) {
+            table.finish(table.startRewrite());
+        }
     }
 
     @Test
@@ -182,30 +217,26 @@ class OutdatedFilesTest {
         RowBatch ids = Rows.of(Schema.parse("id long"), 10, id -> List.of(id));
         DataFile file = table.encode(ids.project(table.schema())).getFirst();
         commitUnnamed(table, file);
-        BaseTable made = table.base;
-        var inherited = new BaseTable(
-                made.metadataKey().replace("v-2-", "v-"), made.manifestListKey(), made.snapshotId(), false);
 
-        assertThat(table.lake.wantsMaintenance(table.definition, inherited)).isEqualTo(times > 0);
+        assertThat(upkeepIfNamed(table, "v-")).isEqualTo(times > 0 ? Upkeep.RENEWAL : Upkeep.NONE);
         table.maintain();
 
-        assertThat(table.lake.wantsMaintenance(table.definition, table.base)).isFalse();
+        assertThat(table.lake.upkeepOf(table.definition, table.base)).isEqualTo(Upkeep.NONE);
         assertThat(table.rewrittenRows).isEqualTo(10L * times);
         assertThat(table.stock().rows()).hasSize(10);
     }
 
     @Test
-    @ExpectedToFail(
-            value = "N29: an earlier release's files are served until maintenance reaches them",
-            withExceptions = MultipleFailuresError.class)
-    void andNoVersionIsServedWithThem() {
+    void andTheirVersionAsksReadersToWaitUntilThen() {
         var table = new TestTable("x double");
 
         commitUnnamed(
                 table,
                 table.encode(Rows.of(table.schema(), 10, _ -> List.of(-0.0))).getFirst());
 
-        assertSoftly(fault -> fault.assertThat(keysOf(table)).allMatch(key -> key.contains("-s0-")));
+        renew(table);
+
+        assertThat(keysOf(table)).allMatch(key -> key.contains("-s0-"));
     }
 
     @Test
@@ -281,6 +312,14 @@ class OutdatedFilesTest {
         table.maintain();
 
         assertThat(namesIn(table)).containsExactly(List.of("id", "s", "a", "status"));
+    }
+
+    /** As if an earlier release had made the current version, and had wanted no maintenance. */
+    private static Upkeep upkeepIfNamed(TestTable table, String stem) {
+        BaseTable made = table.base;
+        String key = made.metadataKey().replaceFirst("v-3o?-", stem);
+        return table.lake.upkeepOf(
+                table.definition, new BaseTable(key, made.manifestListKey(), made.snapshotId(), false));
     }
 
     private static Type fields(int count) {

@@ -38,10 +38,8 @@ public interface Lake {
     CompletableFuture<Version> commit(
             TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, long nowMillis, Sink sink);
 
-    /** Whether a round is due. It is quick, and reads nothing. */
-    default boolean wantsMaintenance(TableDefinition table, BaseTable base) {
-        return base.wantsMaintenance();
-    }
+    /** Why a round is due, if one is. It is quick, and reads nothing. */
+    Upkeep upkeepOf(TableDefinition table, BaseTable base);
 
     /** Does the slow part of one bounded round of maintenance, while appends go on. */
     CompletableFuture<Rewrite> rewrite(
@@ -55,6 +53,14 @@ public interface Lake {
 
     /** Starts reading what a commit on this version will need. */
     void prefetch(BaseTable base);
+
+    enum Upkeep {
+        NONE,
+        /** Small files, manifests or old snapshots have gathered. */
+        TIDYING,
+        /** Stock readers may misread some files until they are written again. Such a round also tidies. */
+        RENEWAL
+    }
 
     /** Uploads objects ahead of the rest, for work whose objects could not all be held at once. Any thread may call it. */
     interface Sink {

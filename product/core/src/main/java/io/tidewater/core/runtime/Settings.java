@@ -14,6 +14,7 @@ import java.util.stream.Stream;
  * @param packInterval how often logged rows are packed and the log trimmed, which bounds a replay by any node but the heir
  * @param mergeAge the longest that a row waits for a background pass
  * @param mergesPerVersion a base table that nobody asks for is published after this many merges, or merge ages
+ * @param rewriteWait how long checkpoints and look-ups wait, once, for files that stock readers misread to be written again
  * @param mergeBytes a tablet's open generation is sealed and queued at this size
  * @param passBytes a pass takes no further generation beyond this size
  * @param overlapCommits whether a worker starts its next pass while the last one uploads and commits
@@ -34,6 +35,7 @@ public record Settings(
         Duration packInterval,
         Duration mergeAge,
         int mergesPerVersion,
+        Duration rewriteWait,
         long mergeBytes,
         long passBytes,
         boolean overlapCommits,
@@ -52,6 +54,7 @@ public record Settings(
         require(shards >= 1 && shards <= 1000, "shards must be from 1 to 1000");
         require(shardsPerNode >= 0, "shards per node must not be negative");
         require(mergesPerVersion >= 1 && mergesPerVersion <= 100, "merges per version must be from 1 to 100");
+        require(!rewriteWait.isNegative(), "the rewrite wait must not be negative");
         require(!gather.isNegative(), "the gathering time must not be negative");
         require(mergeBytes <= tabletBacklogBytes, "a tablet's backlog limit must not be below the merge size");
         require(
@@ -95,6 +98,7 @@ public record Settings(
         private Duration packInterval = Duration.ofSeconds(30);
         private Duration mergeAge = Duration.ofMinutes(10);
         private int mergesPerVersion = 1;
+        private Duration rewriteWait = Duration.ofSeconds(5);
         private long mergeBytes = 16L << 20;
         private long passBytes = 64L << 20;
         private boolean overlapCommits = true;
@@ -142,6 +146,11 @@ public record Settings(
 
         public Builder mergesPerVersion(int value) {
             mergesPerVersion = value;
+            return this;
+        }
+
+        public Builder rewriteWait(Duration value) {
+            rewriteWait = value;
             return this;
         }
 
@@ -209,6 +218,7 @@ public record Settings(
                     packInterval,
                     mergeAge,
                     mergesPerVersion,
+                    rewriteWait,
                     mergeBytes,
                     passBytes,
                     overlapCommits,

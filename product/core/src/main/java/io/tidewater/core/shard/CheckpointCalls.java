@@ -82,7 +82,7 @@ final class CheckpointCalls {
                                 sealed.tableId(),
                                 sealed.tablets(),
                                 tablet.numbering().shown(sealed.generation()),
-                                tablet.isHome() ? views.receipt(tablet) : null,
+                                tablet.isHome() && !publisher.holdsBack(tablet) ? views.receipt(tablet) : null,
                                 // A node of the last release refuses a ticket that has one.
                                 tablet.isHome() && !oldPeers.getAsBoolean()
                                         ? context.manifest().origin()
@@ -204,9 +204,9 @@ final class CheckpointCalls {
                 && generations.get(tablet.index()) <= tablet.generations().sealedThrough();
     }
 
-    private static boolean isPublished(Tablet tablet, List<Long> generations) {
+    private boolean isPublished(Tablet tablet, List<Long> generations) {
         return tablet.isHome()
-                ? Receipt.reaches(tablet.home().published(), generations)
+                ? Receipt.reaches(tablet.home().published(), generations) && !publisher.holdsBack(tablet)
                 : tablet.generations().retiredThrough() >= generations.get(tablet.index());
     }
 }

@@ -2,18 +2,19 @@ package io.tidewater.core.table;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.lease.Workers;
+import io.tidewater.core.port.Lake.Upkeep;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.store.Due;
-import java.util.ArrayDeque;
+import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
-import java.util.Objects;
-import java.util.Queue;
+import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import org.jspecify.annotations.Nullable;
 
@@ -22,26 +23,46 @@ import org.jspecify.annotations.Nullable;
  * each bucket, so one that stalls holds up no other shard's, and no other bucket's.
  */
 public final class Maintainer {
+    /** A renewal that nobody has asked for lets other rounds pass for this long, and one that readers await passes them. */
+    private static final Duration LEAD = Duration.ofMinutes(10);
+
     private final ShardContext context;
     private final Workers pool;
     private final Publisher publisher;
     private final Map<Tablet, Round> rounds = new HashMap<>();
 
-    /** For each bucket. The first in a line is the one in the pool. */
-    private final Map<Integer, Queue<Round>> lines = new HashMap<>();
+    private final Renewals renewals;
+
+    /** For each bucket. */
+    private final Map<Integer, Line> lines = new HashMap<>();
+
+    private long queued;
+
+    private static final class Line {
+        final TreeSet<Round> waiting = new TreeSet<>(
+                Comparator.comparingLong((Round round) -> round.turnNanos).thenComparingLong(round -> round.serial));
+        boolean hasOneInThePool;
+    }
 
     public Maintainer(ShardContext context, Workers pool, Publisher publisher) {
         this.context = context;
         this.pool = pool;
         this.publisher = publisher;
+        this.renewals = publisher.renewals();
         context.log().onClose(() -> rounds.values().forEach(pool::remove));
         context.log().onClose(() -> rounds.values().forEach(Round::endStall));
     }
 
     public void consider(Tablet tablet) {
-        if (wantsMaintenance(tablet) && !rounds.containsKey(tablet)) {
-            var round = new Round(tablet);
+        if (!wantsMaintenance(tablet)) {
+            return;
+        }
+        Round round = rounds.get(tablet);
+        if (round == null) {
+            round = new Round(tablet);
             rounds.put(tablet, round);
+            queue(round);
+        } else if (leadOf(tablet) > round.leadNanos && lineOf(round).waiting.remove(round)) {
             queue(round);
         }
     }
@@ -55,26 +76,43 @@ public final class Maintainer {
 
     private void queue(Round round) {
         round.bucket = context.bucketForFilesOf(round.home);
-        Queue<Round> line = lines.computeIfAbsent(round.bucket, _ -> new ArrayDeque<>());
-        line.add(round);
-        if (line.size() == 1) {
-            advance(line);
+        round.leadNanos = leadOf(round.home);
+        round.turnNanos = context.env().loop().nanoTime() - round.leadNanos;
+        round.serial = queued++;
+        Line line = lineOf(round);
+        line.waiting.add(round);
+        advance(line);
+    }
+
+    private Line lineOf(Round round) {
+        return lines.computeIfAbsent(round.bucket, _ -> new Line());
+    }
+
+    /** Whatever its place in the line, in the pool a round comes after every checkpoint. */
+    private void advance(Line line) {
+        if (!line.hasOneInThePool && !line.waiting.isEmpty() && context.log().isOpen()) {
+            Round first = line.waiting.removeFirst();
+            line.hasOneInThePool = true;
+            pool.enqueue(first, context.dueNow(first.home.ref().table()).plus(Due.UNHURRIED));
         }
     }
 
-    private void advance(Queue<Round> line) {
-        Round first = line.peek();
-        if (first != null && context.log().isOpen()) {
-            pool.enqueue(first, context.dueNow(first.home.ref().table()).plus(Due.UNHURRIED));
+    private long leadOf(Tablet home) {
+        if (renewals.upkeepOf(home) != Upkeep.RENEWAL) {
+            return 0;
         }
+        return switch (renewals.phaseOf(home)) {
+            case AWAITED -> LEAD.toNanos();
+            case OVERDUE -> 0;
+            case PUT_OFF, UNASKED -> -LEAD.toNanos();
+        };
     }
 
     private boolean wantsMaintenance(Tablet tablet) {
         return tablet.isHome()
                 && !tablet.isDropped()
-                && context.env()
-                        .lake()
-                        .wantsMaintenance(tablet.definition(), tablet.home().base())
+                && renewals.upkeepOf(tablet) != Upkeep.NONE
+                && renewals.phaseOf(tablet) != Renewals.Phase.PUT_OFF
                 && context.log().isOpen()
                 && !context.logIsStuck();
     }
@@ -82,6 +120,9 @@ public final class Maintainer {
     private final class Round implements Workers.Job {
         private final Tablet home;
         private int bucket;
+        private long leadNanos;
+        private long turnNanos;
+        private long serial;
         private int failures;
         private Workers.@Nullable Worker committing;
 
@@ -125,8 +166,11 @@ public final class Maintainer {
                             .report("maintenance of " + home.ref().table(), failure));
                     context.chores().retry(failures++, () -> queue(this));
                 }
-                Queue<Round> line = Objects.requireNonNull(lines.get(bucket));
-                line.remove();
+                Line line = lineOf(this);
+                line.hasOneInThePool = false;
+                if (failure == null && leadOf(home) > 0) {
+                    consider(home);
+                }
                 advance(line);
             });
         }

@@ -92,18 +92,29 @@ public final class Publisher {
     /** The generation of each tablet through which a checkpoint or a compaction is waiting for merges. */
     private final Map<Tablet, Long> wanted = new WeakHashMap<>();
 
-    private Consumer<Tablet> onAppend = _ -> {};
+    private final Renewals renewals;
+    private Consumer<Tablet> onUpkeep = _ -> {};
 
     public Publisher(ShardContext context, PublishWaiters waiters) {
         this.context = context;
         this.lake = context.env().lake();
         this.waiters = waiters;
+        this.renewals = new Renewals(context, waiters, home -> onUpkeep.accept(home));
         new BackgroundPublisher(context, this).start();
     }
 
-    /** Names who is told of each base table that has gained merges. */
-    public void onAppend(Consumer<Tablet> listener) {
-        onAppend = listener;
+    /** Names who is told of each base table that may now want maintenance, or want it sooner. */
+    public void onUpkeep(Consumer<Tablet> listener) {
+        onUpkeep = listener;
+    }
+
+    Renewals renewals() {
+        return renewals;
+    }
+
+    /** Whether a reader should wait for a later version, because of {@link Renewals}. Its waiters are woken when that ends. */
+    public boolean holdsBack(Tablet home) {
+        return renewals.holdsBack(home);
     }
 
     /** Sees to it that the tablet's generations through this one are published as soon as they are merged. */
@@ -118,15 +129,15 @@ public final class Publisher {
 
     /**
      * Completes once the base table has every merge that is committed now. If that fails or takes long, a caller that
-     * {@code needs} them gets a retry signal, and any other goes on. Fails if the log ends first, since the next owner can
-     * publish them.
+     * {@code needs} them gets a retry signal, and any other goes on. The former is a reader, so it also waits while the
+     * version is {@link #holdsBack held back}. Fails if the log ends first, since the next owner can publish them.
      */
     public CompletableFuture<Void> catchUp(Tablet home, boolean needs) {
-        if (!home.isHome() || home.generations().merges().isEmpty()) {
+        long merged = home.generations().mergedThrough();
+        BooleanSupplier caughtUp = () -> home.generations().retiredThrough() >= merged && !(needs && holdsBack(home));
+        if (!home.isHome() || caughtUp.getAsBoolean()) {
             return Futures.done();
         }
-        long merged = home.generations().mergedThrough();
-        BooleanSupplier caughtUp = () -> home.generations().retiredThrough() >= merged;
         CompletableFuture<Void> published = waiters.until(home, () -> caughtUp.getAsBoolean() || causeOf(home) != null);
         Scheduler.Timer expiry = context.env()
                 .loop()
@@ -145,7 +156,9 @@ public final class Publisher {
                         "the next version of \"%s\" is not stored yet: %s"
                                 .formatted(
                                         home.ref().table(),
-                                        Objects.requireNonNullElse(causeOf(home), "the store is slow")));
+                                        Objects.requireNonNullElse(
+                                                causeOf(home),
+                                                "the store is slow, or older files are being written again")));
             }
         });
     }
@@ -352,10 +365,11 @@ public final class Publisher {
         return context.log().commit(version, waiters.paceFor(home)).thenRun(() -> {
             context.counters().increment(Counters.Count.PUBLISHES);
             context.counters().add(Counters.Count.MERGED_ROWS, rows);
+            renewals.published(home, version.schema() != null);
             waiters.changed(home);
             if (!added.isEmpty()) {
                 // In a turn of its own, so that the checkpoints which waited for this version are answered first.
-                context.chores().after(Duration.ZERO, () -> onAppend.accept(home));
+                context.chores().after(Duration.ZERO, () -> onUpkeep.accept(home));
             }
         });
     }

@@ -26,9 +26,6 @@ import java.util.function.Function;
 
 /** Builds one version on top of its parent, in memory. Used once, by one thread. */
 public final class Commit {
-    /** Earlier releases wrote a bare "v". */
-    private static final String STEM = "v-2";
-
     private final LakeStore store;
     private final VersionCache cache;
     private final TableDefinition table;
@@ -82,7 +79,7 @@ public final class Commit {
                                         cache,
                                         table,
                                         contents.map(Contents::parseMetadata)
-                                                .map(metadata -> isInherited(parent)
+                                                .map(metadata -> VersionNames.isBare(parent)
                                                         ? metadata.withSchemasListedAgain()
                                                         : metadata)
                                                 .orElseGet(() -> Metadata.blank(table.id(), specs.of(table))),
@@ -103,12 +100,6 @@ public final class Commit {
                     ? CompletableFuture.completedFuture(Optional.empty())
                     : cache.fetch(parent).thenApply(Optional::of);
         }
-    }
-
-    /** Whether an earlier release made this version, and so judged by its own rules what maintenance it wants. */
-    public static boolean isInherited(BaseTable base) {
-        String key = base.metadataKey();
-        return !key.startsWith(STEM, key.lastIndexOf('-') - STEM.length());
     }
 
     public int mergesSinceRewrite() {
@@ -170,11 +161,12 @@ public final class Commit {
      * @param untidy whether it wants a round of maintenance even if stock readers misread none of its files
      */
     public Version finish(boolean untidy) {
-        boolean wantsMaintenance = untidy || StaleManifests.anyAmong(manifests, table);
+        boolean outdated = StaleManifests.anyAmong(manifests, table);
+        boolean wantsMaintenance = untidy || outdated;
         String folder = store.locationOf(keyPrefix);
         String location = folder.substring(0, folder.lastIndexOf('/'));
         Upload metadata = CheckedKeys.name(
-                keyPrefix + STEM,
+                keyPrefix + VersionNames.stemOf(outdated),
                 ".metadata.json",
                 parent.next(table, snapshots, manifests, timestampMillis)
                         .with(location, properties)

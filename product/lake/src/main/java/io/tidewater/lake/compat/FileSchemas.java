@@ -18,7 +18,7 @@ import java.util.stream.Stream;
 
 /**
  * Which schemas a table's data files should have. Iceberg allows any, but PyIceberg and Polars misread a file that lacks
- * a column, or has a decimal narrower. A file's name says which it has, so that nobody need open it to know. Pure.
+ * a column, or has one narrower. A file's name says which it has, so that nobody need open it to know. Pure.
  */
 public final class FileSchemas {
     /** The schema id of a file from a release that did not name it. */
@@ -162,11 +162,13 @@ public final class FileSchemas {
         return widthOf(wide) <= 2 * widthOf(narrow) + allowance;
     }
 
-    /** No filter reaches into a list or map. */
+    /**
+     * PyIceberg tests each file in that file's own schema: it rounds a filter's values to a narrower type, and takes a
+     * missing field for unequal to everything. No filter reaches into a list or map, but Polars widens no decimal anywhere.
+     */
     private static boolean isMisread(FieldChange change) {
-        return change.isWidening()
-                ? change.to() instanceof Type.Decimal
-                : !change.repeated() && !isRepeated(change.to());
+        return (change.isWidening() && change.to() instanceof Type.Decimal)
+                || (!change.repeated() && !isRepeated(change.to()));
     }
 
     /**

@@ -57,6 +57,12 @@ final class ProtocolOptions {
                     Settings.Builder::mergesPerVersion,
                     "A base table that nobody looks up or checkpoints gets a new version after this many merges, or merge ages. More than 1 saves three PUTs a merge, and leaves tables that much older when every node is down."),
             tunable(
+                    "rewrite-wait",
+                    Kind.DURATION,
+                    Settings::rewriteWait,
+                    Settings.Builder::rewriteWait,
+                    "After a schema change, the longest that a table's checkpoints and look-ups wait, once, for its older files to be written again. Until they are, some of PyIceberg's filters give wrong rows. 0s never waits."),
+            tunable(
                     "merge-size",
                     Kind.SIZE,
                     Settings::mergeBytes,

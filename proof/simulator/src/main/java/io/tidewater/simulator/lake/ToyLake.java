@@ -29,6 +29,7 @@ import java.util.stream.Stream;
 public final class ToyLake implements Lake {
     public static final String DATA_SUFFIX = ".data";
     public static final String METADATA_SUFFIX = ".metadata";
+    private static final String OUTDATED = "outdated-";
     private static final int FILES_WORTH_REWRITING = 4;
     private static final int ROWS_PER_MERGED_FILE = 12;
 
@@ -103,6 +104,7 @@ public final class ToyLake implements Lake {
             TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, long nowMillis, Sink sink) {
         return load(parent).thenApply(before -> {
             int schemaId = table.schemaId();
+            boolean outdated = isOutdated(parent.metadataKey());
             var files = new ArrayList<>(before.files());
             var added = new ArrayList<>(before.added());
             var obsolete = new ArrayList<String>();
@@ -113,17 +115,37 @@ public final class ToyLake implements Lake {
                         added.add(new Metadata.Added(merge.tablet(), merge.from(), merge.to()));
                     }
                 }
-                case TableChange.Alter _ -> schemaId++;
+                case TableChange.Alter _ -> {
+                    schemaId++;
+                    outdated = !files.isEmpty();
+                }
                 case TableChange.Replace(var rewrite) -> {
                     var compaction = (Compaction) rewrite;
                     files.removeAll(compaction.replaced);
                     files.add(compaction.compacted.key());
                     obsolete.addAll(compaction.replaced);
+                    outdated &= compaction.schemaId < schemaId;
                 }
             }
             obsolete.add(parent.metadataKey());
-            return version(new Metadata(table.id(), schemaId, files, added), keyPrefix, obsolete);
+            return version(
+                    new Metadata(table.id(), schemaId, files, added),
+                    outdated ? keyPrefix + OUTDATED : keyPrefix,
+                    obsolete);
         });
+    }
+
+    @Override
+    public Upkeep upkeepOf(TableDefinition table, BaseTable base) {
+        if (isOutdated(base.metadataKey())) {
+            return Upkeep.RENEWAL;
+        }
+        return base.wantsMaintenance() ? Upkeep.TIDYING : Upkeep.NONE;
+    }
+
+    /** Whether the schema has changed since that version's files were last rewritten. */
+    public static boolean isOutdated(String metadataLocation) {
+        return metadataLocation.contains(OUTDATED);
     }
 
     @Override
@@ -133,7 +155,9 @@ public final class ToyLake implements Lake {
                 .thenCompose(before -> read(store, before.files())
                         .thenApplyAsync(
                                 ids -> new Compaction(
-                                        before.files(), new Upload(keyPrefix + "all" + DATA_SUFFIX, dataFileOf(ids))),
+                                        table.schemaId(),
+                                        before.files(),
+                                        new Upload(keyPrefix + "all" + DATA_SUFFIX, dataFileOf(ids))),
                                 threads));
     }
 
@@ -167,7 +191,7 @@ public final class ToyLake implements Lake {
         return Stream.concat(keys.stream(), Stream.of(last)).toList();
     }
 
-    private record Compaction(List<String> replaced, Upload compacted) implements Rewrite {
+    private record Compaction(int schemaId, List<String> replaced, Upload compacted) implements Rewrite {
         @Override
         public List<Upload> uploads() {
             return List.of(compacted);

@@ -32,7 +32,7 @@ public final class MergeTrigger {
         this.merger = merger;
         this.maintainer = new Maintainer(context, pool, publisher);
         // A table can have dozens of commits between two walks, or under owners that last for none.
-        publisher.onAppend(maintainer::consider);
+        publisher.onUpkeep(maintainer::consider);
         context.chores()
                 .repeat(
                         Collections.min(

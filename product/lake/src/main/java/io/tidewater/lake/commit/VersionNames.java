@@ -1,0 +1,43 @@
+package io.tidewater.lake.commit;
+
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.port.Lake.Upkeep;
+import io.tidewater.lake.compat.StaleManifests;
+
+/** A metadata file's name says whether stock readers misread any of its files, so that nobody need read it to know. Pure. */
+public final class VersionNames {
+    private static final String SOUND = "v-3";
+    private static final String OUTDATED = "v-3o";
+
+    /** These were judged by today's rules, except that a widened int or float was let be. Before them came a bare "v". */
+    private static final String SECOND = "v-2";
+
+    private VersionNames() {}
+
+    static String stemOf(boolean outdated) {
+        return outdated ? OUTDATED : SOUND;
+    }
+
+    /** For an earlier release's version it errs towards a renewal, whose first round finds out. */
+    public static Upkeep upkeepOf(TableDefinition table, BaseTable base) {
+        Upkeep otherwise = base.wantsMaintenance() ? Upkeep.TIDYING : Upkeep.NONE;
+        if (base.manifestListKey() == null || has(base, SOUND)) {
+            return otherwise;
+        }
+        boolean foundSound = has(base, SECOND) && !base.wantsMaintenance() && table.schemaId() == 0;
+        return has(base, OUTDATED) || (!foundSound && StaleManifests.mayBeInherited(table))
+                ? Upkeep.RENEWAL
+                : otherwise;
+    }
+
+    /** Whether it may list its schemas as release 0.1 did. */
+    static boolean isBare(BaseTable base) {
+        return !has(base, SOUND) && !has(base, OUTDATED) && !has(base, SECOND);
+    }
+
+    private static boolean has(BaseTable base, String stem) {
+        String key = base.metadataKey();
+        return key.startsWith(stem, key.lastIndexOf('-') - stem.length());
+    }
+}
