@@ -1,4 +1,4 @@
-"""Checkpoints a table, and hands exactly that version to DuckDB as a stream of Arrow batches.
+"""Checkpoints a table, and hands exactly that version to DuckDB.
 
 usage: python read_with_duckdb.py TABLE
 """
@@ -10,10 +10,8 @@ import tidewater
 
 
 def pinned(receipt: tidewater.Receipt) -> duckdb.DuckDBPyRelation:
-    # DuckDB would hand its filters to pyarrow, which judges NaN and -0.0 otherwise and leaves their rows out.
-    duckdb.execute("set disabled_optimizers = 'filter_pushdown,join_filter_pushdown,top_n'")
-    # To have the node read less, use receipt.scan(columns, where=...).
-    return duckdb.from_arrow(receipt)
+    # To have the node read less, use receipt.scan(columns, where=...).to_duckdb().
+    return receipt.to_duckdb()
 
 
 if __name__ == "__main__":

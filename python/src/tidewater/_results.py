@@ -13,6 +13,7 @@ from ._scan import count_rows, read_rows
 from ._session import Session
 
 if TYPE_CHECKING:
+    import duckdb
     import pandas
     import polars
 
@@ -82,6 +83,17 @@ class Scan:
 
         return polars.DataFrame(self.to_arrow())
 
+    def to_duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyRelation":
+        """Reads the rows once, into memory, as a relation of this connection or of DuckDB's default one."""
+        import duckdb
+
+        table = self.to_arrow()
+        # DuckDB would hand its filters to pyarrow, which judges NaN and -0.0 otherwise and leaves their rows out.
+        # No optimizer may move a filter past a volatile expression, so this one keeps them all in DuckDB.
+        names = ['"' + name.replace('"', '""') + '"' for name in table.column_names]
+        columns = ", ".join(f"case when random() >= 0 then {name} end as {name}" for name in names)
+        return duckdb.from_arrow(table, connection=connection).project(columns)
+
     def count(self) -> int:
         return count_rows(self._session(), self.table, self.request)
 
@@ -144,6 +156,9 @@ class Receipt:
 
     def to_polars(self) -> "polars.DataFrame":
         return self.scan().to_polars()
+
+    def to_duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyRelation":
+        return self.scan().to_duckdb(connection)
 
     def __arrow_c_stream__(self, requested_schema: Any = None) -> Any:
         return self.scan().__arrow_c_stream__(requested_schema)
