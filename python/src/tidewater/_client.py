@@ -146,17 +146,20 @@ class Client:
     ) -> Receipt | list[Receipt]:
         """Waits until every write acknowledged before this call is in the base table.
 
+        It first waits for the batches that this client has queued for the tables, and raises if one is not stored.
         There is no time bound unless `timeout` gives one, which raises `TimeoutError` and leaves nothing to clean up.
         `on_progress` runs on the client's thread about once a second for each tablet that waits.
         """
-        names = [tables] if isinstance(tables, str) else tables
-        replies = self._run(lambda router: together(map(Checkpoints(router, on_progress).checkpoint, names)), timeout)
+        names, session = [tables] if isinstance(tables, str) else list(tables), self._session()
+        checkpoint = Checkpoints(session.router, on_progress).checkpoint
+        replies = session.run_after_queued(names, lambda: together(map(checkpoint, names)), timeout)
         receipts = [Receipt.from_reply(reply, self._session) for reply in replies]
         return receipts[0] if isinstance(tables, str) else receipts
 
     def seal(self, table: str) -> Ticket:
-        """The first step of a checkpoint. Any process can `finish` the ticket."""
-        return self._run(lambda router: Checkpoints(router).seal(table))
+        """The first step of a checkpoint, with its wait for queued batches. Any process can `finish` the ticket."""
+        session = self._session()
+        return session.run_after_queued([table], lambda: Checkpoints(session.router).seal(table))
 
     def compact(self, table: str) -> list[Progress]:
         """Triggers a pass over each tablet's sealed generations, without waiting."""
@@ -176,7 +179,10 @@ class Client:
         limit: int | None = None,
         base_only: bool = False,
     ) -> Scan:
-        """Every acknowledged row, merged or not. Nothing is sent until the result is read."""
+        """Every acknowledged row, merged or not. Nothing is sent until the result is read.
+
+        Each read first waits for the batches that this client has queued for the table, unless it is `base_only`.
+        """
         return Scan.of(self._session, table, columns, where, limit, base_only)
 
     def status(self) -> dict[str, Any]:

@@ -3,7 +3,7 @@
 import asyncio
 import sys
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Container
 from concurrent.futures import Future
 from contextlib import suppress
 from dataclasses import dataclass, field
@@ -16,6 +16,7 @@ from weakref import WeakKeyDictionary, ref
 
 from ._errors import ErrorCode, TidewaterError, errors_in
 from ._pipeline import Pipeline
+from ._timing import together
 
 # A future that is done already runs a new callback on the caller's thread.
 _threads_in_callbacks: list[int] = []
@@ -68,6 +69,7 @@ class Outbox:
 
     def __init__(self, pipeline: Pipeline, loop: Loop, buffer_bytes: int) -> None:
         self.loop = loop
+        self.table = pipeline.table.name
         self.name = f'stream "{pipeline.opened["name"]}" of {pipeline.table.name}'
         self.cursor: str | None = pipeline.opened.get("cursor")
         self.closed = self.fed_by_callbacks = False
@@ -75,10 +77,10 @@ class Outbox:
         self._buffer_bytes = buffer_bytes
         # Only the loop moves the first two. The last is a hint, from which the chain's end is near.
         self._sent = self._settled = self._recent = _Place(0, pipeline.opened["next_offset"], 0)
-        self._stored_offset = self._settled.offset
-        self._waiters: deque[SimpleQueue[None]] = deque()
+        self._stored_offset, self._stored_batches = self._settled.offset, 0
+        self._waiters: deque[SimpleQueue[None] | asyncio.Queue[None]] = deque()
         self._failure: TidewaterError | None = None
-        self._told = self._interrupted = False
+        self._told = self._interrupted = self._abandoned = False
         self._copies: list[asyncio.Future[Any]] = []
         for earlier in Outbox.unsettled():
             if earlier._interrupted and earlier.name == self.name:
@@ -169,12 +171,12 @@ class Outbox:
         if isinstance(outcome, TidewaterError):
             self.fail(outcome)
         else:
-            self._stored_offset = outcome
+            self._stored_offset, self._stored_batches = outcome, place.batches
             self.cursor = self.cursor if cursor is None else cursor
         if place.batches > self._settled.batches:
             self._settled = place
         for _ in range(len(self._waiters)):
-            self._waiters.popleft().put(None)
+            self._waiters.popleft().put_nowait(None)
         try:
             if isinstance(outcome, TidewaterError):
                 future.set_exception(outcome)
@@ -193,6 +195,24 @@ class Outbox:
         self._raise_failure()
         return last.offset
 
+    def mark(self) -> int | None:
+        """How many batches have been taken so far, or None if the stream has lost rows already."""
+        return None if self._failure is not None else self._last().batches
+
+    async def has_lost(self, mark: int | None) -> bool:
+        """Waits on the loop for the batches up to a mark. Those that the job gives up meanwhile are not lost."""
+        # A signal may have come between taking a batch and telling the loop.
+        self._send()
+        while mark is not None and self._settled.batches < mark:
+            self._waiters.append(waiter := asyncio.Queue[None]())
+            await waiter.get()
+        return (mark is None or self._stored_batches < mark) and not self._abandoned
+
+    def report(self) -> TidewaterError:
+        """The failure, for a call that is not the stream's own to raise."""
+        assert self._failure is not None
+        return self.shown(TidewaterError(self._failure.code, self.loss(self._failure.message)))
+
     def fail(self, cause: TidewaterError) -> None:
         """Takes no more batches, and sees to it that the job hears why."""
         self._failure = self._failure or cause
@@ -200,6 +220,7 @@ class Outbox:
             Outbox._owed[self] = self
 
     def abandon(self) -> None:
+        self._abandoned = True
         self._stop("the stream was abandoned before the batch was acknowledged")
         self.told()
 
@@ -271,6 +292,30 @@ class Outbox:
             if self.loop.in_callback():
                 raise TidewaterError(code, message)
             raise self.shown(TidewaterError(code, message))
+
+
+class Queued:
+    """The batches that one client had queued for some tables when this was made, which a read must not overtake."""
+
+    def __init__(self, loop: Loop, tables: Container[str]) -> None:
+        self._marks = {each: each.mark() for each in Outbox.unsettled() if each.loop is loop and each.table in tables}
+
+    async def stored(self) -> None:
+        """Waits for them on the loop. The first stream to lose one ends the wait."""
+
+        async def check(outbox: Outbox, mark: int | None) -> None:
+            if await outbox.has_lost(mark):
+                raise Lost(outbox)
+
+        if self._marks:
+            await together(check(outbox, mark) for outbox, mark in self._marks.items())
+
+
+class Lost(Exception):
+    """Carries a stream's failure to the thread that waits. Only there, and not after a timeout, is the job told."""
+
+    def __init__(self, outbox: Outbox) -> None:
+        self.report = outbox.report
 
 
 class _Acknowledgement(Future[int]):

@@ -243,7 +243,13 @@ def _was_rounded(wide: pa.Array, narrow: pa.Array) -> bool:
     return bool(wide.type.num_fields) and _was_rounded(wide.values, narrow.values)
 
 
+def _await_queued(session: Session, table: str, request: Message) -> None:
+    if not request["base_only"]:
+        session.run_after_queued([table], lambda: asyncio.sleep(0))
+
+
 def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchReader:
+    _await_queued(session, table, request)
     reading = _Reading(session, table, request)
 
     def up_to_the_limit(left: int) -> Iterator[pa.RecordBatch]:
@@ -259,6 +265,7 @@ def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchR
 
 
 def count_rows(session: Session, table: str, request: Message) -> int:
+    _await_queued(session, table, request)
     breaks = 0
     while True:
         begin = partial(_Download.begin, session, table, request | {"count": True}, "", breaks)

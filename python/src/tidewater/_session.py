@@ -6,7 +6,7 @@ import os
 import sys
 import threading
 import time
-from collections.abc import Callable, Container, Coroutine
+from collections.abc import Awaitable, Callable, Container, Coroutine
 from contextlib import suppress
 from dataclasses import dataclass, field
 from random import Random
@@ -16,7 +16,7 @@ from weakref import WeakSet
 from ._errors import ErrorCode, TidewaterError
 from ._http import Http
 from ._links import Links
-from ._outbox import Outbox
+from ._outbox import Lost, Outbox, Queued
 from ._pipeline import Pipeline
 from ._router import Router
 
@@ -182,6 +182,21 @@ class Session:
 
     def run(self, begin: Callable[[], Coroutine[Any, Any, T]], timeout: float | None = None) -> T:
         return self.start(begin, timeout)()
+
+    def run_after_queued(
+        self, tables: Container[str], begin: Callable[[], Awaitable[T]], timeout: float | None = None
+    ) -> T:
+        """Runs an operation once the batches that are queued for these tables are stored, and raises if one is not."""
+        queued = Queued(self, tables)
+
+        async def in_turn() -> T:
+            await queued.stored()
+            return await begin()
+
+        try:
+            return self.run(in_turn, timeout)
+        except Lost as lost:
+            raise lost.report() from None
 
     def close(self, *, flush: bool) -> None:
         """With `flush`, it first waits for the streams' batches, and raises if any is not stored."""
