@@ -40,7 +40,7 @@ public final class RowConverter {
         RowBatch fitted = call.tagged()
                 ? TaggedRows.decode(call.rows(), call.schema(), limit, rejections)
                 : ArrowReader.decodeFrame(call.rows(), call.schema(), limit, rejections);
-        return new Reply.Converted(rejected, toArrow(fitted));
+        return new Reply.Converted(rejected, toArrow(call.unrounded() ? fitted.unrounded() : fitted));
     }
 
     private static byte[] toArrow(RowBatch batch) {

@@ -30,6 +30,7 @@ public final class RowFormats {
         return switch (format) {
             case ARROW -> ArrowReader.decode(rows, schema, limitBytes);
             case JSONL -> JsonLinesReader.decode(rows, schema, limitBytes);
+            case NATIVE_DOUBLES -> BatchCodec.decodeUnrounded(schema, rows, schema, limitBytes);
             case NATIVE -> {
                 BatchCodec.validate(schema, rows);
                 yield BatchCodec.decode(schema, rows);

@@ -387,7 +387,7 @@ components:
         sequence: {type: integer, format: int64}
         schema_id: {type: integer, format: int32}
         cursor: {type: string}
-        format: {enum: [native, arrow, jsonl]}
+        format: {enum: [native, native_doubles, arrow, jsonl]}
         rows: {type: string, contentEncoding: base64}
     ListStreamsCall:
       type: object
@@ -417,6 +417,7 @@ components:
         schema: {$ref: '#/components/schemas/Schema'}
         tagged: {type: boolean}
         set_aside: {type: boolean}
+        unrounded: {type: boolean}
         rows: {type: string, contentEncoding: base64}
     SealCall:
       type: object

@@ -77,6 +77,17 @@ public final class BatchCodec {
         return BatchDecoder.decode(schema, List.of(new BatchInput(bytes, offset, offset + length)));
     }
 
+    /**
+     * Checks and decodes {@linkplain RowBatch#unrounded unrounded} rows of the schema {@code sent}, as rows of that
+     * schema or a later one. It refuses rows that would take over {@code limitBytes} in memory.
+     */
+    public static RowBatch decodeUnrounded(Schema sent, byte[] bytes, Schema target, int limitBytes) {
+        Schema wide = sent.withDoubles();
+        int rows = new BatchValidator(new BatchInput(bytes, 0, bytes.length), limitBytes).validate(wide);
+        List<Column> columns = decode(wide, bytes).columns();
+        return new RowBatch(target, rows, Projection.AS_GIVEN.apply(wide.fields(), columns, target.fields(), rows));
+    }
+
     /** Decodes each buffer's remaining bytes, in order, straight into one batch. The buffers are left as they were. */
     public static RowBatch decodeAll(Schema schema, List<ByteBuffer> batches) {
         return BatchDecoder.decode(schema, batches.stream().map(BatchInput::of).toList());

@@ -41,7 +41,20 @@ public sealed interface Column {
         }
     }
 
-    record Floats(float[] values, boolean @Nullable [] nulls) implements Column {
+    /**
+     * @param unrounded the double that each value was rounded from, or 0 where it lost nothing. It lets a writer keep
+     *     those digits if the column has been widened meanwhile. Absent if no value lost any
+     */
+    record Floats(float[] values, boolean @Nullable [] nulls, double @Nullable [] unrounded) implements Column {
+        public Floats(float[] values, boolean @Nullable [] nulls) {
+            this(values, nulls, null);
+        }
+
+        /** The value that a double column would have got. */
+        double asDouble(int slot) {
+            return unrounded == null || unrounded[slot] == 0 ? values[slot] : unrounded[slot];
+        }
+
         @Override
         public int size() {
             return values.length;

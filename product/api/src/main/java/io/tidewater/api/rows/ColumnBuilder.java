@@ -34,6 +34,9 @@ public final class ColumnBuilder {
     /** Reaches only as far as the last null. */
     private boolean @Nullable [] nulls;
 
+    /** See {@link Column.Floats}. Reaches only as far as the last value that was rounded. */
+    private double @Nullable [] unrounded;
+
     public ColumnBuilder(Field field) {
         this.field = field;
         this.layout = Layout.of(field.type());
@@ -99,6 +102,23 @@ public final class ColumnBuilder {
         LittleEndian.putInt(data, at, Float.floatToRawIntBits(value));
     }
 
+    /** Appends the nearest float, and remembers the digits that it lacks. */
+    public void appendRounded(double value) {
+        appendFloat((float) value);
+        if ((float) value != value && !Double.isNaN(value)) {
+            unroundedUpTo(size)[size - 1] = value;
+        }
+    }
+
+    private double[] unroundedUpTo(int slots) {
+        if (unrounded == null) {
+            unrounded = new double[Math.max(slots, data.length / Float.BYTES)];
+        } else if (unrounded.length < slots) {
+            unrounded = Arrays.copyOf(unrounded, grown(unrounded.length, slots));
+        }
+        return unrounded;
+    }
+
     public void appendDouble(double value) {
         int at = nextSlot(Layout.DOUBLES);
         LittleEndian.putLong(data, at, Double.doubleToRawLongBits(value));
@@ -159,6 +179,9 @@ public final class ColumnBuilder {
             appendChildren(structs.children(), from, to);
         } else {
             LittleEndian.put(source, from, to - from, data, size * layout.slotBytes());
+        }
+        if (source instanceof Column.Floats floats && floats.unrounded() != null) {
+            System.arraycopy(floats.unrounded(), from, unroundedUpTo(size + to - from), size, to - from);
         }
         size += to - from;
     }
@@ -256,6 +279,9 @@ public final class ColumnBuilder {
         if (nulls != null && newSize < nulls.length) {
             Arrays.fill(nulls, newSize, Math.min(size, nulls.length), false);
         }
+        if (unrounded != null && newSize < unrounded.length) {
+            Arrays.fill(unrounded, newSize, Math.min(size, unrounded.length), 0);
+        }
         size = newSize;
         children.forEach(child -> child.truncate(hasOffsets ? offsets[newSize] : newSize));
     }
@@ -263,6 +289,7 @@ public final class ColumnBuilder {
     /** Roughly what the values so far take in memory. */
     public long sizeBytes() {
         long bytes = size * (layout.slotBytes() + 1L) + (layout == Layout.BYTES ? offsets[size] : 0);
+        bytes += unrounded == null ? 0 : (long) size * Double.BYTES;
         for (ColumnBuilder child : children) {
             bytes += child.sizeBytes();
         }
@@ -276,6 +303,7 @@ public final class ColumnBuilder {
         data = NO_BYTES;
         offsets = NO_OFFSETS;
         nulls = null;
+        unrounded = null;
         return column;
     }
 
@@ -302,7 +330,7 @@ public final class ColumnBuilder {
             case FLOATS -> {
                 float[] values = new float[size];
                 fixed.asFloatBuffer().get(values);
-                yield new Column.Floats(values, isNull);
+                yield new Column.Floats(values, isNull, unrounded == null ? null : Arrays.copyOf(unrounded, size));
             }
             case DOUBLES -> {
                 double[] values = new double[size];

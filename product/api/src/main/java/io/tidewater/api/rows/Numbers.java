@@ -38,12 +38,17 @@ final class Numbers {
         }
     }
 
-    static float toFloat(Number number) {
+    /**
+     * The number as a double that rounds to its nearest float. The nearest double can lie exactly between two floats when
+     * the number does not, and then it is the next one on the number's side.
+     */
+    static double forFloat(Number number) {
         float value = number.floatValue();
         if (Float.isInfinite(value) && Double.isFinite(toDouble(number))) {
             throw doesNotFit(number, Type.FLOAT);
         }
-        return value;
+        double nearest = number.doubleValue();
+        return (float) nearest == value ? nearest : Math.nextAfter(nearest, value);
     }
 
     static double toDouble(Number number) {

@@ -11,9 +11,18 @@ import java.util.Map;
 
 /** Carries columns from one version of a schema to another. Columns that do not change are shared, not copied. */
 final class Projection {
-    private Projection() {}
+    static final Projection PLAIN = new Projection(false);
 
-    static List<Column> apply(List<Field> source, List<Column> columns, List<Field> target, int size) {
+    /** Also rounds doubles to floats, and gives floats back the digits that they lost to rounding. */
+    static final Projection AS_GIVEN = new Projection(true);
+
+    private final boolean asGiven;
+
+    private Projection(boolean asGiven) {
+        this.asGiven = asGiven;
+    }
+
+    List<Column> apply(List<Field> source, List<Column> columns, List<Field> target, int size) {
         Map<Integer, Integer> positions = new HashMap<>();
         for (int i = 0; i < source.size(); i++) {
             positions.put(source.get(i).id(), i);
@@ -21,8 +30,11 @@ final class Projection {
         List<Column> projected = new ArrayList<>(target.size());
         for (Field field : target) {
             Integer at = positions.get(field.id());
-            projected.add(
-                    at == null ? nulls(field, size) : convert(source.get(at).type(), columns.get(at), field));
+            try {
+                projected.add(at == null ? nulls(field, size) : convert(source.get(at).type(), columns.get(at), field));
+            } catch (BadRowException e) {
+                throw e.within(field.name());
+            }
         }
         return projected;
     }
@@ -36,7 +48,7 @@ final class Projection {
         return column.build();
     }
 
-    private static Column convert(Type from, Column column, Field target) {
+    private Column convert(Type from, Column column, Field target) {
         Type to = target.type();
         if (from.equals(to)) {
             return column;
@@ -52,13 +64,27 @@ final class Projection {
                     apply(from.children(), repeated.children(), to.children(), size),
                     column.nulls());
         }
+        if (asGiven && column instanceof Column.Doubles doubles && to.equals(Type.FLOAT)) {
+            return round(doubles);
+        }
         if (!from.widensTo(to)) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "cannot read " + from + " values as " + target);
         }
         return Layout.of(from) == Layout.of(to) ? column : widen(from, column, target);
     }
 
-    private static Column widen(Type from, Column column, Field target) {
+    private static Column round(Column.Doubles doubles) {
+        float[] floats = new float[doubles.size()];
+        for (int i = 0; i < floats.length; i++) {
+            floats[i] = (float) doubles.values()[i];
+            if (Float.isInfinite(floats[i]) && Double.isFinite(doubles.values()[i])) {
+                throw Numbers.doesNotFit(doubles.values()[i], Type.FLOAT);
+            }
+        }
+        return new Column.Floats(floats, doubles.nulls());
+    }
+
+    private Column widen(Type from, Column column, Field target) {
         ColumnBuilder wider = new ColumnBuilder(target);
         wider.reserve(column.size());
         for (int i = 0; i < column.size(); i++) {
@@ -67,7 +93,7 @@ final class Projection {
             } else if (column instanceof Column.Ints ints) {
                 wider.appendLong(ints.values()[i]);
             } else if (column instanceof Column.Floats floats) {
-                wider.appendDouble(floats.values()[i]);
+                wider.appendDouble(asGiven ? floats.asDouble(i) : floats.values()[i]);
             } else {
                 wider.append(Values.get(from, column, i));
             }

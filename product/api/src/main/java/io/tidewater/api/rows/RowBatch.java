@@ -144,7 +144,30 @@ public final class RowBatch {
     public RowBatch project(Schema target) {
         return target.equals(schema)
                 ? this
-                : new RowBatch(target, rowCount, Projection.apply(schema.fields(), columns, target.fields(), rowCount));
+                : new RowBatch(target, rowCount, Projection.PLAIN.apply(schema.fields(), columns, target.fields(), rowCount));
+    }
+
+    /**
+     * These rows with every float as a double, if building them rounded any number to a float. Otherwise this batch. A
+     * writer sends that, since only the table's owner knows whether a column has been widened.
+     */
+    public RowBatch unrounded() {
+        if (!hasRounded(columns)) {
+            return this;
+        }
+        Schema wide = schema.withDoubles();
+        return new RowBatch(wide, rowCount, Projection.AS_GIVEN.apply(schema.fields(), columns, wide.fields(), rowCount));
+    }
+
+    private static boolean hasRounded(List<Column> columns) {
+        for (Column column : columns) {
+            if ((column instanceof Column.Floats floats && floats.unrounded() != null)
+                    || (column instanceof Column.Repeated repeated && hasRounded(repeated.children()))
+                    || (column instanceof Column.Structs structs && hasRounded(structs.children()))) {
+                return true;
+            }
+        }
+        return false;
     }
 
     /** Roughly what the rows take in memory. */

@@ -121,7 +121,7 @@ public final class ValueText {
                 if (number.signum() == 0 && text.startsWith("-")) {
                     yield -0.0;
                 }
-                yield type.kind() == Type.Kind.FLOAT ? Numbers.toFloat(number) : Numbers.toDouble(number);
+                yield type.kind() == Type.Kind.FLOAT ? Numbers.forFloat(number) : Numbers.toDouble(number);
             }
         };
     }

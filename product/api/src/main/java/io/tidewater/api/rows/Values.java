@@ -124,7 +124,7 @@ public final class Values {
             case BOOLEAN -> column.appendBoolean((Boolean) value);
             case INT -> column.appendInt(Numbers.toInt((Number) value));
             case LONG -> column.appendLong(Numbers.toLong((Number) value));
-            case FLOAT -> column.appendFloat(Numbers.toFloat((Number) value));
+            case FLOAT -> column.appendRounded(Numbers.forFloat((Number) value));
             case DOUBLE -> column.appendDouble(Numbers.toDouble((Number) value));
             case DECIMAL -> Numbers.appendDecimal(column, (Number) value);
             case DATE -> column.appendInt(Times.days((LocalDate) value));

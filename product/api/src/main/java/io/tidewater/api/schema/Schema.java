@@ -116,6 +116,41 @@ public record Schema(List<Field> fields) {
         return next;
     }
 
+    /** This schema with every float, at any depth, as a double. */
+    public Schema withDoubles() {
+        return new Schema(withDoubles(fields));
+    }
+
+    private static List<Field> withDoubles(List<Field> fields) {
+        List<Field> wide = new ArrayList<>(fields.size());
+        for (Field field : fields) {
+            Type type = field.type();
+            if (type.isNested()) {
+                wide.add(field.withType(type.withChildren(withDoubles(type.children()))));
+            } else {
+                wide.add(type.equals(Type.FLOAT) ? field.withType(Type.DOUBLE) : field);
+            }
+        }
+        return wide;
+    }
+
+    /** Whether a float of an earlier version of this schema is a double here. */
+    public boolean widensAFloatOf(Schema earlier) {
+        return widensAFloat(earlier.fields, fields);
+    }
+
+    /** A change adds fields only at the end. */
+    private static boolean widensAFloat(List<Field> earlier, List<Field> later) {
+        for (int i = 0; i < earlier.size(); i++) {
+            Type from = earlier.get(i).type();
+            Type to = later.get(i).type();
+            if (from.equals(Type.FLOAT) ? to.equals(Type.DOUBLE) : widensAFloat(from.children(), to.children())) {
+                return true;
+            }
+        }
+        return false;
+    }
+
     /** Fails unless this is a valid schema that only adds optional fields to the previous one, or widens its types. */
     public void checkEvolvesFrom(Schema previous) {
         SchemaRules.checkEvolution("", previous.fields, fields, previous.highestId());

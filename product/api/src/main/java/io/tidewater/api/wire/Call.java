@@ -134,9 +134,10 @@ public sealed interface Call<R extends Reply> {
      * @param table where the rows are bound, which the caller must be allowed to write
      * @param tagged the rows are tagged JSON, not an Arrow stream
      * @param setAside reads on past a row that does not fit
+     * @param unrounded if fitting rounds a number to a float, the reply has every float as a double, with its digits
      */
     @JsonTypeName("convert_rows")
-    record ConvertRows(TableName table, Schema schema, boolean tagged, boolean setAside, byte[] rows)
+    record ConvertRows(TableName table, Schema schema, boolean tagged, boolean setAside, boolean unrounded, byte[] rows)
             implements Call<Reply.Converted> {}
 
     /**

@@ -37,6 +37,11 @@ public final class RowChecker {
         return call.schemaId() >= 0 && call.schemaId() < known.size() ? checkIfCheap(call, known) : null;
     }
 
+    /** Whether a record from {@link #checkIfKnown} is right for a table that may have had a float widened since. */
+    public static boolean stillHolds(LogRecord.Append checked, Call.Append call, List<Schema> tableSchemas) {
+        return checked.schemaId() == schemaIdFor(call, tableSchemas);
+    }
+
     /** The checked record, or nothing if decoding its rows would hold up the loop. */
     public LogRecord.@Nullable Append checkOnLoop(Call.Append call, List<Schema> tableSchemas) {
         if (call.schemaId() < 0 || call.schemaId() >= tableSchemas.size()) {
@@ -70,11 +75,27 @@ public final class RowChecker {
         }
     }
 
+    /**
+     * The schema in which an append's rows are stored. That is the writer's own, unless it would round numbers for which
+     * the table now has a double.
+     */
+    private static int schemaIdFor(Call.Append call, List<Schema> tableSchemas) {
+        int newest = tableSchemas.size() - 1;
+        boolean wouldRound = call.schemaId() < newest
+                && call.format() != RowFormat.NATIVE
+                && tableSchemas.get(newest).widensAFloatOf(tableSchemas.get(call.schemaId()));
+        return wouldRound ? newest : call.schemaId();
+    }
+
     private LogRecord.Append check(Call.Append call, List<Schema> tableSchemas, int limitBytes) {
-        Schema schema = tableSchemas.get(call.schemaId());
+        int schemaId = schemaIdFor(call, tableSchemas);
+        Schema schema = tableSchemas.get(schemaId);
         byte[] batch = call.rows();
         if (batch.length == 0) {
             batch = BatchCodec.encode(RowBatch.builder(schema).build());
+        } else if (call.format() == RowFormat.NATIVE_DOUBLES) {
+            Schema sent = tableSchemas.get(call.schemaId());
+            batch = BatchCodec.encode(BatchCodec.decodeUnrounded(sent, batch, schema, limitBytes));
         } else if (call.format() != RowFormat.NATIVE) {
             batch = BatchCodec.encode(decoder.decode(call.format(), batch, schema, limitBytes));
         }
@@ -91,7 +112,7 @@ public final class RowChecker {
                 call.token(),
                 call.offset(),
                 call.sequence(),
-                call.schemaId(),
+                schemaId,
                 call.cursor(),
                 rows,
                 batch);

@@ -129,7 +129,9 @@ final class StreamCalls {
                         return Futures.completed(refuse(refusal));
                     }
                     // A batch stays behind its stream's earlier ones, wherever they are.
-                    LogRecord.Append record = checked != null ? checked : checkOnLoop(call, tablet);
+                    boolean holds = checked != null
+                            && RowChecker.stillHolds(checked, call, tablet.definition().schemas());
+                    LogRecord.Append record = holds ? checked : checkOnLoop(call, tablet);
                     return record == null || decodeQueue.holdsStreamOf(call)
                             ? appendSlowly(call, tablet)
                             : log(record, tablet);
