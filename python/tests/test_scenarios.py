@@ -17,7 +17,7 @@ from tidewater import ErrorCode, Stream, Ticket, TidewaterError, _schema
 from tidewater._batches import stream_of
 from tidewater._checkpoint import Checkpoints
 from tidewater._fitting import Fitter
-from tidewater._outbox import Outbox
+from tidewater._outbox import Lost, Outbox, Queued
 from tidewater._pipeline import Pipeline
 from tidewater._protocol import Health, Message, Watcher
 from tidewater._router import Router
@@ -127,13 +127,22 @@ async def write(router: Router, what: Message) -> Message:
     rejected: list[object] = []
     pipeline = await Pipeline.open(router, what["table"], what["name"], what.get("epoch", 0))
     on_rejected = (lambda row, _: rejected.append(row)) if "set_aside" in what else None
-    stream = Stream(Outbox(pipeline, ThisLoop(), 1 << 20), Fitter(pipeline.table.schema, reject_all, on_rejected))
+    loop = ThisLoop()
+    stream = Stream(Outbox(pipeline, loop, 1 << 20), Fitter(pipeline.table.schema, reject_all, on_rejected))
     appended = []
     for batch in what["batches"]:
         if "after_ms" in batch:
             await asyncio.sleep(batch["after_ms"] / 1000)
         rows = [{"id": 1}] * batch["rows"] + [{}] * batch.get("bad_rows", 0)
         appended.append(stream.append(rows, cursor=batch.get("cursor")))
+    if "then_checkpoint" in what:
+        if "abandon_after_ms" in what:
+            asyncio.get_running_loop().call_later(what["abandon_after_ms"] / 1000, stream.abandon)
+        try:
+            await Queued(loop, [what["then_checkpoint"]]).stored()
+        except Lost as lost:
+            raise lost.report() from None
+        return await Checkpoints(router).checkpoint(what["then_checkpoint"])
     await asyncio.gather(*map(asyncio.wrap_future, appended), return_exceptions=True)
     return {"next_offset": stream.flush(), "cursor": stream.cursor, "rejected": len(rejected)}
 

@@ -1,3 +1,5 @@
+Superseded by [one ordinary shutdown hook](../../decisions/clients/one-shutdown-hook.md).
+
 # The Java client's exit hook cost rows in programs that had a hook of their own
 
 Found by an independent model-run test of this round's fixes, against the released build. K6's fix brought in the first three:

@@ -1,3 +1,5 @@
+Superseded by [one ordinary shutdown hook](../../decisions/clients/one-shutdown-hook.md).
+
 # A Java hook lost what it appended after `File.deleteOnExit`, with exit 0
 
 **Found by** an independent model-run test of [the check after every hook](java-hooks-joined-and-halted.md).

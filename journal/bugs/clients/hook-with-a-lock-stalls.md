@@ -1,3 +1,5 @@
+Superseded by [one ordinary shutdown hook](../../decisions/clients/one-shutdown-hook.md).
+
 # A Java hook that appends under a lock stalls while another adds a temporary file
 
 **Found by** an independent model-run test of the clients. It came with [the fix for two racing hooks](hooks-race-past-the-check.md).

@@ -1,3 +1,5 @@
+Superseded by [one ordinary shutdown hook](../../decisions/clients/one-shutdown-hook.md).
+
 # One Java hook's last appends went unchecked while another added a temporary file
 
 **Found by** reading, in an independent model-run test of [the check at the JVM's end](hook-appends-after-a-temporary-file.md).

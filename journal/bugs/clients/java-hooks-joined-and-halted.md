@@ -1,3 +1,5 @@
+Superseded by [one ordinary shutdown hook](../../decisions/clients/one-shutdown-hook.md).
+
 # The Java client's exit check blocked a hook's join, and halted a hook in its catch
 
 **Found by** an independent model-run test of [the fix before this one](../../README.md), against the released build.

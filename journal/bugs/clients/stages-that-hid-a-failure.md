@@ -1,3 +1,5 @@
+Superseded by [one ordinary shutdown hook](../../decisions/clients/one-shutdown-hook.md).
+
 # A Java stage on `whenReady()`, or of two futures, hid a writer's failure
 
 **Found by** an independent model-run test of [an earlier fix](refused-append-only-logged.md).

@@ -52,7 +52,7 @@ public final class Tidewater implements AutoCloseable {
     private final HttpTransport transport;
     private final AsyncTidewater async;
     private final Waiter waiter;
-    private final @Nullable OpenWriters writers;
+    private final OpenWriters writers;
 
     private Tidewater(Builder settings) {
         transport = new HttpTransport(settings.http);
@@ -72,12 +72,12 @@ public final class Tidewater implements AutoCloseable {
         };
         var router = new Router(settings.seeds, watched, scheduler, settings.routing);
         Duration patience = Objects.requireNonNullElse(settings.routing.connectTimeout(), Builder.CONNECT_TIMEOUT);
-        writers = settings.abandonWriters ? null : new OpenWriters(patience, transport::onOwnThread);
+        writers = settings.abandonWriters ? OpenWriters.abandonedAtEnd() : OpenWriters.storedAtEnd(patience, transport::onOwnThread);
         async = new AsyncTidewater(
                 new Tables(router, scheduler),
                 new Streams(router, scheduler, writers),
-                new Checkpoints(router, scheduler),
-                new Scans(router, transport),
+                new Checkpoints(router, scheduler, writers),
+                new Scans(router, transport, writers),
                 router);
     }
 
@@ -148,7 +148,10 @@ public final class Tidewater implements AutoCloseable {
         await(async.streams().delete(TableName.parse(table), name));
     }
 
-    /** Waits, without a time bound, until every write acknowledged before this call is in the base table. */
+    /**
+     * Waits, without a time bound, until every write acknowledged before this call is in the base table. Like a seal or
+     * a scan, it first waits for the batches that this client has queued for the table, and throws if one is not stored.
+     */
     public Receipt checkpoint(String table) {
         return await(async.checkpoints().checkpoint(TableName.parse(table)));
     }
@@ -199,17 +202,10 @@ public final class Tidewater implements AutoCloseable {
     @Override
     public void close() {
         try {
-            awaitWriters();
+            writers.close();
         } finally {
             async.router().close();
             transport.close();
-        }
-    }
-
-    /** A callback cannot wait. Batches that fail for that are reported when the JVM ends. */
-    private void awaitWriters() {
-        if (writers != null && !transport.onOwnThread()) {
-            writers.await();
         }
     }
 

@@ -24,10 +24,13 @@ class ClosedLoaderTest {
     private static final String HOOK_ENDED = "a hook has ended\n";
 
     @Test
-    void rowsThatAreNotStoredFailTheJvmAfterItsHooks() throws Exception {
-        assertThat(run(Runner.class, "appends"))
-                .contains(HOOK_ENDED.repeat(HOOKS), "may not be stored")
-                .endsWith("exit 1");
+    void rowsThatAreNotStoredFailTheJvm() throws Exception {
+        assertThat(run(Runner.class, "appends")).contains("may not be stored").endsWith("exit 1");
+    }
+
+    @Test
+    void twoCopiesOfTheClientDoNotHoldEachOtherUp() throws Exception {
+        assertThat(run(Runner.class, "twice")).contains("may not be stored").endsWith("exit 1");
     }
 
     @Test
@@ -43,10 +46,12 @@ class ClosedLoaderTest {
             for (String jar : System.getProperty("java.class.path").split(Pattern.quote(File.pathSeparator), -1)) {
                 jars.add(Path.of(jar).toUri().toURL());
             }
+            for (int copies = arguments[0].equals("twice") ? 2 : 1; copies > 0; copies--) {
             try (var loader = new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
                 var main = loader.loadClass(Job.class.getName()).getMethod("main", String[].class);
                 main.setAccessible(true);
                 main.invoke(null, (Object) arguments);
+            }
             }
             for (int i = 0; i < HOOKS; i++) {
                 Runtime.getRuntime().addShutdownHook(new Thread(() -> {
@@ -64,7 +69,7 @@ class ClosedLoaderTest {
 
         public static void main(String[] arguments) {
             Tidewater client = connect(Duration.ofSeconds(3), append -> new CompletableFuture<>());
-            if (arguments[0].equals("appends")) {
+            if (!arguments[0].equals("idle")) {
                 client.stream("web.clicks", "job").append(ROW);
             }
         }

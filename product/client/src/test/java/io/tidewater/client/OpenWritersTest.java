@@ -99,11 +99,6 @@ class OpenWritersTest {
     void aFailureThatTheApplicationHandledIsItsOwnAffair() {
         try (var client = connect(Node.FENCES)) {
             assertThatThrownBy(append(client)::join).hasMessageContaining("fenced");
-            assertThat(append(client)
-                            .thenApply(offset -> true)
-                            .exceptionally(thrown -> false)
-                            .join())
-                    .isFalse();
         }
     }
 

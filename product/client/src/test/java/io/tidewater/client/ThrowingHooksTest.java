@@ -4,12 +4,12 @@ import static io.tidewater.client.ShutdownHooksTest.ROW;
 import static io.tidewater.client.ShutdownHooksTest.connect;
 import static io.tidewater.client.ShutdownHooksTest.run;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Reply;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -18,16 +18,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Timeout(120)
 class ThrowingHooksTest {
     @ParameterizedTest
-    @ValueSource(strings = {"client", "writer", "future", "another thread", "suppressed"})
+    @ValueSource(strings = {"append", "another thread", "suppressed"})
     void aFailureThatEndsAHookFailsTheJvm(String waitedFor) throws Exception {
         assertThat(run(Job.class, waitedFor))
                 .contains("Exception in thread", "tidewater: rows of")
                 .endsWith("exit 1");
-    }
-
-    @Test
-    void unlessTheJobHadSeenItBefore() throws Exception {
-        assertThat(run(Job.class, "seen")).endsWith("exit 0");
     }
 
     static final class Job {
@@ -38,23 +33,18 @@ class ThrowingHooksTest {
                     Duration.ofSeconds(60),
                     append -> CompletableFuture.completedFuture(Reply.Failure.of(ErrorCode.STREAM_FENCED, "fenced")));
             TableWriter writer = client.stream("web.clicks", "job");
-            CompletableFuture<Long> stored = writer.append(ROW);
-            if (arguments[0].equals("seen")) {
-                stored.exceptionally(thrown -> 0L).join();
-            }
+            Runnable append = () -> writer.append(ROW);
             Runnable hook = switch (arguments[0]) {
-                case "client" -> client::close;
-                case "future" -> stored::join;
                 case "another thread" ->
-                    () -> CompletableFuture.runAsync(writer::close, task -> new Thread(task).start())
+                    () -> CompletableFuture.runAsync(append, task -> new Thread(task).start())
                             .join();
                 case "suppressed" ->
                     () -> {
-                        try (writer) {
-                            throw new IllegalStateException("the hook's own");
-                        }
+                        var own = new IllegalStateException("the hook's own");
+                        own.addSuppressed(catchThrowable(append::run));
+                        throw own;
                     };
-                default -> writer::close;
+                default -> append;
             };
             Runtime.getRuntime().addShutdownHook(new Thread(hook));
         }

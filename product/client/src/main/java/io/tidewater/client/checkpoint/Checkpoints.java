@@ -8,6 +8,7 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.client.stream.OpenWriters;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Operation;
 import java.util.ArrayList;
@@ -23,11 +24,18 @@ import org.jspecify.annotations.Nullable;
 public final class Checkpoints {
     private final Caller caller;
     private final Scheduler scheduler;
+    private final OpenWriters writers;
 
     /** A ticket, and the base table as the home held it when it sealed. */
     private record Sealing(Ticket ticket, @Nullable Receipt receipt) {}
 
     public Checkpoints(Caller caller, Scheduler scheduler) {
+        this(caller, scheduler, OpenWriters.abandonedAtEnd());
+    }
+
+    /** A checkpoint or seal first waits for the batches that these writers have queued for its tables. */
+    public Checkpoints(Caller caller, Scheduler scheduler, OpenWriters writers) {
+        this.writers = writers;
         this.caller = caller;
         this.scheduler = scheduler;
     }
@@ -38,6 +46,10 @@ public final class Checkpoints {
     }
 
     public CompletableFuture<Receipt> checkpoint(TableName table, CheckpointListener listener) {
+        return writers.afterQueued(List.of(table), () -> sealAndFinish(table, listener));
+    }
+
+    private CompletableFuture<Receipt> sealAndFinish(TableName table, CheckpointListener listener) {
         return Operation.run(
                 caller,
                 operation -> seal(operation, table, true, listener).thenCompose(sealing -> {
@@ -51,12 +63,16 @@ public final class Checkpoints {
 
     /** Checkpoints the tables side by side, and gives their receipts in order. One failure fails the whole. */
     public CompletableFuture<List<Receipt>> checkpoint(List<TableName> tables, CheckpointListener listener) {
+        return writers.afterQueued(tables, () -> sealAndFinish(tables, listener));
+    }
+
+    private CompletableFuture<List<Receipt>> sealAndFinish(List<TableName> tables, CheckpointListener listener) {
         // Starting them all in one turn of the scheduler puts each node's seals in one request.
         return Operation.run(
                 caller,
                 operation -> CompletableFuture.supplyAsync(
                                 () -> tables.stream()
-                                        .map(table -> operation.adopt(checkpoint(table, listener)))
+                                        .map(table -> operation.adopt(sealAndFinish(table, listener)))
                                         .toList(),
                                 scheduler)
                         .thenCompose(operation::all));
@@ -64,10 +80,10 @@ public final class Checkpoints {
 
     /** The first step alone. It triggers no pass. */
     public CompletableFuture<Ticket> seal(TableName table) {
-        return Operation.run(
+        return writers.afterQueued(List.of(table), () -> Operation.run(
                 caller,
                 operation ->
-                        seal(operation, table, false, CheckpointListener.NONE).thenApply(Sealing::ticket));
+                        seal(operation, table, false, CheckpointListener.NONE).thenApply(Sealing::ticket)));
     }
 
     /** The second step alone: queues a pass for each tablet, and gives each one's progress. */

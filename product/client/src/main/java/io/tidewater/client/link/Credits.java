@@ -14,9 +14,13 @@ import org.jspecify.annotations.Nullable;
 /** Sends one connection's appends as the node has room for them. Each stream keeps its order, and holds up no other. */
 final class Credits {
     private record Key(
-            TableName table, String tableId, int tablet, String stream, long token, int schemaId, RowFormat format) {}
+            TableName table, String tableId, int tablet, String stream, long token, int schemaId, RowFormat format) {
+        Key in(RowFormat other) {
+            return new Key(table, tableId, tablet, stream, token, schemaId, other);
+        }
+    }
 
-    /** A stream that has a number, and its appends that have been asked for and not sent. */
+    /** A stream that has a number, and its appends that have been asked for and not sent, in any format. */
     record Stream(int number, Deque<Outgoing> asked) {}
 
     private final int allowance;
@@ -81,9 +85,10 @@ final class Credits {
     private void sendGranted(@Nullable Stream stream) {
         while (stream != null && !stream.asked.isEmpty() && stream.asked.element().granted) {
             Outgoing next = stream.asked.remove();
+            Stream own = next.queue;
             next.queue = null;
-            if (!next.reply.isDone()) {
-                write(next, stream);
+            if (own != null && !next.reply.isDone()) {
+                write(next, own);
             }
         }
     }
@@ -132,7 +137,19 @@ final class Credits {
         if (reused) {
             oldest.remove();
         }
-        streams.put(key, stream);
-        return stream;
+        var bound = new Stream(stream.number, queueOf(key));
+        streams.put(key, bound);
+        return bound;
+    }
+
+    /** A stream has a number for each format that it sends, and one order. */
+    private Deque<Outgoing> queueOf(Key key) {
+        for (RowFormat format : RowFormat.values()) {
+            Stream same = streams.get(key.in(format));
+            if (same != null) {
+                return same.asked;
+            }
+        }
+        return new ArrayDeque<>(0);
     }
 }

@@ -11,6 +11,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.http.Download;
 import io.tidewater.client.http.HttpTransport;
+import io.tidewater.client.stream.OpenWriters;
 import io.tidewater.protocol.routing.Backoff;
 import io.tidewater.protocol.routing.Operation;
 import io.tidewater.protocol.routing.Router;
@@ -32,8 +33,11 @@ public final class Scans {
     private final Router router;
     private final HttpTransport transport;
     private final Scheduler scheduler;
+    private final OpenWriters writers;
 
-    public Scans(Router router, HttpTransport transport) {
+    /** A scan of more than the base table first waits for the batches that these writers have queued for its table. */
+    public Scans(Router router, HttpTransport transport, OpenWriters writers) {
+        this.writers = writers;
         this.router = router;
         this.transport = transport;
         this.scheduler = transport.scheduler();
@@ -41,7 +45,11 @@ public final class Scans {
 
     /** Gives the response in the request's format, as soon as it begins. Read it on another thread, and close it. */
     public CompletableFuture<Download> open(TableName table, ScanRequest request) {
-        return open(table, request, "", 0);
+        return begin(table, request, "");
+    }
+
+    private CompletableFuture<Download> begin(TableName table, ScanRequest request, String query) {
+        return writers.afterQueued(request.baseOnly() ? List.of() : List.of(table), () -> open(table, request, query, 0));
     }
 
     /** Blocks until the scan has begun. {@code await} does the waiting, also whenever the scan must move to another node. */
@@ -50,7 +58,7 @@ public final class Scans {
         return new Scan(table, asked, new Scan.Source() {
             @Override
             public Download open(String query, int breaks) {
-                return await.apply(Scans.this.open(table, asked, query, breaks));
+                return await.apply(breaks == 0 ? begin(table, asked, query) : Scans.this.open(table, asked, query, breaks));
             }
 
             @Override

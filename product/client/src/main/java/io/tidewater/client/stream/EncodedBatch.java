@@ -5,7 +5,9 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.wire.RowFormat;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -14,18 +16,13 @@ import java.util.Map;
  * Rows that have passed the server's own checks. Bad rows must be found before a batch gets its offset: renumbering the
  * batches behind a refused one would give one offset two meanings, and a late copy of the first could then be stored.
  */
-record EncodedBatch(int schemaId, int rowCount, byte[] bytes) {
+record EncodedBatch(int schemaId, int rowCount, RowFormat format, byte[] bytes) {
     static EncodedBatch of(TableDefinition table, RowBatch batch, StreamOptions.RejectedRows onRejected) {
-        int schemaId = table.schemas().lastIndexOf(batch.schema());
-        if (schemaId < 0) {
-            throw new TidewaterException(
-                    ErrorCode.BAD_ROWS,
-                    "the batch has the columns (" + batch.schema() + "), but " + table.name() + " had ("
-                            + table.schema() + ") when the stream was opened: build batches with the writer's schema");
+        if (!table.schemas().contains(batch.schema())) {
+            throw notOf(table, batch.schema());
         }
         try {
-            byte[] bytes = BatchCodec.encode(batch);
-            return new EncodedBatch(schemaId, BatchCodec.validate(batch.schema(), bytes), bytes);
+            return unrounded(table, batch);
         } catch (BadRowException bad) {
             if (bad.row() < 0) {
                 throw bad;
@@ -36,6 +33,37 @@ record EncodedBatch(int schemaId, int rowCount, byte[] bytes) {
             }
             return of(table, rest, StreamOptions.RejectedRows.FAIL);
         }
+    }
+
+    /** The client rounds nothing to a float, since the column may be a double by now. */
+    private static EncodedBatch unrounded(TableDefinition table, RowBatch batch) {
+        RowBatch unrounded = batch.unrounded();
+        if (!unrounded.schema().equals(batch.schema())) {
+            // Two keys of a map may be the same only as floats.
+            BatchCodec.checkValues(batch);
+        }
+        return of(table, unrounded.schema(), BatchCodec.encode(unrounded));
+    }
+
+    /** Encoded rows of one of the table's schemas, or of one of those with doubles. */
+    static EncodedBatch of(TableDefinition table, Schema schema, byte[] bytes) {
+        int schemaId = table.schemas().lastIndexOf(schema);
+        if (schemaId >= 0) {
+            return new EncodedBatch(schemaId, BatchCodec.validate(schema, bytes), RowFormat.NATIVE, bytes);
+        }
+        for (int id = table.schemaId(); id >= 0; id--) {
+            if (table.schemas().get(id).withDoubles().equals(schema)) {
+                return new EncodedBatch(id, BatchCodec.validate(schema, bytes), RowFormat.NATIVE_DOUBLES, bytes);
+            }
+        }
+        throw notOf(table, schema);
+    }
+
+    private static TidewaterException notOf(TableDefinition table, Schema schema) {
+        return new TidewaterException(
+                ErrorCode.BAD_ROWS,
+                "the batch has the columns (" + schema + "), but " + table.name() + " had (" + table.schema()
+                        + ") when the stream was opened: build batches with the writer's schema");
     }
 
     private static RowBatch withoutBadRows(RowBatch batch, StreamOptions.RejectedRows onRejected) {

@@ -3,73 +3,94 @@ package io.tidewater.client.stream;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
-import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeUnit;
 import java.util.concurrent.TimeoutException;
 import java.util.function.BooleanSupplier;
+import java.util.function.Supplier;
+import java.util.stream.Stream;
 
-/** Keeps a client, or its JVM, from ending well while rows that its writers took are not stored. Thread-safe. */
+/**
+ * One client's writers that have a batch under way, or a failure that the application has not been told of. Its reads,
+ * its end and the JVM's end wait for them. Thread-safe.
+ */
 public final class OpenWriters {
-    /** Writers with a batch under way, or with a failure that the application has not seen. */
-    private static final Map<StreamWriter, OpenWriters> UNSETTLED = new ConcurrentHashMap<>();
-
-    private static final JvmEnd END =
-            new JvmEnd(OpenWriters::noteExit, () -> !UNSETTLED.isEmpty(), OpenWriters::storeOrFail);
-
     private final Duration patience;
     private final BooleanSupplier onClientsThread;
+    private final boolean guardsEnd;
+    private final Set<StreamWriter> unsettled = new LinkedHashSet<>();
 
     /** The thread that would send the batches is waiting for the JVM to end. */
     private volatile boolean stranded;
 
-    /** A wait is given up once no batch has been acknowledged for {@code patience}. */
-    public OpenWriters(Duration patience, BooleanSupplier onClientsThread) {
+    private OpenWriters(Duration patience, BooleanSupplier onClientsThread, boolean guardsEnd) {
         this.patience = patience;
         this.onClientsThread = onClientsThread;
+        this.guardsEnd = guardsEnd;
     }
 
-    void track(StreamWriter writer, boolean unsettled) {
-        if (unsettled) {
-            UNSETTLED.put(writer, this);
-        } else {
-            UNSETTLED.remove(writer);
+    /** A wait at an end is given up once no batch has been acknowledged for {@code patience}. */
+    public static OpenWriters storedAtEnd(Duration patience, BooleanSupplier onClientsThread) {
+        ExitHook.install();
+        return new OpenWriters(patience, onClientsThread, true);
+    }
+
+    /** For a program that accounts for every batch itself. */
+    public static OpenWriters abandonedAtEnd() {
+        return new OpenWriters(Duration.ZERO, () -> false, false);
+    }
+
+    synchronized void track(StreamWriter writer, boolean isUnsettled) {
+        boolean changed = isUnsettled ? unsettled.add(writer) : unsettled.remove(writer);
+        if (changed && guardsEnd) {
+            if (unsettled.isEmpty()) {
+                ExitHook.CLIENTS.remove(this);
+            } else {
+                ExitHook.CLIENTS.add(this);
+            }
         }
     }
 
-    /** Waits for the batches so far, and throws if any may not be stored and the application does not know. */
-    public void await() {
-        List<StreamWriter> writers = UNSETTLED.keySet().stream()
-                .filter(writer -> equals(UNSETTLED.get(writer)))
-                .toList();
-        if (stranded) {
-            stop(writers, "System.exit was called in a callback, on the thread that sends the batches");
-        } else {
-            awaitOrStop(writers);
-        }
-        List<TidewaterException> failures = writers.stream()
-                .map(StreamWriter::takeUnseenFailure)
-                .filter(Objects::nonNull)
-                .toList();
-        if (!failures.isEmpty()) {
-            failures.stream().skip(1).forEach(failures.get(0)::addSuppressed);
-            throw failures.get(0);
-        }
+    private synchronized List<StreamWriter> unsettled() {
+        return List.copyOf(unsettled);
     }
 
-    /** A shutdown hook may append, or let a failure go unheard. */
-    void changed() {
-        END.noteChange(() -> UNSETTLED.values().stream().anyMatch(client -> client.onClientsThread.getAsBoolean()));
+    boolean inCallback() {
+        return onClientsThread.getAsBoolean();
     }
 
-    /** The writers of a stream that have failed, or that the application may have given up waiting for. */
-    static List<StreamWriter> inDoubtOn(TableDefinition table, String stream) {
-        return UNSETTLED.keySet().stream()
+    /** Whether a batch that is queued now might be dropped by the JVM's end. */
+    boolean isTooLateToQueue() {
+        return guardsEnd && ExitHook.jvmIsEnding();
+    }
+
+    /**
+     * Starts a read once the batches that are queued for its tables now are stored, and fails instead if one is not.
+     * Cancelling the future cancels the read, and takes no batch back.
+     */
+    public <T> CompletableFuture<T> afterQueued(Collection<TableName> tables, Supplier<CompletableFuture<T>> read) {
+        List<StreamWriter> writers = unsettled();
+        if (!writers.isEmpty()) {
+            Set<TableName> wanted = Set.copyOf(tables);
+            writers = writers.stream()
+                    .filter(writer -> wanted.contains(writer.table().name()))
+                    .toList();
+        }
+        return writers.isEmpty() ? read.get() : new ReadAfterWrites<>(read).start(writers);
+    }
+
+    /** The writers of a stream that have failed, or that the application has given up waiting for, in any client. */
+    List<StreamWriter> inDoubtOn(TableDefinition table, String stream) {
+        return Stream.concat(Stream.of(this), guardsEnd ? ExitHook.CLIENTS.stream() : Stream.empty())
+                .flatMap(client -> client.unsettled().stream())
                 .filter(writer -> writer.name().equals(stream)
                         && writer.table().name().equals(table.name())
                         && writer.table().id().equals(table.id())
@@ -77,12 +98,50 @@ public final class OpenWriters {
                 .toList();
     }
 
-    private void awaitOrStop(List<StreamWriter> writers) {
-        var all = CompletableFuture.allOf(
-                writers.stream().map(StreamWriter::newestBatch).toArray(CompletableFuture<?>[]::new));
+    /**
+     * Waits for the batches so far, and throws if any may not be stored and the application does not know. A callback
+     * cannot wait, and leaves that to the JVM's end.
+     */
+    public void close() {
+        if (!guardsEnd || inCallback()) {
+            return;
+        }
+        List<StreamWriter> writers = unsettled();
+        awaitOrStop(writers, writers.stream().map(StreamWriter::newestBatch).toList());
+        List<TidewaterException> losses = new ArrayList<>();
+        for (StreamWriter writer : unsettled()) {
+            writer.unreportedLoss().ifPresent(loss -> {
+                losses.add(loss);
+                writer.noteReported();
+            });
+        }
+        if (!losses.isEmpty()) {
+            losses.stream().skip(1).forEach(losses.get(0)::addSuppressed);
+            throw losses.get(0);
+        }
+    }
+
+    void noteExitOnThisThread() {
+        stranded = inCallback();
+    }
+
+    List<TidewaterException> lossesAtExit() {
+        List<StreamWriter> writers = unsettled();
+        awaitOrStop(writers, writers.stream().map(StreamWriter::newestOwedBatch).toList());
+        return unsettled().stream()
+                .flatMap(writer -> writer.unreportedLoss().stream())
+                .toList();
+    }
+
+    /** Waits for these batches of the writers', and fails the writers if they stall. */
+    void awaitOrStop(List<StreamWriter> writers, List<CompletableFuture<Long>> batches) {
+        var all = CompletableFuture.allOf(batches.toArray(CompletableFuture<?>[]::new));
         String why = "no batch was acknowledged for " + patience.toMillis() / 1000.0 + " s";
-        long before;
-        do {
+        for (long before = -1; acknowledgedBy(writers) > before; ) {
+            if (stranded) {
+                why = "System.exit was called in a callback, on the thread that sends the batches";
+                break;
+            }
             before = acknowledgedBy(writers);
             try {
                 all.get(TimeUnit.NANOSECONDS.convert(patience), TimeUnit.NANOSECONDS);
@@ -96,45 +155,12 @@ public final class OpenWriters {
             } catch (TimeoutException slow) {
                 // It goes on for as long as batches are acknowledged.
             }
-        } while (acknowledgedBy(writers) > before);
-        stop(writers, why);
-    }
-
-    private static void stop(List<StreamWriter> writers, String why) {
+        }
         var cause = new TidewaterException(ErrorCode.UNAVAILABLE, why);
         writers.forEach(writer -> writer.stop(cause));
     }
 
     private static long acknowledgedBy(List<StreamWriter> writers) {
         return writers.stream().mapToLong(StreamWriter::acknowledgedBatches).sum();
-    }
-
-    /** Runs on the thread that ends the JVM, which returns from no callback that it is in. */
-    private static void noteExit() {
-        Outcome.noteHandledOnThisThread();
-        UNSETTLED.values().forEach(client -> client.stranded = client.onClientsThread.getAsBoolean());
-    }
-
-    /** Only a halt can still change the exit status. */
-    private static void storeOrFail() {
-        boolean failed = false;
-        for (OpenWriters client : UNSETTLED.values().stream().distinct().toList()) {
-            try {
-                client.await();
-            } catch (TidewaterException failure) {
-                failed = true;
-                System.err.println("tidewater: " + failure.getMessage());
-                for (Throwable other : failure.getSuppressed()) {
-                    System.err.println("tidewater: " + other.getMessage());
-                }
-            } catch (RuntimeException | Error broken) {
-                failed = true;
-                System.err.println("tidewater: rows of a writer that was left open may not be stored: " + broken);
-            }
-        }
-        if (failed) {
-            System.out.flush();
-            Runtime.getRuntime().halt(1);
-        }
     }
 }

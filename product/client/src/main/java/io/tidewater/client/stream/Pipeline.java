@@ -5,7 +5,6 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.api.wire.RowFormat;
 import io.tidewater.protocol.routing.Caller;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -78,7 +77,7 @@ final class Pipeline {
                     ++sequence,
                     batch.schemaId(),
                     cursor != null ? cursor : cursorAtRisk(),
-                    RowFormat.NATIVE,
+                    batch.format(),
                     batch.bytes());
             unsent.add(new Slot(call, offset + batch.rowCount(), acknowledged));
             sendWhatMay();

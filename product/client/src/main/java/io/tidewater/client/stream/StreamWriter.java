@@ -12,13 +12,14 @@ import io.tidewater.api.table.TableDefinition;
 import java.nio.charset.StandardCharsets;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.TimeoutException;
+import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
- * Appends to one open stream without ever blocking. Each batch is atomic with its cursor, and is stored exactly once and
+ * Appends to one open stream, and blocks only once the JVM is ending. Each batch is atomic with its cursor, and is stored exactly once and
  * in order. A writer that fails, by being fenced for instance, stays failed: only the application may decide to open the
  * stream again, and the cursor that it gets then says where to resume. Thread-safe.
  */
@@ -30,30 +31,36 @@ public final class StreamWriter {
     private final String name;
     private final StreamOptions options;
     private final Pipeline pipeline;
-    private final @Nullable OpenWriters writers;
-
-    /** The futures that the application was given for batches that are under way. */
-    private final Set<Outcome<Long>> given = ConcurrentHashMap.newKeySet();
+    private final OpenWriters writers;
 
     private long nextOffset;
     private @Nullable String cursor;
     private long bufferedBytes;
     private CompletableFuture<Long> newest;
+
+    /** The newest batch whose append did not wait for it, and how many such are under way. */
+    private CompletableFuture<Long> newestOwed;
+
+    private int owedBatches;
+
+    /** The thread on which a batch has been answered, until the application's stages of it have run. */
+    private @Nullable Thread runningStages;
+
     private @Nullable CompletableFuture<Void> room;
     private @Nullable TidewaterException ended;
     private @Nullable TidewaterException failure;
-    private boolean failureSeen;
 
-    /** Rows were refused in a stage at whose future the application has not looked. Batches may still be under way. */
-    private @Nullable Refusal unheard;
+    /** Why rows were lost, until that has been thrown at the application. */
+    private @Nullable TidewaterException unreported;
 
-    private boolean refusalsKnown;
+    /** The loss has failed a read, and fails no other. Nobody may have looked at that read's future, though. */
+    private boolean failedARead;
 
     /** The application's wait for batches that are still under way has timed out. */
     private boolean givenUpOn;
 
-    /** The application has learnt from a later writer what became of the batches so far. */
-    private boolean superseded;
+    /** The application has abandoned the batches so far, or has learnt from a later writer what became of them. */
+    private boolean excused;
 
     private long storedOffset;
     private long acknowledgedBatches;
@@ -66,7 +73,7 @@ public final class StreamWriter {
             StreamState opened,
             StreamOptions options,
             Pipeline pipeline,
-            @Nullable OpenWriters writers,
+            OpenWriters writers,
             List<StreamWriter> doubtedBefore) {
         this.doubtedBefore = doubtedBefore;
         this.writers = writers;
@@ -78,6 +85,7 @@ public final class StreamWriter {
         this.nextOffset = opened.nextOffset();
         this.cursor = opened.cursor();
         this.newest = CompletableFuture.completedFuture(nextOffset);
+        this.newestOwed = newest;
     }
 
     public String name() {
@@ -110,7 +118,7 @@ public final class StreamWriter {
     }
 
     private void noteResuming() {
-        doubtedBefore.forEach(StreamWriter::noteSuperseded);
+        doubtedBefore.forEach(StreamWriter::excuse);
         doubtedBefore = List.of();
     }
 
@@ -120,6 +128,7 @@ public final class StreamWriter {
 
     /**
      * Queues a batch. The future gives the offset after it once it is durable, and cancelling it takes nothing back.
+     * Once the JVM is ending, this returns only when the batch is stored, and throws if it may not be.
      *
      * @throws TidewaterException if the batch was not queued: it has a bad row or is too large, the buffer is full
      *     ({@code busy}; see {@link #whenReady}), or the writer has ended
@@ -127,6 +136,15 @@ public final class StreamWriter {
     public CompletableFuture<Long> append(RowBatch batch, @Nullable String newCursor) {
         checkRoom();
         return enqueue(batch, newCursor);
+    }
+
+    /**
+     * The same for rows in the native encoding, which must not change afterwards. Encode {@link RowBatch#unrounded} and
+     * give its schema, so that no digit is lost if a float is widened.
+     */
+    public CompletableFuture<Long> appendEncoded(Schema schema, byte[] rows, @Nullable String newCursor) {
+        checkRoom();
+        return enqueue(() -> EncodedBatch.of(table, schema, rows), newCursor);
     }
 
     /** The same for rows given by column name. */
@@ -153,22 +171,30 @@ public final class StreamWriter {
     /** Completes when the buffer has room, or when the writer has ended. */
     public synchronized CompletableFuture<Void> whenReady() {
         if (ended != null || bufferedBytes < options.bufferBytes()) {
-            return Outcome.leadingTo(CompletableFuture.completedFuture(null), this::noteFailureSeen);
+            return outcomeOf(CompletableFuture.completedFuture(null));
         }
         if (room == null) {
             room = new CompletableFuture<>();
         }
-        return Outcome.leadingTo(room, this::noteFailureSeen);
+        return outcomeOf(room);
     }
 
     /** Gives the next offset once every batch queued so far is durable. */
     public synchronized CompletableFuture<Long> flush() {
+        if (bufferedBytes == 0 && Thread.currentThread().equals(runningStages)) {
+            return outcomeOf(
+                    failure == null ? CompletableFuture.completedFuture(nextOffset) : CompletableFuture.failedFuture(failure));
+        }
         return outcomeOf(newest);
     }
 
     /** The same for the library's own waits, which say nothing of what the application knows. */
     synchronized CompletableFuture<Long> newestBatch() {
         return newest;
+    }
+
+    synchronized CompletableFuture<Long> newestOwedBatch() {
+        return newestOwed;
     }
 
     /** Refuses further appends, and flushes. */
@@ -181,11 +207,10 @@ public final class StreamWriter {
 
     /** Stops at once. Batches that were not acknowledged fail, though a first part of them may be stored. */
     public void abandon() {
-        noteRefusalHeard();
         close();
+        excuse();
         stop(new TidewaterException(
                 ErrorCode.UNAVAILABLE, "stream \"" + name + "\" was abandoned before the batch was acknowledged"));
-        noteFailureSeen();
     }
 
     /** Fails the batches that are under way, if there are any. */
@@ -195,36 +220,51 @@ public final class StreamWriter {
                 return;
             }
             fail(cause);
+            track();
         }
         pipeline.abandon(cause);
     }
 
     synchronized boolean isInDoubt() {
-        return failure != null || unheard != null || givenUpOn || given.stream().anyMatch(Outcome::isAwaitedElsewhere);
+        return unreported != null || givenUpOn;
     }
 
-    private synchronized void noteSuperseded() {
-        superseded = true;
-        unheard = null;
-        noteFailureSeen();
+    private synchronized void excuse() {
+        excused = true;
+        unreported = null;
+        track();
     }
 
     synchronized long acknowledgedBatches() {
         return acknowledgedBatches;
     }
 
-    /** What the application must still be told, with what it needs to resume. */
-    synchronized @Nullable TidewaterException takeUnseenFailure() {
-        Refusal refusal = unheard;
-        TidewaterException cause = failure == null || failureSeen ? refusal : failure;
-        if (cause == null) {
-            return null;
+    /** What the application must still be told. */
+    synchronized Optional<TidewaterException> unreportedLoss() {
+        return Optional.ofNullable(unreported).map(this::lossBy);
+    }
+
+    /** Waits for the batches so far, and gives the loss that a read which comes after them must fail with. */
+    synchronized CompletableFuture<Optional<TidewaterException>> lossBeforeRead() {
+        if (unreported != null && !failedARead) {
+            return CompletableFuture.completedFuture(unreportedLoss());
         }
-        if (refusal != null) {
-            HookFailures.ifOneEndsAThread(refusal::noteUnheard);
-            unheard = null;
+        if (failure != null || excused) {
+            return CompletableFuture.completedFuture(Optional.empty());
         }
-        noteFailureSeen();
+        return newest.handle((offset, thrown) -> lossUnlessExcused(thrown));
+    }
+
+    private synchronized Optional<TidewaterException> lossUnlessExcused(@Nullable Throwable thrown) {
+        return thrown == null || excused ? Optional.empty() : Optional.of(lossBy(TidewaterException.from(thrown)));
+    }
+
+    synchronized void noteFailedARead() {
+        failedARead = true;
+    }
+
+    /** It says what the application needs to resume. */
+    private synchronized TidewaterException lossBy(TidewaterException cause) {
         return new TidewaterException(
                 cause.code(),
                 "rows of stream \"" + name + "\" of " + table.name() + " may not be stored: " + cause.getMessage()
@@ -234,52 +274,40 @@ public final class StreamWriter {
                 cause);
     }
 
-    private synchronized void noteFailureSeen() {
-        if (writers != null && failure != null && !failureSeen && !superseded) {
-            HookFailures.ifOneEndsAThread(this::noteFailureUnheard);
-        }
-        failureSeen = failure != null;
-        unheard = failureSeen ? null : unheard;
-        givenUpOn = bufferedBytes > 0;
-        track();
-    }
-
-    private void noteFailureUnheard() {
-        synchronized (this) {
-            failureSeen = superseded;
+    /**
+     * The writer's failure is being thrown. What a callback throws goes to a future at which nobody may look, and whether
+     * a shutdown hook hears before the client's own is chance, so neither counts.
+     */
+    synchronized void noteReported() {
+        if (writers.isTooLateToQueue()) {
+            ExitHook.failIfUncaught();
+        } else if (!writers.inCallback()) {
+            unreported = null;
             track();
         }
-        if (writers != null) {
-            writers.changed();
+    }
+
+    @SuppressWarnings("ReferenceEquality")
+    private synchronized void noteThrown(Throwable thrown) {
+        if (thrown instanceof TimeoutException) {
+            givenUpOn = bufferedBytes > 0;
+        } else if (failure != null && thrown.getCause() == failure) {
+            noteReported();
         }
     }
 
-    void noteRefusalUnheard(Refusal refusal) {
-        synchronized (this) {
-            unheard = refusalsKnown ? null : refusal;
-            track();
+    /** Only the first failure is news, since it fails every batch behind it. */
+    private TidewaterException fail(TidewaterException cause) {
+        if (failure == null) {
+            failure = cause;
+            ended = cause;
+            unreported = excused || owedBatches == 0 ? unreported : cause;
         }
-        if (writers != null) {
-            writers.changed();
-        }
-    }
-
-    synchronized void noteRefusalHeard() {
-        refusalsKnown = true;
-        unheard = null;
-        track();
-    }
-
-    private void fail(TidewaterException cause) {
-        failure = failure == null ? cause : failure;
-        ended = failure;
-        failureSeen |= superseded;
+        return failure;
     }
 
     private void track() {
-        if (writers != null) {
-            writers.track(this, unheard != null || (failure == null ? bufferedBytes > 0 : !failureSeen));
-        }
+        writers.track(this, unreported != null || (failure == null && (bufferedBytes > 0 || runningStages != null)));
     }
 
     private synchronized void checkRoom() {
@@ -291,14 +319,23 @@ public final class StreamWriter {
     }
 
     private void checkOpen() {
-        if (ended != null) {
-            TidewaterException cause = failureSeen && unheard == null ? ended : new Refusal(this, ended);
-            noteFailureSeen();
-            throw new TidewaterException(ended.code(), String.valueOf(ended.getMessage()), cause);
+        if (ended == null) {
+            return;
         }
+        if (failure != null) {
+            noteReported();
+        } else if (writers.inCallback() && !excused) {
+            unreported = new TidewaterException(ended.code(), "a callback appended, but " + ended.getMessage(), ended);
+            track();
+        }
+        throw new TidewaterException(ended.code(), String.valueOf(ended.getMessage()), ended);
     }
 
     private CompletableFuture<Long> enqueue(RowBatch batch, @Nullable String newCursor) {
+        return enqueue(() -> EncodedBatch.of(table, batch, options.onRejected()), newCursor);
+    }
+
+    private CompletableFuture<Long> enqueue(Supplier<EncodedBatch> encode, @Nullable String newCursor) {
         if (newCursor != null && !StandardCharsets.UTF_8.newEncoder().canEncode(newCursor)) {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, "the cursor holds half of a surrogate pair, which is not Unicode");
@@ -309,45 +346,93 @@ public final class StreamWriter {
                     ErrorCode.LIMIT_EXCEEDED,
                     "the cursor is " + cursorBytes + " bytes, and the limit is " + Limits.MAX_CURSOR_BYTES);
         }
-        EncodedBatch encoded = EncodedBatch.of(table, batch, options.onRejected());
+        EncodedBatch encoded = encode.get();
         long size = (long) encoded.bytes().length + cursorBytes + BATCH_OVERHEAD_BYTES;
+        boolean late = mustWait();
         var stored = new CompletableFuture<Long>();
-        var acknowledged = stored.whenComplete((offset, thrown) -> settled(size, offset, newCursor, thrown));
+        var given = new Outcome<Long>(this::noteThrown);
+        var acknowledged = stored.handle((offset, thrown) -> answer(given, settled(size, !late, offset, newCursor, thrown), offset));
         synchronized (this) {
             checkOpen();
             bufferedBytes += size;
-            superseded = false;
+            excused = false;
             track();
             doubtedBefore = List.of();
             newest = acknowledged;
+            if (!late) {
+                newestOwed = acknowledged;
+                owedBatches++;
+            }
             pipeline.submit(nextOffset, encoded, newCursor, stored);
             nextOffset += encoded.rowCount();
         }
-        if (writers != null) {
-            writers.changed();
+        // If the JVM is not ending even now, its hook will find this batch.
+        if (late || mustWait()) {
+            awaitStored(acknowledged);
         }
-        return outcomeOf(acknowledged);
+        return given;
     }
 
-    private CompletableFuture<Long> outcomeOf(CompletableFuture<Long> acknowledged) {
-        Outcome<Long> outcome = Outcome.of(acknowledged, this::noteFailureSeen);
-        given.add(outcome);
-        acknowledged.whenComplete((offset, thrown) -> given.remove(outcome));
-        return outcome;
+    /** The application's stages run first, so whoever waits for the batch also learns of any that they append. */
+    private Long answer(Outcome<Long> given, @Nullable TidewaterException failed, Long offset) {
+        try {
+            if (failed != null) {
+                given.completeExceptionally(failed);
+                throw failed;
+            }
+            given.complete(offset);
+            return offset;
+        } finally {
+            synchronized (this) {
+                runningStages = null;
+                track();
+            }
+        }
     }
 
-    private void settled(long size, Long offset, @Nullable String batchCursor, @Nullable Throwable thrown) {
-        CompletableFuture<Void> freed = null;
+    /** Throws in a callback, which cannot wait for the thread that it runs on. */
+    private boolean mustWait() {
+        boolean late = writers.isTooLateToQueue();
+        if (late && writers.inCallback()) {
+            TidewaterException loss =
+                    lossBy(new TidewaterException(ErrorCode.UNAVAILABLE, "a callback appended while the JVM was ending"));
+            ExitHook.fail(String.valueOf(loss.getMessage()));
+            throw loss;
+        }
+        return late;
+    }
+
+    private void awaitStored(CompletableFuture<Long> batch) {
+        writers.awaitOrStop(List.of(this), List.of(batch));
         synchronized (this) {
-            bufferedBytes -= size;
-            givenUpOn &= bufferedBytes > 0;
+            if (failure != null && (!batch.isDone() || batch.isCompletedExceptionally())) {
+                noteReported();
+                throw lossBy(failure);
+            }
+        }
+    }
+
+    private <T> CompletableFuture<T> outcomeOf(CompletableFuture<T> source) {
+        return new Outcome<T>(this::noteThrown).following(source);
+    }
+
+    /** Gives the writer's failure if the batch has failed. */
+    private @Nullable TidewaterException settled(
+            long size, boolean owed, Long offset, @Nullable String batchCursor, @Nullable Throwable thrown) {
+        CompletableFuture<Void> freed = null;
+        TidewaterException failed = null;
+        synchronized (this) {
             if (thrown != null) {
-                fail(TidewaterException.from(thrown));
+                failed = fail(TidewaterException.from(thrown));
             } else {
                 acknowledgedBatches++;
                 storedOffset = offset;
                 cursor = batchCursor == null ? cursor : batchCursor;
             }
+            runningStages = Thread.currentThread();
+            bufferedBytes -= size;
+            owedBatches -= owed ? 1 : 0;
+            givenUpOn &= bufferedBytes > 0;
             track();
             if (bufferedBytes < options.bufferBytes()) {
                 freed = room;
@@ -357,5 +442,6 @@ public final class StreamWriter {
         if (freed != null) {
             freed.complete(null);
         }
+        return failed;
     }
 }

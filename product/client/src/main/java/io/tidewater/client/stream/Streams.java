@@ -17,7 +17,6 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.stream.IntStream;
-import org.jspecify.annotations.Nullable;
 
 /** Opens, lists and deletes streams. Thread-safe. */
 public final class Streams {
@@ -29,14 +28,14 @@ public final class Streams {
 
     private final Caller caller;
     private final Scheduler scheduler;
-    private final @Nullable OpenWriters writers;
+    private final OpenWriters writers;
 
     /** Whoever opens a writer answers for its batches. */
     public Streams(Caller caller, Scheduler scheduler) {
-        this(caller, scheduler, null);
+        this(caller, scheduler, OpenWriters.abandonedAtEnd());
     }
 
-    public Streams(Caller caller, Scheduler scheduler, @Nullable OpenWriters writers) {
+    public Streams(Caller caller, Scheduler scheduler, OpenWriters writers) {
         this.writers = writers;
         this.caller = caller;
         this.scheduler = scheduler;
@@ -51,7 +50,7 @@ public final class Streams {
     public CompletableFuture<StreamWriter> open(TableDefinition table, String stream, StreamOptions options) {
         int tablet = HashSpace.tabletOf(stream, table.tablets());
         var open = new Call.OpenStream(table.name(), table.id(), tablet, stream, Ids.draw(scheduler), options.epoch());
-        List<StreamWriter> inDoubt = writers == null ? List.of() : OpenWriters.inDoubtOn(table, stream);
+        List<StreamWriter> inDoubt = writers.inDoubtOn(table, stream);
         return Operation.run(
                 caller,
                 operation -> take(operation, open.replacing(0), 1).thenApply(opened -> {

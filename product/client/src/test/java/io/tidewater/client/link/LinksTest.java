@@ -63,11 +63,33 @@ class LinksTest {
         public void close() {}
     }
 
+    @Test
+    void aStreamKeepsItsOrderAcrossFormats() {
+        append("job", ALLOWANCE + 1, RowFormat.NATIVE);
+        append("job", 1, RowFormat.NATIVE_DOUBLES);
+        List<Frame.Ask> asks = socket().sent.stream()
+                .filter(Frame.Ask.class::isInstance)
+                .map(Frame.Ask.class::cast)
+                .toList();
+
+        socket().say(new Frame.Go(asks.get(1).id()));
+        socket().say(new Frame.Go(asks.get(0).id()));
+
+        assertThat(socket().sent)
+                .filteredOn(Frame.Append.class::isInstance)
+                .extracting(frame -> ((Frame.Append) frame).stream())
+                .containsExactly(0, 1);
+    }
+
     private CompletableFuture<List<Reply>> append(String stream, int bytes) {
+        return append(stream, bytes, RowFormat.NATIVE);
+    }
+
+    private CompletableFuture<List<Reply>> append(String stream, int bytes, RowFormat format) {
         var table = TableName.parse("web.clicks");
         var sent = links.send(
                 "a",
-                List.of(new Call.Append(table, "t", 0, stream, 1, 0, 1, 0, null, RowFormat.NATIVE, new byte[bytes])));
+                List.of(new Call.Append(table, "t", 0, stream, 1, 0, 1, 0, null, format, new byte[bytes])));
         clock.runFor(Duration.ZERO);
         return sent;
     }

@@ -10,6 +10,7 @@ import io.tidewater.client.fake.FakeClock;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.client.routing.Transport;
+import io.tidewater.client.stream.OpenWriters;
 import io.tidewater.protocol.routing.Router;
 import java.time.Duration;
 import java.util.List;
@@ -27,7 +28,7 @@ class CancelledScanTest {
             return CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "down"));
         };
         try (var transport = new HttpTransport(HttpOptions.defaults())) {
-            var opening = new Scans(new Router(List.of("a"), down, clock), transport)
+            var opening = new Scans(new Router(List.of("a"), down, clock), transport, OpenWriters.abandonedAtEnd())
                     .open(TableName.parse("web.clicks"), ScanRequest.all());
             CompletableFuture.runAsync(() -> {}, transport.scheduler()).join();
             clock.runFor(Duration.ofSeconds(10));

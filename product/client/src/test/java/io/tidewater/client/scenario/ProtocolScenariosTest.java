@@ -11,6 +11,7 @@ import io.tidewater.api.wire.Wire;
 import io.tidewater.client.checkpoint.CheckpointListener;
 import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.fake.FakeClock;
+import io.tidewater.client.stream.OpenWriters;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
@@ -108,18 +109,19 @@ class ProtocolScenariosTest {
                                 what.get("name").asText(),
                                 Type.parse(what.get("type").asText()))
                         .thenApply(table -> table.definition().schema().names());
-            case "stream" -> write(what, new Streams(router, clock), clock);
+            case "stream" -> write(what, router, clock);
             default -> throw new AssertionError("unknown action " + verb);
         };
     }
 
-    private static CompletableFuture<?> write(JsonNode stream, Streams streams, FakeClock clock) {
+    private static CompletableFuture<?> write(JsonNode stream, Router router, FakeClock clock) {
+        var writers = OpenWriters.abandonedAtEnd();
         List<Object> rejected = new ArrayList<>();
         var options = StreamOptions.defaults().withEpoch(stream.path("epoch").asLong(0));
         if (stream.has("set_aside")) {
             options = options.withOnRejected((row, cause) -> rejected.add(row));
         }
-        return streams.open(tableOf(stream), stream.get("name").asText(), options)
+        return new Streams(router, clock, writers).open(tableOf(stream), stream.get("name").asText(), options)
                 .thenCompose(writer -> {
                     CompletableFuture<Void> turn = CompletableFuture.completedFuture(null);
                     for (JsonNode batch : stream.get("batches")) {
@@ -132,6 +134,16 @@ class ProtocolScenariosTest {
                         }
                         turn = turn.thenRun(
                                 () -> writer.append(rows, batch.path("cursor").textValue()));
+                    }
+                    if (stream.has("then_checkpoint")) {
+                        return turn.thenCompose(done -> {
+                            var receipt = new Checkpoints(router, clock, writers)
+                                    .checkpoint(TableName.parse(stream.get("then_checkpoint").asText()));
+                            if (stream.has("abandon_after_ms")) {
+                                clock.schedule(Duration.ofMillis(stream.get("abandon_after_ms").asLong()), writer::abandon);
+                            }
+                            return receipt.<Object>thenApply(given -> given);
+                        });
                     }
                     return turn.thenCompose(done -> writer.close())
                             .thenApply(next -> Map.of(

@@ -1,0 +1,154 @@
+package io.tidewater.client.stream;
+
+import io.tidewater.api.error.TidewaterException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
+import java.util.Objects;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.Stream;
+
+/**
+ * The shutdown hook that keeps a JVM from ending well while rows that its writers took are not stored. Thread-safe.
+ *
+ * <p>Hooks run side by side, so this one answers only for batches that were queued before the JVM began to end. A later
+ * append waits for its own batch.
+ */
+final class ExitHook extends Thread {
+    /** Only a halt can change the exit status, and it ends every other hook. This lets them write their last words. */
+    private static final long BEFORE_HALT_MILLIS = 2_000;
+
+    private static final Thread NO_HOOK = new Thread();
+
+    /** The clients that have a batch under way, or a failure that the application has not been told of. */
+    static final Set<OpenWriters> CLIENTS = ConcurrentHashMap.newKeySet();
+
+    private static final List<String> LOSSES = new CopyOnWriteArrayList<>();
+    private static boolean installed;
+    private static volatile boolean finished;
+
+    private ExitHook() {
+        super("tidewater-exit");
+    }
+
+    static synchronized void install() {
+        if (!installed) {
+            installed = true;
+            try {
+                Runtime.getRuntime().addShutdownHook(new ExitHook());
+            } catch (IllegalStateException alreadyEnding) {
+                finished = true;
+            }
+        }
+    }
+
+    /** Hooks start in any order, so this one may not have started yet. */
+    static boolean jvmIsEnding() {
+        try {
+            Runtime.getRuntime().removeShutdownHook(NO_HOOK);
+            return false;
+        } catch (IllegalStateException ending) {
+            return true;
+        }
+    }
+
+    /** The JVM calls this on the thread that is ending it, which will never return from a callback that it is in. */
+    @Override
+    @SuppressWarnings("UnsynchronizedOverridesSynchronized") // Only the JVM calls it, once.
+    public void start() {
+        for (OpenWriters client : CLIENTS) {
+            client.noteExitOnThisThread();
+        }
+        super.start();
+    }
+
+    @Override
+    public void run() {
+        for (OpenWriters client : List.copyOf(CLIENTS)) {
+            try {
+                for (TidewaterException loss : client.lossesAtExit()) {
+                    LOSSES.add(String.valueOf(loss.getMessage()));
+                }
+            } catch (RuntimeException | Error broken) {
+                // A runner of jobs may have closed the client's class loader.
+                LOSSES.add("rows of a writer that was left open may not be stored: " + broken);
+            }
+        }
+        finished = true;
+        if (sayLosses()) {
+            try {
+                Thread.sleep(BEFORE_HALT_MILLIS);
+            } catch (InterruptedException sooner) {
+                // It halts all the same.
+            }
+            halt();
+        }
+    }
+
+    /** Fails a JVM that is ending. Once the hook has finished, nothing else keeps it from ending well meanwhile. */
+    static void fail(String loss) {
+        LOSSES.add(loss);
+        if (finished && sayLosses()) {
+            halt();
+        }
+    }
+
+    private static synchronized boolean sayLosses() {
+        List<String> losses = List.copyOf(LOSSES);
+        LOSSES.removeAll(losses);
+        for (String loss : losses) {
+            System.err.println("tidewater: " + loss);
+        }
+        return !losses.isEmpty();
+    }
+
+    private static void halt() {
+        System.out.flush();
+        Runtime.getRuntime().halt(1);
+    }
+
+    /**
+     * A writer's failure is about to be thrown while the JVM is ending. The JVM would only print it if it ended a hook,
+     * which this thread may be or may work for.
+     */
+    static synchronized void failIfUncaught() {
+        Thread current = Thread.currentThread();
+        if (!(current.getUncaughtExceptionHandler() instanceof Failing)) {
+            current.setUncaughtExceptionHandler(new Failing(current.getUncaughtExceptionHandler()));
+        }
+        UncaughtExceptionHandler usual = Thread.getDefaultUncaughtExceptionHandler();
+        if (!(usual instanceof Failing)) {
+            Thread.setDefaultUncaughtExceptionHandler(new Failing(Objects.requireNonNullElse(usual, ExitHook::print)));
+        }
+    }
+
+    /** As the JVM does when there is no handler. */
+    private static void print(Thread thread, Throwable thrown) {
+        System.err.print("Exception in thread \"" + thread.getName() + "\" ");
+        thrown.printStackTrace(System.err);
+    }
+
+    private record Failing(UncaughtExceptionHandler usual) implements UncaughtExceptionHandler {
+        /** A chain of causes may be a loop. */
+        private static final int MOST_CAUSES = 100;
+
+        @Override
+        public void uncaughtException(Thread thread, Throwable thrown) {
+            try {
+                usual.uncaughtException(thread, thrown);
+            } finally {
+                var causes = new ArrayList<>(List.of(thrown));
+                for (int i = 0; i < Math.min(causes.size(), MOST_CAUSES); i++) {
+                    Stream.ofNullable(causes.get(i).getCause()).forEach(causes::add);
+                    Collections.addAll(causes, causes.get(i).getSuppressed());
+                }
+                causes.stream()
+                        .filter(TidewaterException.class::isInstance)
+                        .findFirst()
+                        .ifPresent(cause -> fail("rows of a stream may not be stored: " + cause.getMessage()));
+            }
+        }
+    }
+}
