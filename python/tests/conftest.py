@@ -25,12 +25,14 @@ class Cluster:
 
 
 @pytest.fixture(scope="module")
-def cluster(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Cluster]:
+def cluster(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureRequest) -> Iterator[Cluster]:
+    """Three nodes, unless the file sets `NODES`. One that is only about values needs a single node."""
+    nodes = getattr(request.module, "NODES", 3)
     directory = tmp_path_factory.mktemp("dev")
     with pytest.MonkeyPatch.context() as patch:
         for name in [name for name in os.environ if name.startswith(("TIDEWATER_", "AWS_"))]:
             patch.delenv(name)
-        command = [str(LAUNCHER), "dev", "--dir", str(directory), "--port", "0"]
+        command = [str(LAUNCHER), "dev", "--dir", str(directory), "--port", "0", "--nodes", str(nodes)]
         with subprocess.Popen(command, stdout=subprocess.PIPE, text=True) as dev:
             try:
                 assert dev.stdout and any(line.startswith("ready") for line in dev.stdout)

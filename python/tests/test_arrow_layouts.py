@@ -13,6 +13,7 @@ import pytest
 from tidewater import Client, TidewaterError
 from tidewater._frames import sliceable
 
+NODES = 1
 TIMES = pa.array([1000, 1001], pa.timestamp("ns"))
 
 

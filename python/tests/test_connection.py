@@ -57,10 +57,11 @@ class Node:
         self.outgoing.put_nowait(whole[:5])
         self.outgoing.put_nowait(whole[5:])
 
-    def append(self, stream: str, size: int) -> asyncio.Future[Message]:
+    def append(self, stream: str, size: int, form: str = "arrow") -> asyncio.Future[Message]:
         place = {"table": "web.clicks", "table_id": "t1", "tablet": 0, "stream": stream, "token": 1, "schema_id": 0}
         return self.links.send(
-            "a", {"op": "append", **place, "offset": 0, "sequence": 1, "cursor": None, "rows": bytes(size)}
+            "a",
+            {"op": "append", **place, "offset": 0, "sequence": 1, "cursor": None, "format": form, "rows": bytes(size)},
         )
 
     async def heard(self) -> list[tuple[int, int]]:
@@ -86,7 +87,7 @@ def on_a_fake_clock(story: Callable[[Node], Coroutine[Any, Any, None]]) -> Calla
 
 @on_a_fake_clock
 async def test_a_stream_waits_for_credit_in_order_and_holds_up_no_other(node: Node) -> None:
-    large, _ = node.append("slow", 600_000), node.append("slow", 1)
+    large, _ = node.append("slow", 600_000), node.append("slow", 1, "native")
     node.append("other", ALLOWANCE)
     assert await node.heard() == [(Kind.ASK, 1), (Kind.ASK, 2), (Kind.APPEND, 3)]
 

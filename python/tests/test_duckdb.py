@@ -11,6 +11,7 @@ from every_type import ROWS, SCHEMA
 import tidewater
 from tidewater import Client, Receipt
 
+NODES = 1
 NUMBERS = [1.5, nan, -0.0, 0.0, inf, None]
 
 

@@ -10,6 +10,7 @@ import pytest
 from fake_clock import FakeClockLoop
 
 from tidewater import TidewaterError
+from tidewater._batches import Batch
 from tidewater._pipeline import Pipeline
 from tidewater._protocol import Message, Watcher
 from tidewater._router import Router
@@ -57,7 +58,7 @@ def write(node: Node, sizes: list[int], pause: float) -> list[int | TidewaterErr
     async def run() -> list[int | TidewaterError]:
         pipeline = await Pipeline.open(Router(["a"], node, Random(1), None), "web.clicks", "job", 0)
         for number, size in enumerate(sizes):
-            pipeline.submit(memoryview(bytes(size)), 1, None, reporter(number))
+            pipeline.submit(Batch(bytes(size), 1), None, reporter(number))
             await asyncio.sleep(pause)
         async with asyncio.timeout(3600):
             return [await outcomes.get() for _ in sizes]

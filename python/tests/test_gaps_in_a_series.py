@@ -16,6 +16,8 @@ import pytest
 
 from tidewater import Client
 
+NODES = 1
+
 
 def test_nan_in_a_series_of_dicts_is_null(tw: Client) -> None:
     columns = {"id": pa.int64(), "price": pa.float64(), "sizes": pa.list_(pa.int64())}

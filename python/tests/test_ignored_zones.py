@@ -13,6 +13,7 @@ import pytest
 
 from tidewater import Client
 
+NODES = 1
 INSTANT = pa.timestamp("us", "UTC")
 COLUMNS = {
     "at": INSTANT,

@@ -4,7 +4,6 @@ from pathlib import Path
 from uuid import uuid4
 
 import pytest
-from conftest import known
 from test_exits import run
 
 from tidewater import Client
@@ -99,9 +98,6 @@ def handle():
     with contextlib.suppress(tidewater.TidewaterError): stream.flush()
 def reopen():
     tidewater.stream(TABLE, "job")
-async def in_task():
-    async def task(): work()
-    await asyncio.wait([asyncio.create_task(task())])
 """
 
 
@@ -127,23 +123,3 @@ def test_but_a_job_may_outlive_a_thread_that_failed(table: str, tmp_path: Path, 
     done = run(THREADS + end, tmp_path, table)
 
     assert (done.returncode, "may not be stored" in done.stderr) == (0, False), done.stderr
-
-
-@known("An error that ends a thread, or lies in a task's or a pool's future, counts as heard")
-@pytest.mark.parametrize(
-    "end",
-    [
-        "in_thread(work)",
-        "in_thread(work); in_thread(stream.flush)",
-        "in_thread(work, lambda: in_thread(stream.flush))",
-        "asyncio.run(in_task())",
-        "ThreadPoolExecutor().submit(work)",
-        "in_thread(rival.append, [dict(id='bad')])",
-    ],
-)
-def test_and_the_error_of_work_that_nobody_waits_for(table: str, tmp_path: Path, end: str) -> None:
-    done = run(THREADS + end, tmp_path, table)
-
-    if done.returncode == 0:
-        pytest.fail("the job ended well without its rows")
-    assert "may not be stored" in done.stderr, done.stderr

@@ -16,6 +16,7 @@ import pytest
 
 from tidewater import Client, TidewaterError
 
+NODES = 1
 COLUMNS = {"id": pa.uuid(), "day": pa.date32(), "at": pa.timestamp("us"), "text": pa.string(), "big": pa.int64()}
 
 

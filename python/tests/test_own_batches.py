@@ -9,7 +9,7 @@ import pyarrow as pa
 import pytest
 
 import tidewater
-from tidewater import Client, ErrorCode, Stream, TidewaterError
+from tidewater import Client, ErrorCode, Stream, TidewaterError, _client
 
 ROW = [{"id": 1}]
 COUNTS: dict[str, Callable[[Client, str], int]] = {
@@ -58,12 +58,15 @@ def test_a_read_has_the_rows_just_appended(tw: Client, table: str, count: Callab
         assert counted.result() == 3
 
 
-def test_the_modules_own_functions_wait_too(table: str) -> None:
+def test_the_modules_own_functions_wait_too(table: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    # Another file's tests may have used the shared client with their own cluster.
+    monkeypatch.setattr(_client._shared, "_current", None)
     with tidewater.stream(table, "job") as stream, held_back(stream), pytest.raises(TimeoutError):
         stream.append(ROW)
         tidewater.checkpoint(table, timeout=0.5)
 
     assert tidewater.scan(table).count() == 1
+    _client._shared._session().close(flush=True)
 
 
 def test_other_tables_and_fixed_versions_do_not_wait(tw: Client, table: str) -> None:
@@ -80,7 +83,7 @@ def test_other_tables_and_fixed_versions_do_not_wait(tw: Client, table: str) -> 
 def test_a_lost_batch_raises_once(tw: Client, table: str, count: Callable[[Client, str], int]) -> None:
     fenced(tw, table).append(ROW)
 
-    with pytest.raises(TidewaterError, match='rows of stream "job" .* may not be stored') as raised:
+    with pytest.raises(TidewaterError, match=r'rows of stream "job" .* may not be stored') as raised:
         count(tw, table)
 
     assert raised.value.code == ErrorCode.STREAM_FENCED

@@ -8,6 +8,7 @@ import pytest
 
 from tidewater import Client, TidewaterError
 
+NODES = 1
 FRAME = pandas.DataFrame({"v": ["a", "b"]}, pandas.RangeIndex(101, 103, name="id"))
 
 

@@ -9,6 +9,8 @@ from tidewater import Client, TidewaterError, _schema
 from tidewater._protocol import Message
 from tidewater._tables import Tables
 
+NODES = 1
+
 
 @pytest.mark.parametrize(
     ("name", "wanted"),

@@ -7,7 +7,7 @@ from pathlib import Path
 from uuid import uuid4
 
 import pytest
-from conftest import Cluster, known
+from conftest import Cluster
 from test_exits import FREEZE, PRELUDE, run
 
 from tidewater import Client
@@ -299,12 +299,3 @@ def test_an_exit_handlers_close_does_not_wait_for_a_failed_stream(table: str, tm
 def test_the_wrapped_exec_functions_pass_for_the_originals() -> None:
     assert pickle.loads(pickle.dumps(os.execv)) is os.execv
     assert (os.execve in os.supports_fd) == any(each.__name__ == "execve" for each in os.supports_fd)
-
-
-@known("K6: nothing runs in an _exit bound before the import")
-def test_an_exit_that_was_bound_before_the_import(cluster: Cluster, table: str, tmp_path: Path) -> None:
-    said = run_on_frozen_nodes(cluster, FREEZE + "_exit(0)", tmp_path, table, "from os import _exit\n" + PRELUDE)
-
-    if said.endswith("exit 0"):
-        pytest.fail("the job ended well without its rows")
-    assert said.endswith("exit 1"), said

@@ -25,3 +25,17 @@ That would mean a column that the table lacks, for every reader of a receipt, so
 | a subclass of pyarrow's `Dataset` | reach our own code, as pyarrow's expressions | pyarrow has no public way to take one apart, and an inherited property crashed the process |
 
 Nothing that an exporter can do is left. DuckDB's development branch keeps NaN under `>` and `>=`, which 1.5.5 does not yet.
+
+**`to_duckdb()`.** An exporter cannot help, but a method that makes the relation can:
+
+| the relation | why not |
+| --- | --- |
+| over a bare capsule | It can be read once. A second query, or a join with itself, raises |
+| with the optimizers turned off | That setting holds for the job's whole database |
+| over a temporary table | Nothing drops the table, so a job that loops would fill its memory |
+| materialized, by a query with a parameter | Right, but the first sum over 5 million rows took 2.5 s |
+| with a hidden `string_view` column | Right only while DuckDB declines to push filters down for that type, and wrong in silence afterwards |
+| **behind a volatile projection** | chosen: no optimizer may move a filter past `random()` |
+
+A filter and a sum over 10 million rows take 0.45 s with it and 0.08 s without, on a crowded machine. `test_duckdb.py` covers filters,
+joins and top-n. `duckdb.from_arrow(receipt)` is as it was, and that is DuckDB's to mend.

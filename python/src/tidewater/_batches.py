@@ -1,6 +1,7 @@
 """Cuts rows into batches of a size that a node takes."""
 
 from collections.abc import Iterator
+from typing import NamedTuple
 
 import pyarrow as pa
 import pyarrow.compute as pc
@@ -20,8 +21,14 @@ _MOST_DECODED_BYTES = 128 << 20
 _VARIABLE = (pa.string(), pa.binary())
 
 
-def encode(rows: pa.Table, *, divisible: bool) -> Iterator[tuple[memoryview, int]]:
-    """Arrow IPC streams, each with its count of rows. All are known to be within the limit before the first is given.
+class Batch(NamedTuple):
+    rows: bytes | memoryview
+    length: int
+    format: str = "arrow"
+
+
+def encode(rows: pa.Table, *, divisible: bool) -> Iterator[Batch]:
+    """Arrow IPC streams. All are known to be within the limit before the first is given.
 
     There is one stream, unless the rows are divisible and too many for a batch.
     """
@@ -29,14 +36,14 @@ def encode(rows: pa.Table, *, divisible: bool) -> Iterator[tuple[memoryview, int
     if small or not divisible:
         whole = stream_of(rows)
         check_size(len(whole) if small else _size_at_a_node(rows, whole), rows.num_rows)
-        return iter([(whole, rows.num_rows)])
+        return iter([Batch(whole, rows.num_rows)])
     if rows.nbytes <= MAX_BATCH_BYTES and _size_at_a_node(rows, whole := stream_of(rows)) <= MAX_BATCH_BYTES:
-        return iter([(whole, rows.num_rows)])
+        return iter([Batch(whole, rows.num_rows)])
     parts = list(divide(rows))
     for part in parts:
         if part.num_rows == 1:
             check_size(_size_at_a_node(part, stream_of(part)), 1)
-    return ((stream_of(part), part.num_rows) for part in parts)
+    return (Batch(stream_of(part), part.num_rows) for part in parts)
 
 
 def _size_at_a_node(rows: pa.Table, encoded: memoryview) -> int:

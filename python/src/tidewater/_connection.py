@@ -5,6 +5,8 @@ import itertools
 from collections import OrderedDict, defaultdict, deque
 from collections.abc import Awaitable, Callable
 from dataclasses import dataclass
+from functools import partial
+from operator import itemgetter
 from typing import Any, Protocol
 
 from . import _wire
@@ -21,6 +23,7 @@ _PING_AFTER = 20
 PING_LIMIT = 50
 
 _PING_ID = 1
+_STREAM_OF: Callable[[Message], tuple[Any, ...]] = itemgetter("table_id", "tablet", "stream", "token", "schema_id")
 
 
 class Socket(Protocol):
@@ -51,7 +54,7 @@ class Listener(Protocol):
     def changed(self, connection: "Connection", health: Health) -> None: ...
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class _Call:
     number: int
     fields: Message
@@ -67,7 +70,7 @@ class _Call:
 
     @property
     def stream(self) -> tuple[Any, ...]:
-        return tuple(self.fields[key] for key in ("table_id", "tablet", "stream", "token", "schema_id"))
+        return _STREAM_OF(self.fields)
 
 
 class Connection:
@@ -106,7 +109,7 @@ class Connection:
         if not self._calls and self._pinged_at is None:
             self._heard_at = self._ticks
         self._calls[number] = call
-        call.reply.add_done_callback(lambda _: self._withdraw(call))
+        call.reply.add_done_callback(partial(self._withdraw, call))
         self._keep_watch()
         if self.greeted:
             self._begin(call)
@@ -225,7 +228,8 @@ class Connection:
             del self._asking[stream]
 
     def _number_of(self, append: _Call) -> int:
-        stream = append.stream
+        """A stream has a number for each format that it sends, and one order."""
+        stream = append.stream, append.fields["format"]
         if stream not in self._streams:
             full = len(self._streams) == _wire.STREAM_NUMBERS
             self._streams[stream] = self._streams.popitem(last=False)[1] if full else len(self._streams)
@@ -233,7 +237,7 @@ class Connection:
         self._streams.move_to_end(stream)
         return self._streams[stream]
 
-    def _withdraw(self, call: _Call) -> None:
+    def _withdraw(self, call: _Call, _: object) -> None:
         if call.number in self._calls:
             if call.known_to_node:
                 self._queue(_wire.frame(Kind.CANCEL, call.number))

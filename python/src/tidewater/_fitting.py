@@ -5,24 +5,37 @@ a node as they are, to be converted or rejected. That happens before a batch get
 behind a refused one would give one offset two meanings, and a late copy of the first could then be stored.
 """
 
+import re
 from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
 from decimal import Decimal
-from math import isnan
+from itertools import islice
+from math import inf, isnan
 from typing import Any, Protocol, TypeAlias
 
 import pyarrow as pa
 import pyarrow.compute as pc
 
-from . import _frames, _objects, _tagged
+from . import _frames, _objects, _schema, _tagged
 from ._batches import PART_BYTES, check_size, divide, stream_of
 from ._errors import ErrorCode, TidewaterError
+from ._iterables import Cells
 from ._protocol import Message
 
 _CONVERSIONS_AT_ONCE = 4
 _DICTS_AT_A_TIME = 5000
+_MOST_NARROWER_FITTERS = 64
+
+# A node holds the nulls that it fills in, which the size of a batch does not count.
+_MOST_VALUES_LEFT_OUT = 500_000
+
+# An append is checked whole before any of it is queued, and a generator may never end.
+_MOST_ROWS_FROM_AN_ITERABLE = 10_000_000
+_MOST_BYTES_FROM_AN_ITERABLE = 4 << 30
+
+_UNNAMED_INDEX = re.compile(r"__index_level_\d+__")
 _OF_EACH_KIND = {type(value): value for value in (True, 1, 1.0, Decimal(1), b"", date(2000, 1, 1))}
 
 
@@ -45,14 +58,28 @@ _Piece: TypeAlias = tuple[pa.Table | list[Any], Sequence[int]]
 def schema_of(like: Any) -> pa.Schema:
     """The columns of a frame or table, or of anything that `pyarrow.schema` takes."""
     if _frames.is_frame_of("pandas", like):
-        return pa.Schema.from_pandas(_frames.with_named_index(like), preserve_index=False)
+        columns = _frames.with_named_index(like).items()
+        return pa.schema([(str(name), _type_of_series(series)) for name, series in columns])
     if _frames.is_series_of_objects(like):
         raise TypeError("a Series of objects has no columns: give a frame, such as pandas.DataFrame(list(series))")
     if hasattr(like, "__arrow_c_stream__"):
-        return pa.RecordBatchReader.from_stream(like).schema
+        given = pa.RecordBatchReader.from_stream(like).schema
+        return pa.schema([field for field in given if not _UNNAMED_INDEX.fullmatch(field.name)])
     if isinstance(like, str):
         raise TypeError('a schema is a pyarrow.Schema, a frame, or a dict such as {"id": "int64", "url": "string"}')
     return pa.schema(like)
+
+
+def _type_of_series(series: Any) -> pa.DataType:
+    """Objects of mixed kinds or shapes are text, which holds a dict or a list as JSON."""
+    try:
+        arrow = pa.Schema.from_pandas(series.to_frame("column"), preserve_index=False).types[0]
+    except (pa.ArrowException, OverflowError):
+        if series.dtype != object:
+            raise
+        return pa.string()
+    has_no_fields = _frames.holds(arrow, lambda part: pa.types.is_struct(part) and not part.num_fields)
+    return pa.string() if has_no_fields else arrow
 
 
 class Fitter:
@@ -63,9 +90,30 @@ class Fitter:
         self._convert = convert
         self._on_rejected = on_rejected
         self._packers = {field.name: _objects.Packer(field) for field in schema}
+        self._cells = Cells(schema)
+        self._required = frozenset(field.name for field in schema if not field.nullable)
+        self._narrower: dict[frozenset[str], Fitter] = {}
+        self._with_doubles = _schema.with_doubles(schema)
+        # Only the table's owner rounds to a float, since the column may be a double by now.
+        self._conversion = {"schema": _schema.from_arrow(schema), "unrounded": True}
+
+    def narrowed_to(self, rows: Any) -> "Fitter":
+        """A fitter of only the columns that a small input names. A node makes the others null."""
+        named = _names_in(rows, _MOST_VALUES_LEFT_OUT // len(self._packers))
+        if not named or not named <= self._packers.keys() or 2 * len(named) > len(self._packers):
+            return self
+        if (fitter := self._narrower.get(named)) is None:
+            kept = named | self._required
+            fitter = Fitter(
+                pa.schema([field for field in self.schema if field.name in kept]), self._convert, self._on_rejected
+            )
+            if len(self._narrower) >= _MOST_NARROWER_FITTERS:
+                self._narrower.clear()
+            self._narrower[named] = fitter
+        return fitter
 
     def fit(self, rows: Any) -> pa.Table:
-        """The rows that fit, in order and in the table's schema."""
+        """The rows that fit, in order. They are in the table's schema, or in that with doubles for its floats."""
         rejected: dict[int, str] = {}
         row_at: Callable[[int], Any]
         if _frames.is_frame_of("polars", rows) and any(map(_frames.is_beyond_arrow, rows.dtypes)):
@@ -92,33 +140,58 @@ class Fitter:
             listed = list(rows)
             parts, row_at = self._from_dicts(listed, rejected), listed.__getitem__
         else:
-            taken = [(row, _objects.as_it_is_now(row)) for row in rows]
-            copies = [copy for _, copy in taken]
-            parts, row_at = self._from_dicts(copies, rejected), lambda at: _objects.own_unless_changed(*taken[at])
+            taken: list[tuple[Any, Any]] = []
+            parts = self._from_dicts(self._copies(rows, taken), rejected, most_bytes=_MOST_BYTES_FROM_AN_ITERABLE)
+            row_at = lambda at: _objects.own_unless_changed(*taken[at], self._cells)  # noqa: E731
         if self._on_rejected is not None:
             for number in sorted(rejected):
                 self._on_rejected(row_at(number), _refusal(number, rejected[number]))
         if not parts:
             return pa.Table.from_batches([], self.schema)
-        return parts[0] if len(parts) == 1 else pa.concat_tables(parts)
+        return self._joined(parts)
 
-    def _from_dicts(self, rows: list[Any], rejected: dict[int, str]) -> list[pa.Table]:
+    def _joined(self, tables: list[pa.Table]) -> pa.Table:
+        if len(tables) > 1 and any(table.schema != tables[0].schema for table in tables):
+            wide = self._with_doubles
+            tables = [
+                pa.Table.from_arrays(list(map(_as_type, each.columns, wide.types)), schema=wide) for each in tables
+            ]
+        return tables[0] if len(tables) == 1 else pa.concat_tables(tables)
+
+    def _copies(self, rows: Iterable[Any], taken: list[tuple[Any, Any]]) -> Iterator[Any]:
+        """Each row as it is when it is given. For a handler, `taken` gets the job's own object beside it."""
+        has_had_a_row = False
+        for number, row in enumerate(rows):
+            copy = _objects.row_as_it_is_now(row, self._cells)
+            has_had_a_row |= isinstance(copy, dict)
+            if number >= _DICTS_AT_A_TIME and not has_had_a_row:
+                raise TypeError(f"append takes rows, and this {type(rows).__name__} gives {type(row).__name__}")
+            if number >= _MOST_ROWS_FROM_AN_ITERABLE:
+                raise _endless(f"{_MOST_ROWS_FROM_AN_ITERABLE:,} rows")
+            if self._on_rejected is not None:
+                taken.append((row, copy))
+            yield copy
+
+    def _from_dicts(self, rows: Iterable[Any], rejected: dict[int, str], most_bytes: float = inf) -> list[pa.Table]:
         packed: list[tuple[pa.Table, int, list[int]]] = []
 
         def inexact() -> Iterator[_Piece]:
-            for start in range(0, len(rows), _DICTS_AT_A_TIME):
-                some = rows[start : start + _DICTS_AT_A_TIME]
+            left, start, size = iter(rows), 0, 0
+            while some := list(islice(left, _DICTS_AT_A_TIME)):
                 table, others = _objects.pack(some, list(self._packers.values()), self.schema)
                 if others:
-                    yield [_tagged.tag(some[at]) for at in others], [start + at for at in others]
+                    yield [_tagged.tag(some[at], self._cells) for at in others], [start + at for at in others]
                 elif table.schema != self.schema:
                     others = list(range(len(some)))
                     yield table, range(start, start + len(some))
                 packed.append((table, start, others))
+                start, size = start + len(some), size + table.get_total_buffer_size()
+                if size > most_bytes:
+                    raise _endless(f"{_MOST_BYTES_FROM_AN_ITERABLE >> 30} GiB")
 
         converted = iter(self._converted(inexact(), rejected))
         return [
-            _merged(table, next(converted), others, [at for at in others if start + at not in rejected])
+            self._merged(table, next(converted), others, [at for at in others if start + at not in rejected])
             if others
             else table
             for table, start, others in packed
@@ -213,7 +286,7 @@ class Fitter:
             else sample
             for name, sample in zip(names, samples, strict=True)
         ]
-        self._convert({"rows": stream_of(pa.Table.from_arrays(samples, names)), "set_aside": True})()
+        self._convert(self._conversion | {"rows": stream_of(pa.Table.from_arrays(samples, names)), "set_aside": True})()
 
     def _converted(self, pieces: Iterator[_Piece], rejected: dict[int, str]) -> list[pa.Table]:
         """A table for each piece. The next pieces are prepared while a node works."""
@@ -231,14 +304,16 @@ class Fitter:
         def in_halves() -> pa.Table:
             half = len(numbers) // 2
             halves = iter([(rows[:half], numbers[:half]), (rows[half:], numbers[half:])])
-            return pa.concat_tables(self._converted(halves, rejected))
+            return self._joined(self._converted(halves, rejected))
 
         tagged = isinstance(rows, list)
         encoded = _tagged.dumps(rows) if tagged else stream_of(rows)
         if len(encoded) > 2 * PART_BYTES and len(numbers) > 1:
             return in_halves
         check_size(len(encoded), 1)
-        wait = self._convert({"tagged": tagged, "set_aside": self._on_rejected is not None, "rows": encoded})
+        wait = self._convert(
+            self._conversion | {"tagged": tagged, "set_aside": self._on_rejected is not None, "rows": encoded}
+        )
 
         def finish() -> pa.Table:
             try:
@@ -252,23 +327,48 @@ class Fitter:
                     raise _refusal(numbers[bad["row"]], bad["message"])
                 rejected[numbers[bad["row"]]] = bad["message"]
             table = pa.ipc.open_stream(reply["rows"]).read_all()
-            return table if table.schema == self.schema else table.cast(self.schema)
+            if table.schema in (self.schema, self._with_doubles):
+                return table
+            has_floats = any(_frames.holds(arrow, pa.types.is_float32) for arrow in table.schema.types)
+            return table.cast(self.schema if has_floats else self._with_doubles)
 
         return finish
 
+    def _merged(self, packed: pa.Table, converted: pa.Table, stand_ins: list[int], accepted: list[int]) -> pa.Table:
+        """The packed rows, with each stand-in replaced by its converted row or left out."""
+        if len(stand_ins) == packed.num_rows:
+            return converted
+        sources: list[int | None] = list(range(packed.num_rows))
+        for at in stand_ins:
+            sources[at] = None
+        for source, at in enumerate(accepted, packed.num_rows):
+            sources[at] = source
+        both = self._joined([packed, converted]) if accepted else packed
+        return both.take(pc.drop_null(pa.array(sources, pa.int32())))
 
-def _merged(packed: pa.Table, converted: pa.Table, stand_ins: list[int], accepted: list[int]) -> pa.Table:
-    """The packed rows, with each stand-in replaced by its converted row or left out."""
-    if len(stand_ins) == packed.num_rows:
-        return converted
-    sources: list[int | None] = list(range(packed.num_rows))
-    for at in stand_ins:
-        sources[at] = None
-    for source, at in enumerate(accepted, packed.num_rows):
-        sources[at] = source
-    return (pa.concat_tables([packed, converted]) if accepted else packed).take(
-        pc.drop_null(pa.array(sources, pa.int32()))
-    )
+
+def _names_in(rows: Any, most_rows: int) -> frozenset[Any]:
+    """Every name that the input gives a value for, or none if that cannot be told at a glance."""
+    is_pandas, is_polars = _frames.is_frame_of("pandas", rows), _frames.is_frame_of("polars", rows)
+    if not (is_pandas or is_polars or isinstance(rows, list | pa.Table | pa.RecordBatch)) or len(rows) > most_rows:
+        return frozenset()
+    if isinstance(rows, list):
+        return frozenset().union(*rows) if all(type(row) is dict for row in rows) else frozenset()
+    if is_pandas:
+        return frozenset([*rows.columns, *(name for name in rows.index.names if name is not None)])
+    # What pandas notes in an Arrow table may stand for a column.
+    return frozenset(rows.columns if is_polars else () if rows.schema.metadata else rows.schema.names)
+
+
+def _as_type(column: pa.ChunkedArray, arrow: pa.DataType) -> pa.ChunkedArray | pa.Array:
+    if column.type == arrow:
+        return column
+    return pa.nulls(len(column), arrow) if column.null_count == len(column) else column.cast(arrow)
+
+
+def _endless(limit: str) -> TidewaterError:
+    why = f"one append takes at most {limit} from a generator or other iterable"
+    return TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"{why}: append a part at a time, as itertools.batched gives them")
 
 
 def _refusal(number: int, message: str) -> TidewaterError:

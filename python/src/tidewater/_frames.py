@@ -4,7 +4,6 @@ import json
 from collections.abc import Callable, Collection, Iterable, Mapping
 from datetime import date
 from decimal import Decimal
-from functools import partial
 from math import isnan
 from typing import Any
 
@@ -12,6 +11,8 @@ import pyarrow as pa
 import pyarrow.compute as pc
 
 from tidewater._optional import if_imported
+
+from ._iterables import Allowance, Lazy, TooMuchError
 
 _TEXT = (pa.string(), pa.large_string())
 _BYTES = (pa.binary(), pa.large_binary())
@@ -22,9 +23,6 @@ _MICROS_A_DAY = 86_400_000_000
 
 # Some of these can be iterated, but each is one value.
 _WHOLE = (str, int, bytes, bytearray, memoryview, pa.Scalar)
-
-# A value may hold itself, which is refused later.
-_DEEPEST = 100
 
 
 class Repeating(dict[Any, Any]):
@@ -42,10 +40,7 @@ class Single(float):
     """A 32-bit float, which gives a decimal other digits than the same number does as a double."""
 
 
-def with_each_value(mapping: Mapping[Any, Any], change: Callable[[Any, int], Any], depth: int) -> dict[Any, Any]:
-    if type(mapping) is dict:
-        return {key: change(item, depth) for key, item in mapping.items()}
-    pairs = [(key, change(item, depth)) for key, item in mapping.items()]
+def mapping_of(pairs: list[tuple[Any, Any]]) -> dict[Any, Any]:
     return copy if len(copy := dict(pairs)) == len(pairs) else Repeating(pairs)
 
 
@@ -102,7 +97,7 @@ def objects_of_pandas(series: Any) -> list[Any]:
     values = [None if missing else value for value, missing in zip(given, series.isna().tolist(), strict=True)]
     numpy = if_imported("numpy")
     if series.dtype == object and any(map(_has_items, set(map(type, values)))):
-        return [_without_nan(numpy, value, 0) for value in values]
+        return [_without_nan_unless_vast(numpy, value) for value in values]
     return values
 
 
@@ -110,30 +105,34 @@ def _has_items(kind: type) -> bool:
     return issubclass(kind, Iterable) and not issubclass(kind, _WHOLE)
 
 
-def _without_nan(numpy: Any, value: Any, depth: int) -> Any:
+def _without_nan_unless_vast(numpy: Any, value: Any) -> Any:
+    """What cannot be walked is refused later."""
+    try:
+        return _without_nan(numpy, value, Allowance(), 0)
+    except TooMuchError:
+        return value
+
+
+def _without_nan(numpy: Any, value: Any, allowance: Allowance, depth: int) -> Any:
     if isinstance(value, (float, numpy.floating)):
         return None if isnan(value) else value
-    if isinstance(value, _WHOLE) or value is None or depth >= _DEEPEST:
+    if isinstance(value, _WHOLE) or value is None:
         return value
     if isinstance(value, Decimal):
         return None if value.is_nan() else value
     if isinstance(value, Mapping):
-        return with_each_value(value, partial(_without_nan, numpy), depth + 1)
+        allowance.spend(len(value), depth)
+        return mapping_of([(key, _without_nan(numpy, item, allowance, depth + 1)) for key, item in value.items()])
     if isinstance(value, tuple) and hasattr(value, "_asdict"):
-        return _without_nan(numpy, value._asdict(), depth)
+        return _without_nan(numpy, value._asdict(), allowance, depth)
     if not isinstance(value, list) and not _may_hold_gaps(numpy, value):
         return value
     if not isinstance(value, Collection):
-        return _lazily_without_nan(numpy, value, depth)
-    items = [_without_nan(numpy, item, depth + 1) for item in value]
+        # A column is looked at more than once, and an iterator can be read only once.
+        return Lazy(value, lambda item: _without_nan_unless_vast(numpy, item))
+    items = [_without_nan(numpy, item, allowance, depth + 1) for item in allowance.items_of(value, depth)]
     pandas = if_imported("pandas")
     return pandas.Series(items, value.index, object) if isinstance(value, pandas.Series) else items
-
-
-def _lazily_without_nan(numpy: Any, items: Iterable[Any], depth: int) -> Iterable[Any]:
-    """A column is looked at more than once, and an iterator can be read only once."""
-    for item in items:
-        yield _without_nan(numpy, item, depth + 1)
 
 
 def _may_hold_gaps(numpy: Any, value: Any) -> bool:
@@ -141,7 +140,9 @@ def _may_hold_gaps(numpy: Any, value: Any) -> bool:
     if isinstance(value, numpy.ndarray | numpy.generic):
         return bool(value.ndim and (value.dtype == object or (value.dtype.kind == "f" and numpy.isnan(value).any())))
     polars = if_imported("polars")
-    if not isinstance(value, Iterable) or hasattr(value, "columns") or (polars and isinstance(value, polars.Series)):
+    if not isinstance(value, Iterable) or isinstance(value, range) or hasattr(value, "columns"):
+        return False
+    if polars and isinstance(value, polars.Series):
         return False
     return not hasattr(getattr(value, "dtype", None), "pyarrow_dtype")
 

@@ -1,6 +1,6 @@
 """Packs the dicts whose values are already exactly their columns' types. It converts nothing and refuses nothing."""
 
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from contextlib import suppress
 from datetime import UTC, date, datetime, timezone
 from decimal import Decimal
@@ -12,7 +12,8 @@ import pyarrow as pa
 
 from tidewater._optional import if_imported
 
-from ._frames import holds, items_of, with_each_value
+from ._frames import holds, items_of, mapping_of
+from ._iterables import Allowance, Cells, named_values
 
 _Test = Callable[[Any], bool]
 
@@ -27,9 +28,6 @@ _CLASSES = {
     pa.date32(): date,
 }
 _UNCHANGING = frozenset({*_CLASSES.values(), datetime, Decimal, UUID, type(None)})
-
-# A value may hold itself, which is refused later.
-_DEEPEST = 100
 
 
 class Packer:
@@ -120,42 +118,42 @@ def pack(rows: Sequence[Any], packers: list[Packer], schema: pa.Schema) -> tuple
     return pa.Table.from_arrays(columns, schema.names), list(range(len(rows))) if others else []
 
 
-def as_it_is_now(value: Any, depth: int = 0) -> Any:
-    """A copy for a row from a generator, which may go on to refill its containers or advance its iterators."""
-    if type(value) in _UNCHANGING or depth > _DEEPEST or isinstance(value, str | bytes):
+def row_as_it_is_now(row: Any, cells: Cells) -> Any:
+    """A copy of a row from a generator, which may go on to refill its containers or advance its iterators."""
+    pairs = named_values(row.as_py() if isinstance(row, pa.Scalar) else row)
+    if pairs is None:
+        return row
+    return mapping_of(
+        [(name, item if type(item) in _UNCHANGING else cells.walked(_as_it_is_now, name, item)) for name, item in pairs]
+    )
+
+
+def _as_it_is_now(value: Any, allowance: Allowance, depth: int) -> Any:
+    if type(value) in _UNCHANGING or isinstance(value, str | bytes):
         return value
     if isinstance(value, pa.Scalar):
         return value.as_py() if value.type.num_fields else value
-    if isinstance(value, Mapping):
-        return with_each_value(value, as_it_is_now, depth + 1)
     if isinstance(value, bytearray | memoryview):
         return bytes(value)
-    if isinstance(value, tuple) and hasattr(value, "_asdict"):
-        make = getattr(value, "_make", None)
-        return make(as_it_is_now(item, depth + 1) for item in value) if make else as_it_is_now(value._asdict(), depth)
+    if (pairs := named_values(value)) is not None:
+        allowance.spend(len(value), depth)
+        return mapping_of([(name, _as_it_is_now(item, allowance, depth + 1)) for name, item in pairs])
     # A frame is refused as a value, and a set of flags is a number.
     if not isinstance(value, Iterable) or hasattr(value, "columns") or isinstance(value, int | float):
         return value
-    numpy, pandas = if_imported("numpy"), if_imported("pandas")
+    numpy = if_imported("numpy")
     if numpy and isinstance(value, numpy.ndarray | numpy.generic) and (value.dtype != object or not value.ndim):
+        allowance.spend(value.size, depth)
         return value.copy()
-    if pandas and isinstance(value, pandas.Series) and value.index.inferred_type == "string":
-        return _labelled(pandas, value, depth)
-    items = [as_it_is_now(item, depth + 1) for item in items_of(value)]
+    items = [_as_it_is_now(item, allowance, depth + 1) for item in allowance.items_of(items_of(value), depth)]
     return tuple(items) if isinstance(value, tuple) else items
 
 
-def _labelled(pandas: Any, series: Any, depth: int) -> Any:
-    if series.dtype != object:
-        return series.copy()
-    return pandas.Series([as_it_is_now(item, depth + 1) for item in series], series.index, object)
-
-
-def own_unless_changed(own: Any, copy: Any) -> Any:
+def own_unless_changed(own: Any, copy: Any, cells: Cells) -> Any:
     """The job's own object may carry more than its values, such as the line that it came from."""
     # Arrays and pandas' NA raise where others would be true or false, and the job's iterables may be closed by now.
     with suppress(Exception):
-        if as_it_is_now(own) == copy:
+        if row_as_it_is_now(own, cells) == copy:
             return own
     return copy
 
@@ -185,11 +183,11 @@ def _blank(values: list[Any], positions: list[int]) -> list[int]:
 
 
 def _test_of_field(field: pa.Field) -> _Test:
-    test, nullable = _test_of(field.type), bool(field.nullable)
+    test, nullable = exactness_of(field.type), bool(field.nullable)
     return lambda value: nullable if value is None else test(value)
 
 
-def _test_of(arrow: pa.DataType) -> _Test:
+def exactness_of(arrow: pa.DataType) -> _Test:
     if pa.types.is_integer(arrow):
         fitting = range(-(1 << arrow.bit_width - 1), 1 << arrow.bit_width - 1)
         return lambda value: type(value) is int and value in fitting
@@ -208,7 +206,7 @@ def _test_of(arrow: pa.DataType) -> _Test:
         element = _test_of_field(arrow.value_field)
         return lambda value: type(value) is list and all(map(element, value))
     if pa.types.is_map(arrow) and (pa.types.is_string(arrow.key_type) or pa.types.is_integer(arrow.key_type)):
-        key, item = _test_of(arrow.key_type), _test_of_field(arrow.item_field)
+        key, item = exactness_of(arrow.key_type), _test_of_field(arrow.item_field)
         return lambda value: type(value) is dict and all(map(key, value)) and all(map(item, value.values()))
     if pa.types.is_struct(arrow):
         fields = {field.name: _test_of_field(field) for field in arrow}

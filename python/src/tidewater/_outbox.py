@@ -14,9 +14,13 @@ from traceback import walk_tb
 from typing import Any, ClassVar, Protocol
 from weakref import WeakKeyDictionary, ref
 
+from ._batches import Batch
 from ._errors import ErrorCode, TidewaterError, errors_in
 from ._pipeline import Pipeline
 from ._timing import together
+
+# What a batch holds besides its rows, so that the buffer also bounds a flood of tiny ones.
+_BATCH_OVERHEAD_BYTES = 2048
 
 # A future that is done already runs a new callback on the caller's thread.
 _threads_in_callbacks: list[int] = []
@@ -38,14 +42,16 @@ class Loop(Protocol):
         ...
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class _Place:
     """Where a stream stands after one batch. Places form a chain, in which each has the totals so far."""
 
     batches: int
     offset: int
     size: int
-    unsent: tuple[memoryview, str | None, Future[int]] | None = None
+    unsent: tuple[Batch, str | None, Future[int]] | None = None
+    # The loop has been asked to send it.
+    announced: bool = False
     _following: dict[None, "_Place"] = field(default_factory=dict, repr=False)
 
     @property
@@ -135,7 +141,7 @@ class Outbox:
                 outbox.fed_by_callbacks = True
                 outbox.fail(TidewaterError(code, f"an append was refused, and Python only logged it: {why}"))
 
-    def put(self, rows: memoryview, count: int, cursor: str | None) -> Future[int]:
+    def put(self, batch: Batch, cursor: str | None) -> Future[int]:
         acknowledged = _Acknowledgement(self)
         self._wait_for(lambda: self._last().size - self._settled.size < self._buffer_bytes or bool(self._failure))
         self.check_open()
@@ -143,12 +149,16 @@ class Outbox:
             self.fed_by_callbacks = True
         while True:
             last = self._last()
-            place = _Place(last.batches + 1, last.offset + count, last.size + len(rows), (rows, cursor, acknowledged))
+            size = last.size + len(batch.rows) + _BATCH_OVERHEAD_BYTES
+            place = _Place(last.batches + 1, last.offset + batch.length, size, (batch, cursor, acknowledged))
             Outbox._owed[place] = self
             if last.extend(place):
                 break
             Outbox._owed.pop(place, None)
-        self._wake_loop()
+        # Waking the loop is a system call, and one that has yet to send the batch before will find this one too.
+        if not last.announced or last.unsent is None:
+            self._wake_loop()
+        place.announced = True
         if self.closed:
             # Whoever closed it meanwhile may not have waited for this batch.
             self.flush()
@@ -163,9 +173,9 @@ class Outbox:
 
     def _send(self) -> None:
         while (place := self._sent.following) is not None and place.unsent is not None:
-            (rows, cursor, future), count = place.unsent, place.offset - self._sent.offset
+            batch, cursor, future = place.unsent
             self._sent, place.unsent = place, None
-            self._pipeline.submit(rows, count, cursor, partial(self._settle, place, cursor, future))
+            self._pipeline.submit(batch, cursor, partial(self._settle, place, cursor, future))
 
     def _settle(self, place: _Place, cursor: str | None, future: Future[int], outcome: int | TidewaterError) -> None:
         if isinstance(outcome, TidewaterError):

@@ -9,7 +9,7 @@ from dataclasses import dataclass
 from functools import partial
 from typing import Self
 
-from . import _schema
+from ._batches import Batch
 from ._errors import ErrorCode, TidewaterError
 from ._protocol import Message, tablet_of
 from ._router import Router
@@ -23,7 +23,7 @@ _MOST_UNDER_WAY = 5000
 _OPEN_ATTEMPTS = 3
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class _Slot:
     call: Message
     next_offset: int
@@ -43,12 +43,10 @@ class Pipeline:
         self.table = table
         self.opened = opened
         self._router = router
-        self._schema = _schema.from_arrow(table.schema)
         self._append = table.call("append", tablet) | {
             "stream": opened["name"],
             "token": opened["token"],
             "schema_id": table.schema_id,
-            "format": "arrow",
         }
         self._next_offset: int = opened["next_offset"]
         self._sequence = itertools.count(1)
@@ -74,13 +72,9 @@ class Pipeline:
         return cls(router, table, tablet, reply["stream"])
 
     async def convert(self, fields: Message) -> Message:
-        return await self._router.call(
-            {"op": "convert_rows", "table": self.table.name, "schema": self._schema} | fields
-        )
+        return await self._router.call({"op": "convert_rows", "table": self.table.name} | fields)
 
-    def submit(
-        self, rows: memoryview, count: int, cursor: str | None, on_outcome: Callable[[int | TidewaterError], None]
-    ) -> None:
+    def submit(self, batch: Batch, cursor: str | None, on_outcome: Callable[[int | TidewaterError], None]) -> None:
         if self._failure is not None:
             on_outcome(self._failure)
             return
@@ -88,9 +82,10 @@ class Pipeline:
         if cursor is None and earlier and earlier[-1].next_offset == earlier[-1].call["offset"]:
             # An empty batch leaves no gap when it is overtaken, and may never arrive, so this one repeats its cursor.
             cursor = earlier[-1].call["cursor"]
-        batch = {"offset": self._next_offset, "sequence": next(self._sequence), "cursor": cursor, "rows": rows}
-        self._next_offset += count
-        self._unsent.append(_Slot(self._append | batch, self._next_offset, on_outcome))
+        call = self._append | {"offset": self._next_offset, "sequence": next(self._sequence), "cursor": cursor}
+        call["format"], call["rows"] = batch.format, batch.rows
+        self._next_offset += batch.length
+        self._unsent.append(_Slot(call, self._next_offset, on_outcome))
         self._send_what_may()
 
     def fail(self, cause: TidewaterError) -> None:

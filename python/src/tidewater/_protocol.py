@@ -3,6 +3,7 @@
 import asyncio
 import zlib
 from enum import Enum, auto
+from functools import lru_cache
 from typing import Any, Protocol, TypeAlias
 
 Message: TypeAlias = dict[str, Any]
@@ -66,6 +67,7 @@ def _hash(text: str) -> int:
     return value ^ (value >> 16)
 
 
+@lru_cache(maxsize=4096)
 def position_of(table: str, tablet: int = 0) -> int:
     return (_hash(table) + int(f"{tablet:032b}"[::-1], 2)) % RING_SIZE
 

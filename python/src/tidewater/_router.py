@@ -22,7 +22,7 @@ _COPIED_OPS = ("seal", "watch")
 _COPY_AFTER_S = 10
 
 
-@dataclass(eq=False)
+@dataclass(eq=False, slots=True)
 class _Pending:
     """A call without a final answer. It is under way, or pausing, or else waits for an owner or for its node."""
 
@@ -92,7 +92,7 @@ class Router:
         if self._connect_timeout is not None and self._connect_timer is None and not self._nodes.ever_answered:
             self._connect_timer = self._loop.call_later(self._connect_timeout, self._connect_timed_out)
         pending = _Pending(call, position_of_call(call), self._loop.create_future(), on_retry)
-        pending.result.add_done_callback(lambda _: self._withdraw(pending))
+        pending.result.add_done_callback(partial(self._withdraw, pending))
         self._calls[pending] = None
         self._place(pending)
         return pending.result
@@ -156,7 +156,7 @@ class Router:
         for pending in self._calls:
             pending.fail(TidewaterError(ErrorCode.UNAVAILABLE, message))
 
-    def _withdraw(self, pending: _Pending) -> None:
+    def _withdraw(self, pending: _Pending, _: object) -> None:
         del self._calls[pending]
         pending.stop()
 

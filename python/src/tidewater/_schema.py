@@ -30,6 +30,7 @@ _NAMES = {
     **dict.fromkeys([pa.int8(), pa.int16(), pa.uint8(), pa.uint16()], "int"),
     **dict.fromkeys([pa.large_string(), pa.string_view()], "string"),
     **dict.fromkeys([pa.large_binary(), pa.binary_view()], "binary"),
+    pa.null(): "string",
     pa.uint32(): "long",
     pa.uint64(): "decimal(20,0)",
     pa.float16(): "float",
@@ -57,6 +58,17 @@ def _arrow_type(iceberg: Any) -> pa.DataType:
 
 def from_arrow(schema: pa.Schema) -> Message:
     return _struct(schema, itertools.count(1))
+
+
+def with_doubles(schema: pa.Schema) -> pa.Schema:
+    """Every float, at any depth, as a double."""
+
+    def widened(node: Any) -> Any:
+        if isinstance(node, dict):
+            return {key: part if key == "name" else widened(part) for key, part in node.items()}
+        return list(map(widened, node)) if isinstance(node, list) else "double" if node == "float" else node
+
+    return to_arrow(widened(from_arrow(schema)))
 
 
 def with_column(schema: Message, path: str, column_type: pa.DataType | str) -> Message:
@@ -119,13 +131,19 @@ def _ids_in(node: Any) -> Iterator[int]:
 def _struct(fields: Iterable[pa.Field], ids: Iterator[int]) -> Message:
     """Siblings are numbered before their children, which is Iceberg's order."""
     numbered = [(next(ids), field) for field in fields]
-    return {
-        "type": "struct",
-        "fields": [
-            {"id": number, "name": field.name, "required": not field.nullable, "type": _iceberg_type(field.type, ids)}
-            for number, field in numbered
-        ],
-    }
+    return {"type": "struct", "fields": [_field(number, field, ids) for number, field in numbered]}
+
+
+def _field(number: int, field: pa.Field, ids: Iterator[int]) -> Message:
+    try:
+        return {
+            "id": number,
+            "name": field.name,
+            "required": not field.nullable,
+            "type": _iceberg_type(field.type, ids),
+        }
+    except TidewaterError as refusal:
+        raise TidewaterError(refusal.code, f'column "{field.name}": {refusal.message}') from None
 
 
 def _part(name: str, number: int, field: pa.Field, ids: Iterator[int]) -> Message:

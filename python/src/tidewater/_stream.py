@@ -12,7 +12,9 @@ from . import _exits
 from ._batches import encode
 from ._errors import ErrorCode, TidewaterError
 from ._fitting import Fitter, Rows
+from ._native import Encoder
 from ._outbox import Outbox
+from ._small_frames import as_dicts
 
 _MAX_CURSOR_BYTES = 16 << 10
 
@@ -27,6 +29,7 @@ class Stream:
     def __init__(self, outbox: Outbox, fitter: Fitter) -> None:
         self._outbox = outbox
         self._fitter = fitter
+        self._encoder = Encoder(fitter.schema)
         self._process = os.getpid()
         self._in_block = False
 
@@ -74,14 +77,16 @@ class Stream:
         if cursor is not None and len(cursor.encode()) > _MAX_CURSOR_BYTES:
             raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
         self._outbox.check_open()
-        return self._put(self._fitter.fit(rows), cursor)
+        if (few := self._encoder.encode(rows if isinstance(rows, list) else as_dicts(rows) or rows)) is not None:
+            return self._outbox.put(few, cursor)
+        return self._put(self._fitter.narrowed_to(rows).fit(rows), cursor)
 
     def _put(self, rows: pa.Table, cursor: str | None) -> Future[int]:
         in_parts = False
         try:
-            for encoded, count in encode(rows, divisible=cursor is None):
-                in_parts = count < rows.num_rows
-                acknowledged = self._outbox.put(encoded, count, cursor)
+            for batch in encode(rows, divisible=cursor is None):
+                in_parts = batch.length < rows.num_rows
+                acknowledged = self._outbox.put(batch, cursor)
         except BaseException:
             if in_parts:
                 why = f"an append to {self._outbox.name} was interrupted, and only its first rows may be stored"

@@ -3,7 +3,7 @@
 import base64
 import json
 import uuid
-from collections.abc import Iterable, Mapping
+from collections.abc import Callable, Iterable
 from datetime import date, datetime
 from decimal import Decimal
 from typing import Any
@@ -13,21 +13,33 @@ import pyarrow as pa
 from tidewater._optional import if_imported
 
 from ._frames import Single, items_of
+from ._iterables import Allowance, Cells, Foreign, named_values
 
 _AS_THEY_ARE = frozenset({str, float, bool, type(None)})
 _LONG = range(-(2**63), 2**63)
 
-# No schema is nested this deep, and a list that holds itself must end somewhere.
-_DEEPEST = 100
 _LONGEST_NAME = 10_000
 
 # A node would cut a timestamp to microseconds, and refuses a tag that it does not know.
 _TOO_FINE = "timestamp with nanoseconds"
 
 
-def tag(row: Any) -> Any:
-    """It uses up any iterator among the row's values, so it must be done only once."""
-    return _tagged(row, 0)
+def tag(row: Any, cells: Cells) -> Any:
+    """It uses up any iterator among the row's values, so it must be done only once. What is no row becomes null."""
+    pairs = named_values(row.as_py() if isinstance(row, pa.Scalar) else row)
+    if pairs is None:
+        return None
+    tagged = [(key, item if type(item) in _AS_THEY_ARE else cells.walked(_tagged, key, item)) for key, item in pairs]
+    return _named(tagged, lambda key: cells.walked(_tagged, None, key))
+
+
+def _named(pairs: list[tuple[Any, Any]], tag_key: Callable[[Any], Any]) -> Any:
+    # A MultiDict may give a key twice, which a node refuses in a map.
+    if all(type(key) is str and len(key) < _LONGEST_NAME for key, _ in pairs) and len(named := dict(pairs)) == len(
+        pairs
+    ):
+        return named
+    return ["map", *(part for key, item in pairs for part in (tag_key(key), item))]
 
 
 def dumps(tagged_rows: list[Any]) -> bytes:
@@ -36,29 +48,27 @@ def dumps(tagged_rows: list[Any]) -> bytes:
     return text.encode(errors="backslashreplace")
 
 
-def _tagged(value: Any, depth: int) -> Any:
+def _tagged(value: Any, allowance: Allowance, depth: int) -> Any:
     kind = type(value)
     if kind in _AS_THEY_ARE or (kind is int and value in _LONG):
         return value
-    if depth > _DEEPEST:
-        return ["endless nesting", "..."]
+    if kind is list:
+        return _listed(value, allowance, depth)
     # Arrow's structs and maps are mappings too, even when they are null.
     if isinstance(value, pa.Scalar):
-        return _tagged(value.as_py(), depth + 1)
-    if kind is dict or isinstance(value, Mapping):
-        pairs = value.items() if kind is dict else list(value.items())
-        # A MultiDict may give a key twice, which a node refuses in a map.
-        if all(type(key) is str and len(key) < _LONGEST_NAME for key in value) and (
-            kind is dict or len(pairs) == len(set(value))
-        ):
-            return {key: item if type(item) in _AS_THEY_ARE else _tagged(item, depth + 1) for key, item in pairs}
-        return ["map", *(_tagged(part, depth + 1) for pair in pairs for part in pair)]
-    if kind is list:
-        return ["list", *(_tagged(item, depth + 1) for item in value)]
-    return _other(value, depth)
+        return _tagged(value.as_py(), allowance, depth + 1)
+    if (pairs := named_values(value)) is not None:
+        allowance.spend(len(value), depth)
+        tagged = [(key, _tagged(item, allowance, depth + 1)) for key, item in pairs]
+        return _named(tagged, lambda key: _tagged(key, allowance, depth + 1))
+    return _other(value, allowance, depth)
 
 
-def _other(value: Any, depth: int) -> Any:
+def _listed(values: Iterable[Any], allowance: Allowance, depth: int) -> Any:
+    return ["list", *(_tagged(item, allowance, depth + 1) for item in allowance.items_of(values, depth))]
+
+
+def _other(value: Any, allowance: Allowance, depth: int) -> Any:
     if (pandas := if_imported("pandas")) and (value is pandas.NaT or value is pandas.NA):
         return None
     if pandas and isinstance(value, pandas.Timestamp) and value.tzinfo is not None:
@@ -82,18 +92,15 @@ def _other(value: Any, depth: int) -> Any:
     if isinstance(value, uuid.UUID):
         return ["uuid", str(value)]
     if (numpy := if_imported("numpy")) and isinstance(value, numpy.generic | numpy.ndarray) and not value.ndim:
-        return None if value is numpy.ma.masked else _from_numpy(numpy, value[()], depth)
-    if isinstance(value, tuple) and hasattr(value, "_asdict"):
-        return _tagged(value._asdict(), depth + 1)
-    if pandas and isinstance(value, pandas.Series) and value.index.inferred_type == "string":
-        return ["map", *(_tagged(part, depth + 1) for pair in value.items() for part in pair)]
+        return None if value is numpy.ma.masked else _from_numpy(numpy, value[()], allowance, depth)
     # A frame would give the names of its columns.
     if isinstance(value, Iterable) and not hasattr(value, "columns"):
-        return _tagged(list(items_of(value)), depth + 1)
-    return [f"Python {type(value).__name__}", str(value)[:100]]
+        return _listed(items_of(value), allowance, depth)
+    foreign = value if isinstance(value, Foreign) else Foreign.of(value)
+    return [foreign.kind, foreign.text]
 
 
-def _from_numpy(numpy: Any, value: Any, depth: int) -> Any:
+def _from_numpy(numpy: Any, value: Any, allowance: Allowance, depth: int) -> Any:
     """`item()` would turn a time of nanoseconds into an integer, and give a 32-bit float digits that it never had."""
     if isinstance(value, numpy.datetime64 | numpy.timedelta64) and numpy.isnat(value):
         return None
@@ -107,5 +114,6 @@ def _from_numpy(numpy: Any, value: Any, depth: int) -> Any:
     if isinstance(value, numpy.float16 | numpy.float32):
         return ["float", repr(float(value))]
     if isinstance(value, numpy.longdouble):
-        return _other(Decimal(str(value)), depth)
-    return _tagged(value.item() if isinstance(value, numpy.generic) else value, depth + 1)
+        return _other(Decimal(str(value)), allowance, depth)
+    allowance.spend(1, depth)
+    return _tagged(value.item() if isinstance(value, numpy.generic) else value, allowance, depth + 1)

@@ -5,6 +5,7 @@ import operator
 import struct
 from collections.abc import Iterator
 from enum import IntEnum
+from itertools import chain
 from typing import TypeAlias
 
 from ._protocol import Message
@@ -74,10 +75,11 @@ def reply_in(kind: int, body: bytes) -> Message:
 
 def messages(frames: list[Frame]) -> Iterator[bytes]:
     """Small frames share a message, and a large one spans several."""
-    parts: list[memoryview] = []
+    parts: list[bytes | memoryview] = []
     room = MESSAGE_BYTES
-    for part in (memoryview(part) for each in frames for part in each):
+    for part in chain.from_iterable(frames):
         while len(part) >= room:
+            part = memoryview(part)
             yield b"".join([*parts, part[:room]])
             part, parts, room = part[room:], [], MESSAGE_BYTES
         parts.append(part)

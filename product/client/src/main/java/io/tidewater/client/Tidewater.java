@@ -72,7 +72,9 @@ public final class Tidewater implements AutoCloseable {
         };
         var router = new Router(settings.seeds, watched, scheduler, settings.routing);
         Duration patience = Objects.requireNonNullElse(settings.routing.connectTimeout(), Builder.CONNECT_TIMEOUT);
-        writers = settings.abandonWriters ? OpenWriters.abandonedAtEnd() : OpenWriters.storedAtEnd(patience, transport::onOwnThread);
+        writers = settings.abandonWriters
+                ? OpenWriters.abandonedAtEnd()
+                : OpenWriters.storedAtEnd(patience, transport::onOwnThread);
         async = new AsyncTidewater(
                 new Tables(router, scheduler),
                 new Streams(router, scheduler, writers),

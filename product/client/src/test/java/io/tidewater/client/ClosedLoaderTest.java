@@ -47,11 +47,11 @@ class ClosedLoaderTest {
                 jars.add(Path.of(jar).toUri().toURL());
             }
             for (int copies = arguments[0].equals("twice") ? 2 : 1; copies > 0; copies--) {
-            try (var loader = new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
-                var main = loader.loadClass(Job.class.getName()).getMethod("main", String[].class);
-                main.setAccessible(true);
-                main.invoke(null, (Object) arguments);
-            }
+                try (var loader = new URLClassLoader(jars.toArray(URL[]::new), ClassLoader.getPlatformClassLoader())) {
+                    var main = loader.loadClass(Job.class.getName()).getMethod("main", String[].class);
+                    main.setAccessible(true);
+                    main.invoke(null, (Object) arguments);
+                }
             }
             for (int i = 0; i < HOOKS; i++) {
                 Runtime.getRuntime().addShutdownHook(new Thread(() -> {

@@ -1,7 +1,6 @@
 package io.tidewater.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.error.ErrorCode;
@@ -22,16 +21,11 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
-import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
-import org.junit.jupiter.params.provider.ValueSource;
 
 /** Programs that end while they have batches under way, or that append in hooks or handlers of their own. */
 @Timeout(120)
@@ -146,7 +140,8 @@ class ShutdownHooksTest {
 
         public static void main(String[] arguments) {
             var ending = new CompletableFuture<Boolean>();
-            TableWriter writer = connect(PATIENCE, append -> ending.thenCompose(now -> fenced())).stream("web.clicks", "job");
+            TableWriter writer =
+                    connect(PATIENCE, append -> ending.thenCompose(now -> fenced())).stream("web.clicks", "job");
             if (arguments[0].equals("before")) {
                 writer.append(ROW);
             }

@@ -39,7 +39,8 @@ class UnreportedLossesTest {
             case "join" -> first::join;
             case "get" -> () -> first.get(1, TimeUnit.HOURS);
             case "a stage's join" -> first.thenRun(() -> {})::join;
-            default -> writer.async().whenReady().thenCompose(room -> writer.async().close())::join;
+            default ->
+                writer.async().whenReady().thenCompose(room -> writer.async().close())::join;
         };
 
         assertThatThrownBy(look).hasMessageContaining("fenced");
@@ -57,7 +58,8 @@ class UnreportedLossesTest {
                     case "handle" -> batch.handle((offset, thrown) -> 0L);
                     case "whenComplete" -> batch.whenComplete((offset, thrown) -> {});
                     case "exceptionally" -> batch.exceptionally(thrown -> 0L);
-                    case "retry" -> batch.exceptionallyCompose(thrown -> writer.async().append(ROW, null));
+                    case "retry" ->
+                        batch.exceptionallyCompose(thrown -> writer.async().append(ROW, null));
                     case "join" -> batch.handle((offset, thrown) -> batch.join());
                     case "timeout" -> batch.orTimeout(1, TimeUnit.HOURS);
                     default -> batch;
@@ -69,7 +71,10 @@ class UnreportedLossesTest {
 
     @Test
     void unlessTheHandlerAbandonsTheWriter() {
-        settle(writer.append(ROW).whenComplete((offset, thrown) -> writer.async().abandon()), FENCED);
+        settle(
+                writer.append(ROW)
+                        .whenComplete((offset, thrown) -> writer.async().abandon()),
+                FENCED);
 
         assertThatCode(client::close).doesNotThrowAnyException();
     }

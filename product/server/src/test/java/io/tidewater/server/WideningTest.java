@@ -60,8 +60,8 @@ class WideningTest {
         }
 
         assertThat(job.scan(table).readAll().rows())
-                .extracting(row -> List.of(
-                        row.get("x"), ((Map<?, ?>) row.get("s")).get("xs"), row.get("m"), row.get("kept")))
+                .extracting(row ->
+                        List.of(row.get("x"), ((Map<?, ?>) row.get("s")).get("xs"), row.get("m"), row.get("kept")))
                 .containsExactly(
                         stored((float) FINE, (float) FINE),
                         stored(FINE, (float) FINE),
@@ -77,7 +77,8 @@ class WideningTest {
     private static void append(TableWriter writer, String form, Map<String, Object> row) {
         switch (form) {
             case "maps" -> writer.append(List.of(row));
-            case "batch" -> writer.append(RowBatch.builder(writer.schema()).addRow(row).build());
+            case "batch" ->
+                writer.append(RowBatch.builder(writer.schema()).addRow(row).build());
             default ->
                 writer.append(RowBatch.builder(writer.schema())
                         .addRow(row(9, 0.3, 0.3))

@@ -31,7 +31,8 @@ final class Projection {
         for (Field field : target) {
             Integer at = positions.get(field.id());
             try {
-                projected.add(at == null ? nulls(field, size) : convert(source.get(at).type(), columns.get(at), field));
+                projected.add(
+                        at == null ? nulls(field, size) : convert(source.get(at).type(), columns.get(at), field));
             } catch (BadRowException e) {
                 throw e.within(field.name());
             }

@@ -144,7 +144,8 @@ public final class RowBatch {
     public RowBatch project(Schema target) {
         return target.equals(schema)
                 ? this
-                : new RowBatch(target, rowCount, Projection.PLAIN.apply(schema.fields(), columns, target.fields(), rowCount));
+                : new RowBatch(
+                        target, rowCount, Projection.PLAIN.apply(schema.fields(), columns, target.fields(), rowCount));
     }
 
     /**
@@ -156,7 +157,8 @@ public final class RowBatch {
             return this;
         }
         Schema wide = schema.withDoubles();
-        return new RowBatch(wide, rowCount, Projection.AS_GIVEN.apply(schema.fields(), columns, wide.fields(), rowCount));
+        return new RowBatch(
+                wide, rowCount, Projection.AS_GIVEN.apply(schema.fields(), columns, wide.fields(), rowCount));
     }
 
     private static boolean hasRounded(List<Column> columns) {

@@ -80,10 +80,12 @@ public final class Checkpoints {
 
     /** The first step alone. It triggers no pass. */
     public CompletableFuture<Ticket> seal(TableName table) {
-        return writers.afterQueued(List.of(table), () -> Operation.run(
-                caller,
-                operation ->
-                        seal(operation, table, false, CheckpointListener.NONE).thenApply(Sealing::ticket)));
+        return writers.afterQueued(
+                List.of(table),
+                () -> Operation.run(
+                        caller,
+                        operation -> seal(operation, table, false, CheckpointListener.NONE)
+                                .thenApply(Sealing::ticket)));
     }
 
     /** The second step alone: queues a pass for each tablet, and gives each one's progress. */

@@ -49,7 +49,8 @@ public final class Scans {
     }
 
     private CompletableFuture<Download> begin(TableName table, ScanRequest request, String query) {
-        return writers.afterQueued(request.baseOnly() ? List.of() : List.of(table), () -> open(table, request, query, 0));
+        return writers.afterQueued(
+                request.baseOnly() ? List.of() : List.of(table), () -> open(table, request, query, 0));
     }
 
     /** Blocks until the scan has begun. {@code await} does the waiting, also whenever the scan must move to another node. */
@@ -58,7 +59,8 @@ public final class Scans {
         return new Scan(table, asked, new Scan.Source() {
             @Override
             public Download open(String query, int breaks) {
-                return await.apply(breaks == 0 ? begin(table, asked, query) : Scans.this.open(table, asked, query, breaks));
+                return await.apply(
+                        breaks == 0 ? begin(table, asked, query) : Scans.this.open(table, asked, query, breaks));
             }
 
             @Override

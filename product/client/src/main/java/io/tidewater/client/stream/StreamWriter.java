@@ -183,7 +183,9 @@ public final class StreamWriter {
     public synchronized CompletableFuture<Long> flush() {
         if (bufferedBytes == 0 && Thread.currentThread().equals(runningStages)) {
             return outcomeOf(
-                    failure == null ? CompletableFuture.completedFuture(nextOffset) : CompletableFuture.failedFuture(failure));
+                    failure == null
+                            ? CompletableFuture.completedFuture(nextOffset)
+                            : CompletableFuture.failedFuture(failure));
         }
         return outcomeOf(newest);
     }
@@ -351,7 +353,8 @@ public final class StreamWriter {
         boolean late = mustWait();
         var stored = new CompletableFuture<Long>();
         var given = new Outcome<Long>(this::noteThrown);
-        var acknowledged = stored.handle((offset, thrown) -> answer(given, settled(size, !late, offset, newCursor, thrown), offset));
+        var acknowledged = stored.handle(
+                (offset, thrown) -> answer(given, settled(size, !late, offset, newCursor, thrown), offset));
         synchronized (this) {
             checkOpen();
             bufferedBytes += size;
@@ -394,8 +397,8 @@ public final class StreamWriter {
     private boolean mustWait() {
         boolean late = writers.isTooLateToQueue();
         if (late && writers.inCallback()) {
-            TidewaterException loss =
-                    lossBy(new TidewaterException(ErrorCode.UNAVAILABLE, "a callback appended while the JVM was ending"));
+            TidewaterException loss = lossBy(
+                    new TidewaterException(ErrorCode.UNAVAILABLE, "a callback appended while the JVM was ending"));
             ExitHook.fail(String.valueOf(loss.getMessage()));
             throw loss;
         }

@@ -88,8 +88,7 @@ class LinksTest {
     private CompletableFuture<List<Reply>> append(String stream, int bytes, RowFormat format) {
         var table = TableName.parse("web.clicks");
         var sent = links.send(
-                "a",
-                List.of(new Call.Append(table, "t", 0, stream, 1, 0, 1, 0, null, format, new byte[bytes])));
+                "a", List.of(new Call.Append(table, "t", 0, stream, 1, 0, 1, 0, null, format, new byte[bytes])));
         clock.runFor(Duration.ZERO);
         return sent;
     }

@@ -121,7 +121,8 @@ class ProtocolScenariosTest {
         if (stream.has("set_aside")) {
             options = options.withOnRejected((row, cause) -> rejected.add(row));
         }
-        return new Streams(router, clock, writers).open(tableOf(stream), stream.get("name").asText(), options)
+        return new Streams(router, clock, writers)
+                .open(tableOf(stream), stream.get("name").asText(), options)
                 .thenCompose(writer -> {
                     CompletableFuture<Void> turn = CompletableFuture.completedFuture(null);
                     for (JsonNode batch : stream.get("batches")) {
@@ -138,9 +139,13 @@ class ProtocolScenariosTest {
                     if (stream.has("then_checkpoint")) {
                         return turn.thenCompose(done -> {
                             var receipt = new Checkpoints(router, clock, writers)
-                                    .checkpoint(TableName.parse(stream.get("then_checkpoint").asText()));
+                                    .checkpoint(TableName.parse(
+                                            stream.get("then_checkpoint").asText()));
                             if (stream.has("abandon_after_ms")) {
-                                clock.schedule(Duration.ofMillis(stream.get("abandon_after_ms").asLong()), writer::abandon);
+                                clock.schedule(
+                                        Duration.ofMillis(
+                                                stream.get("abandon_after_ms").asLong()),
+                                        writer::abandon);
                             }
                             return receipt.<Object>thenApply(given -> given);
                         });

@@ -130,7 +130,8 @@ final class StreamCalls {
                     }
                     // A batch stays behind its stream's earlier ones, wherever they are.
                     boolean holds = checked != null
-                            && RowChecker.stillHolds(checked, call, tablet.definition().schemas());
+                            && RowChecker.stillHolds(
+                                    checked, call, tablet.definition().schemas());
                     LogRecord.Append record = holds ? checked : checkOnLoop(call, tablet);
                     return record == null || decodeQueue.holdsStreamOf(call)
                             ? appendSlowly(call, tablet)

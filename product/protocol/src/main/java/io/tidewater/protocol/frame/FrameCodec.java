@@ -165,7 +165,8 @@ public final class FrameCodec {
         if (request.call() instanceof Call.ConvertRows call) {
             return new Frame.Request(
                     request.id(),
-                    new Call.ConvertRows(call.table(), call.schema(), call.tagged(), call.setAside(), call.unrounded(), rows));
+                    new Call.ConvertRows(
+                            call.table(), call.schema(), call.tagged(), call.setAside(), call.unrounded(), rows));
         }
         return new Frame.Invalid(
                 request.id(),

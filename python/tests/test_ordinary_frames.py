@@ -1,0 +1,54 @@
+"""A frame as pandas makes it gives a table that takes it."""
+
+from datetime import time
+from typing import Any
+from uuid import uuid4
+
+import pandas
+import pyarrow as pa
+import pytest
+
+from tidewater import Client, TidewaterError
+
+NODES = 1
+
+
+def through_its_own_table(tw: Client, frame: Any) -> Any:
+    table = tw.create_table(f"ordinary.t{uuid4().hex}", frame).name
+    with tw.stream(table, "job") as stream:
+        stream.append(frame)
+    return tw.scan(table).to_arrow().to_pydict()
+
+
+@pytest.mark.parametrize("copies", [1, 20])
+@pytest.mark.parametrize(
+    ("given", "stored"),
+    [
+        ([0.1 + 0.2, 1 / 3, 1e-320, 2.0**70], None),
+        ([None, None], None),
+        ([[], []], None),
+        ([{"a": None}, {"a": None}], None),
+        (["a", 5, True, None], ["a", "5", "true", None]),
+        ([2**70, 1], [str(2**70), "1"]),
+    ],
+    ids=repr,
+)
+def test_a_column_keeps_its_values(tw: Client, given: list[Any], stored: list[Any] | None, copies: int) -> None:
+    frame = pandas.DataFrame({"v": given * copies}, index=[7] * len(given) * copies)
+
+    assert through_its_own_table(tw, frame) == {"v": (stored or given) * copies}
+
+
+def test_columns_without_names_are_called_by_their_numbers(tw: Client) -> None:
+    assert through_its_own_table(tw, pandas.DataFrame([[1, "a"]])) == {"0": [1], "1": ["a"]}
+
+
+def test_a_column_that_no_table_holds_is_named(tw: Client) -> None:
+    with pytest.raises(TidewaterError, match='column "opens": the Arrow type time64'):
+        tw.create_table("ordinary.never", pandas.DataFrame({"id": [1], "opens": [time(9)]}))
+
+
+def test_an_unnamed_index_in_an_arrow_table_is_no_column(tw: Client) -> None:
+    rows = pa.table(pandas.DataFrame({"id": [1, 2, 3]}, index=[5, 1, 9]))
+
+    assert tw.create_table(f"ordinary.t{uuid4().hex}", rows).schema.names == ["id"]
