@@ -83,8 +83,7 @@ def test_so_does_a_failure_of_the_stream(table: str, tmp_path: Path, end: str, s
 
 
 THREADS = """
-import asyncio, contextlib
-from concurrent.futures import ThreadPoolExecutor
+import contextlib
 stream, rival = tidewater.stream(TABLE, "job"), tidewater.stream(TABLE, "job")
 def work(before_dying=lambda: None):
     try:

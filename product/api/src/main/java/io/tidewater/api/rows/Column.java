@@ -42,6 +42,8 @@ public sealed interface Column {
     }
 
     /**
+     * Floats, which may remember what they were rounded from.
+     *
      * @param unrounded the double that each value was rounded from, or 0 where it lost nothing. It lets a writer keep
      *     those digits if the column has been widened meanwhile. Absent if no value lost any
      */
