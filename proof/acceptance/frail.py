@@ -50,6 +50,10 @@ class StoreRequest:
     def uploads(self, suffix: str) -> bool:
         return self.method == "PUT" and self.path.endswith(suffix)
 
+    def stored_version(self) -> int:
+        """The format version of what it stores, or 0 if that has no envelope."""
+        return self.body[3] if self.method == "PUT" and self.body.startswith(b"TW") else 0
+
 
 # It may wait, or change the request. If it gives a status, the store never sees the request.
 Mischief = Callable[[StoreRequest], int | None]
@@ -158,12 +162,20 @@ class FrailCluster(Cluster):
             wait_for_start([self.store], lambda: answers(stats), "the store", self.directory / "blob.log")
 
     def launch_nodes(self, *flags: str) -> None:
-        self.nodes = [
-            self.launch(
-                "node", "--listen", url.removeprefix("http://"), "--dir", self.directory / str(n), *SETTINGS, *flags
-            )
-            for n, url in enumerate(self.urls)
-        ]
+        self.nodes = [self.launch_node(number, *flags) for number in range(len(self.urls))]
+
+    def launch_node(self, number: int, *flags: str) -> subprocess.Popen:
+        place = ["--listen", self.urls[number].removeprefix("http://"), "--dir", self.directory / str(number)]
+        return self.launch("node", *place, *SETTINGS, *flags)
+
+    def start_node(self, number: int, *flags: str) -> None:
+        """In place of one that has ended."""
+        node = self.nodes[number] = self.launch_node(number, *flags)
+        wait_for_start([node], lambda: answers(f"{self.urls[number]}/readyz"), "a node", self.directory / "node.log")
+
+    def stop_node(self, number: int) -> None:
+        self.nodes[number].terminate()
+        self.nodes[number].wait(PATIENCE_S)
 
     def start_nodes(self, *flags: str) -> None:
         self.launch_nodes(*flags)

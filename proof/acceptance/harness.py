@@ -135,9 +135,9 @@ class Cluster:
     def scan(self, table: str, *flags: str) -> pa.Table:
         return pa.ipc.open_stream(self.run("scan", table, "--format", "arrow", *flags).stdout).read_all()
 
-    def stored_rows(self, table: str) -> int:
+    def stored_rows(self, table: str, node: str | None = None) -> int:
         """Over HTTP, which is quick enough to ask in a loop."""
-        with urllib.request.urlopen(f"{self._node()}/v1/tables/{table}/streams") as response:
+        with urllib.request.urlopen(f"{node or self._node()}/v1/tables/{table}/streams") as response:
             return sum(stream["next_offset"] for stream in json.load(response)["streams"])
 
     def metric(self, name: str) -> float:

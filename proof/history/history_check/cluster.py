@@ -48,7 +48,9 @@ def link(caller: str, called: str) -> str:
 
 
 class Cluster:
-    def __init__(self, folder: Path, shape: Shape, build: Path, node_build: Path, rolls: bool) -> None:
+    def __init__(
+        self, folder: Path, shape: Shape, build: Path, node_build: Path, rolls: bool, first_release: bool
+    ) -> None:
         """A build is a checkout or an unpacked tarball. Nodes run `node_build` until they are upgraded."""
         self.folder = folder
         self.rolls = rolls
@@ -77,7 +79,7 @@ class Cluster:
             self._store_flags += [f"--tls-listen={HOST}:{store_tls_port}", *keys]
             self._security = [f"--tokens-file={folder / 'tokens'}", f"--tls-ca={self.ca_file}", *keys]
         # Release 0.1 does not read AWS_CA_BUNDLE.
-        secure_store = shape.tls and (rolls or node_build == build)
+        secure_store = shape.tls and not first_release
         self._relays = {bucket: (HOST, free_port(), STORE) for bucket in self.buckets}
         scheme = "https" if secure_store else "http"
         self._endpoints = ",".join(f"{scheme}://{host}:{port}" for host, port, _ in self._relays.values())

@@ -107,8 +107,8 @@ class Faults:
                 continue
             self._record(fault, node)
         # On a slow machine the time may be up first.
-        for node in self._cluster.old_nodes() if self._cluster.rolls else []:
-            self._record("roll", node)
+        while old := self._cluster.old_nodes():
+            self._record("roll" if self._cluster.rolls else "upgrade", old[0])
 
     def _record(self, fault: str, node: str) -> None:
         event = self._client.recorder.begin("fault", {"fault": fault, "node": node}, "")

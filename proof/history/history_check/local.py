@@ -5,6 +5,7 @@ import importlib.util
 import os
 import shutil
 import signal
+import subprocess
 import sys
 import tempfile
 from contextlib import closing, nullcontext
@@ -37,7 +38,8 @@ def main() -> int:
     old_build = options.upgrade_from or options.roll_from
     if old_build:
         sys.path.insert(0, str(old_build / "python" / "src"))
-    if options.upgrade_from:
+    from_first_release = bool(options.upgrade_from) and _is_first_release(options.upgrade_from)
+    if from_first_release:
         history_seconds = 0  # release 0.1 has no such setting, and expires snapshots by their number
     else:
         settings.append(f"history={history_seconds}s")
@@ -47,7 +49,9 @@ def main() -> int:
     shape = Shape(
         options.nodes, options.buckets, options.tls, options.blob_profile, options.heap, settings + options.set
     )
-    cluster = Cluster(folder, shape, options.build, old_build or options.build, rolls=bool(options.roll_from))
+    cluster = Cluster(
+        folder, shape, options.build, old_build or options.build, bool(options.roll_from), from_first_release
+    )
     os.environ.update(cluster.variables("client"))
     signal.signal(signal.SIGTERM, signal.default_int_handler)
     with cluster.running(), closing(Recorder(record)) as recorder:
@@ -60,7 +64,7 @@ def main() -> int:
         print(f"The cluster is at {','.join(cluster.urls)}, its store at {cluster.endpoint}.", file=sys.stderr)
         can_empty = quick and not options.skip_deletion and importlib.util.find_spec("pyiceberg")
         store = OwnStore(f"{cluster.store},{ADDED_BUCKET}", options.retention) if can_empty else None
-        terms = Terms(0.1, 0.1, history_seconds, options.most_wait, upgraded=bool(options.upgrade_from))
+        terms = Terms(0.1, 0.1, history_seconds, options.most_wait, upgraded=from_first_release)
         load = replace(load_in(options, merges_soon=quick), until_stopped=bool(options.every_fault))
         try:
             with recording_crowds(recorder) if options.busy_machine else nullcontext():
@@ -73,6 +77,10 @@ def main() -> int:
     else:
         print(f"The record, logs and bucket are in {folder}")
     return 0 if passed else 1
+
+
+def _is_first_release(build: Path) -> bool:
+    return b"--history" not in subprocess.check_output([build / "tidewater", "node", "--help"])
 
 
 def _part(text: str) -> slice:

@@ -29,11 +29,11 @@ class LayersTest {
 
             core.format         | store
             core.port           | api
-            core.runtime        | core.port protocol store
+            core.runtime        | core.format core.port protocol
             core.connection     | core.runtime
-            core.rows           | core.format core.runtime
+            core.rows           | core.runtime
             core.pack           | core.rows
-            core.log            | core.format core.runtime
+            core.log            | core.runtime
             core.lease          | core.pack
             core.pool           | core.lease
 

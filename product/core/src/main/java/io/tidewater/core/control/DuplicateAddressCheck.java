@@ -100,16 +100,13 @@ final class DuplicateAddressCheck {
         });
     }
 
-    /** A node of an earlier release never stops, so its age alone must not oust the one that the address leads to. */
     private boolean mustStop(NodeStatus self, Heartbeat twin) {
-        boolean twinWouldStop = twin.introduces();
-        if (twinWouldStop && twin.contest() == null) {
+        if (twin.contest() == null) {
             // One that ran beside this node would have seen it. These may be a dead run's heartbeats, landing late.
             return false;
         }
         boolean younger = AGE.compare(self, twin.status().restore()) > 0;
-        return sightingsUncalled >= (younger ? SIGHTINGS : 2 * SIGHTINGS)
-                || (younger && twinWouldStop && sightings >= 4 * SIGHTINGS);
+        return sightingsUncalled >= (younger ? SIGHTINGS : 2 * SIGHTINGS) || (younger && sightings >= 4 * SIGHTINGS);
     }
 
     private static String describe(NodeStatus twin) {

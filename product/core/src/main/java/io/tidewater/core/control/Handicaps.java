@@ -143,17 +143,14 @@ public final class Handicaps {
                         .isPresent();
     }
 
-    /** A node of an earlier release does not know this call. */
     private void doubt(Kind kind, Call.TryRequest trial) {
-        if (!membership.hasOldPeers()) {
-            // A write is tried once, but a read is repeated for half a minute before it counts as failed.
-            doubt(
-                    kind,
-                    trial,
-                    () -> trial.writes()
-                            ? trials.run(trial)
-                            : loop.cancelAfter(timing.failureTimeout(), trials.run(trial)));
-        }
+        // A write is tried once, but a read is repeated for half a minute before it counts as failed.
+        doubt(
+                kind,
+                trial,
+                () -> trial.writes()
+                        ? trials.run(trial)
+                        : loop.cancelAfter(timing.failureTimeout(), trials.run(trial)));
     }
 
     private void doubt(Kind kind, Call<Reply.Done> atPeer, Supplier<CompletableFuture<?>> here) {

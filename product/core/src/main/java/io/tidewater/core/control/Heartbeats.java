@@ -9,7 +9,9 @@ import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.HeartbeatCopies;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.SavedStatus;
+import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.core.runtime.Copies;
+import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.store.ObjectStore;
 import java.util.Comparator;
@@ -18,7 +20,6 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.function.Function;
 import java.util.stream.Collectors;
@@ -39,19 +40,18 @@ final class Heartbeats {
 
     private final ObjectStore store;
     private final Scheduler loop;
+    private final ClusterLevel level;
     private final Timing timing;
     private final AtomicLongArray beatsTaken;
     private long nextFurtherCopiesNanos;
 
-    /** The addresses at which a node of the last release has answered, and none of this one since. */
-    private final Set<String> oldNodes = ConcurrentHashMap.newKeySet();
-
     /** This node's own key in the first bucket, while that may hold a last run's heartbeat that could not be read. */
     private volatile @Nullable String unread;
 
-    Heartbeats(ObjectStore store, Scheduler loop, Timing timing) {
-        this.store = store;
-        this.loop = loop;
+    Heartbeats(Environment env, Timing timing) {
+        this.store = env.store();
+        this.loop = env.loop();
+        this.level = env.level();
         this.timing = timing;
         this.beatsTaken = new AtomicLongArray(store.buckets().first());
         this.nextFurtherCopiesNanos = loop.nanoTime();
@@ -64,7 +64,7 @@ final class Heartbeats {
                         .mapToObj(beatsTaken::get)
                         .toList(),
                 timing.slowHeartbeat().toMillis());
-        byte[] bytes = new Heartbeat(SavedStatus.of(status), restarts, true, reach, contest).encode();
+        byte[] bytes = new Heartbeat(SavedStatus.of(status), restarts, reach, contest).encode(level.current());
         int buckets = Math.min(READ_COPIES, beatsTaken.length());
         if (loop.nanoTime() - nextFurtherCopiesNanos >= 0) {
             nextFurtherCopiesNanos = loop.nanoTime() + timing.slowHeartbeat().toNanos() / 2;
@@ -126,22 +126,12 @@ final class Heartbeats {
                 .thenComposeAsync(last -> last.map(keep).orElseGet(Futures::done), loop);
     }
 
-    void noteRelease(String address, boolean old) {
-        if (old) {
-            oldNodes.add(address);
-        } else {
-            oldNodes.remove(address);
-        }
-    }
-
     /**
-     * A node of the last release writes only the first copy, so it is for the first bucket to say that there is none. While
-     * that is down the second speaks for any other address, or a node that has stopped and left none would never be replaced.
+     * It is for the first bucket to say that there is none. While that is down the second speaks, or a node that has stopped
+     * and left none would never be replaced.
      */
     CompletableFuture<Optional<Heartbeat>> newest(String address) {
-        return newest(
-                address,
-                oldNodes.contains(address) || store.silences().getFirst().compareTo(timing.storeTimeout()) < 0);
+        return newest(address, store.silences().getFirst().compareTo(timing.storeTimeout()) < 0);
     }
 
     private CompletableFuture<Optional<Heartbeat>> newest(String address, boolean onlyFirstDenies) {
@@ -184,8 +174,10 @@ final class Heartbeats {
     }
 
     CompletableFuture<Set<String>> addresses() {
-        List<CompletableFuture<List<String>>> listings =
-                folders().stream().map(store::list).toList();
+        List<CompletableFuture<List<String>>> listings = folders().stream()
+                .map(Keys::currentHeartbeatsIn)
+                .map(store::list)
+                .toList();
         return settle(listings)
                 .thenApply(_ -> Copies.answers(listings).stream()
                         .flatMap(List::stream)

@@ -11,11 +11,11 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Heartbeat;
-import io.tidewater.core.format.Levels;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Timing;
 import java.time.Duration;
+import java.util.IntSummaryStatistics;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
@@ -62,7 +62,6 @@ public final class Membership {
     private long lastTickNanos;
     private long lastHeartbeatNanos;
     private long nextDiscoveryNanos;
-    private long rollEndsNanos;
 
     /** How long it has been out of touch with most peers, leaving out the time for which somebody's lag explains that. */
     private long cutNanos;
@@ -86,19 +85,17 @@ public final class Membership {
         this.ownStatus = ownStatus;
         this.onChange = onChange;
         this.highWater = new HighWaterMarks(env.store(), () -> loop.sleep(timing.suspicion()));
-        this.heartbeats = new Heartbeats(env.store(), loop, timing);
+        this.heartbeats = new Heartbeats(env, timing);
         this.handshake = new PeerHandshake(loop, timing, heartbeats, ownStatus, this::beat);
         this.lag = new Lag(loop, timing);
         this.duplicates = new DuplicateAddressCheck(loop, timing, heartbeats);
-        this.rollEndsNanos = loop.nanoTime();
         this.inTouchMillis = loop.wallMillis();
     }
 
     /** Announces this node and finds the others. Gives the count of its recent restarts. */
     public CompletableFuture<Integer> join(ClusterFile cluster) {
-        return Upgrade.ifNeeded(cluster, env, timing)
-                .thenAccept(current -> NewBuckets.watch(env, current))
-                .thenCompose(_ -> beat().exceptionally(_ -> null))
+        NewBuckets.watch(env, cluster);
+        return beat().exceptionally(_ -> null)
                 .thenComposeAsync(_ -> discover(), loop)
                 .thenApply(_ -> {
                     lastTickNanos = loop.nanoTime();
@@ -140,17 +137,11 @@ public final class Membership {
         return handshake;
     }
 
-    /** Whether a node of an earlier release may be running, may wake, or went so lately that it may be started again. */
-    public boolean hasOldPeers() {
-        return !joined
-                || loop.nanoTime() - rollEndsNanos < 0
-                || peers.values().stream().anyMatch(this::mayBeOld);
-    }
-
-    private boolean mayBeOld(Peer peer) {
-        return peer.status == null
-                ? peer.currentRun == null && (!peer.dead || !peer.everRead || !peer.isUnseen())
-                : !peer.status.run().equals(peer.currentRun) && !handshake.wasIntroduced(peer.status);
+    /** The newest level that each known peer's release can write, dead or alive. It is 0 for one that has not said. */
+    public IntSummaryStatistics peersLevels() {
+        return peers.values().stream()
+                .mapToInt(peer -> peer.status == null ? 0 : peer.status.format())
+                .summaryStatistics();
     }
 
     public HighWaterMarks highWater() {
@@ -198,9 +189,6 @@ public final class Membership {
         lastTickNanos = now;
         if (ringChanged) {
             chooseWatched();
-        }
-        if (peers.values().stream().anyMatch(peer -> peer.status != null && handshake.isOld(peer.status))) {
-            rollEndsNanos = now + timing.secondThoughts().toNanos();
         }
         List<Peer> suspects = peers.values().stream().filter(this::isSuspect).toList();
         int far = (int) suspects.stream().filter(peer -> !peer.watched).count();
@@ -391,7 +379,7 @@ public final class Membership {
 
     /** A peer that is trusted has spoken directly. */
     public void heard(NodeStatus status) {
-        if (!status.address().equals(address) && status.format() >= Levels.LOWEST) {
+        if (!status.address().equals(address)) {
             Peer peer = peerAt(status.address());
             peer.movedHeartbeats = 0;
             peer.foreignRun = null;
@@ -489,13 +477,8 @@ public final class Membership {
         return 1 + 2 * voters.stream().filter(onThisSide).count() - voters.size();
     }
 
-    /** A node that does not know the cluster's format is never heard, so it is given no shard and keeps none. */
-    private static boolean isNews(Peer peer, NodeStatus status) {
-        return status.format() >= Levels.LOWEST && peer.isNews(status);
-    }
-
     private void hear(Peer peer, NodeStatus status) {
-        if (!isNews(peer, status)) {
+        if (!peer.isNews(status)) {
             return;
         }
         NodeStatus before = peer.dead ? null : peer.status;
@@ -607,12 +590,11 @@ public final class Membership {
                 return;
             }
             if (failure == null) {
-                // One of format 1 is never news, but it too shows how far its logs had come.
                 found.ifPresent(beat -> highWater.saw(beat.status().restore()));
             }
             if (failure == null
                     && found.isPresent()
-                    && isNews(peer, found.get().status().restore())) {
+                    && peer.isNews(found.get().status().restore())) {
                 heartbeatMoved(peer, found.get());
             } else if (began - peer.aliveNanos > silenceNanos(peer)) {
                 declareDead(peer, "it is silent and its heartbeat has stopped");
@@ -626,7 +608,6 @@ public final class Membership {
      */
     private void heartbeatMoved(Peer peer, Heartbeat beat) {
         NodeStatus status = beat.status().restore();
-        peer.currentRun = beat.introduces() ? status.run() : null;
         if (status.run().equals(peer.foreignRun) || (++peer.movedHeartbeats < 2 && peer.dead)) {
             declareDead(peer, "it runs on another copy of this store");
             peer.note(status);

@@ -13,10 +13,6 @@ final class Peer {
     @Nullable
     NodeStatus status;
 
-    /** The run in the last heartbeat that showed a node of this release. */
-    @Nullable
-    String currentRun;
-
     /** A run that writes to another store, whatever is copied from there to this one. */
     @Nullable
     String foreignRun;

@@ -11,7 +11,6 @@ import io.tidewater.client.routing.Admission;
 import io.tidewater.core.runtime.Timing;
 import io.tidewater.protocol.frame.Frame;
 import java.time.Duration;
-import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
@@ -23,10 +22,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Which processes write to this node's own store. Two nodes trust each other once each has read the other's run from a
  * heartbeat in its own store, and has said so. One side's word is not enough: a copy of a running cluster's store holds
- * the original's runs, though the original never holds the copy's.
- *
- * <p>A node of the last release says nothing of the kind, and believes any status. It is told none until its heartbeat has
- * been seen to move here. Thread-safe.
+ * the original's runs, though the original never holds the copy's. Thread-safe.
  */
 public final class PeerHandshake implements Admission {
     /** What answers at the address is no node of this cluster. A store that cannot be read never gives this verdict. */
@@ -58,9 +54,6 @@ public final class PeerHandshake implements Admission {
     private final Supplier<NodeStatus> ownStatus;
     private final Supplier<CompletableFuture<Void>> beat;
     private final Map<String, String> runByAddress = new ConcurrentHashMap<>();
-    private final Map<String, String> introduced = new ConcurrentHashMap<>();
-    private final Map<String, String> oldRunByAddress = new ConcurrentHashMap<>();
-    private final Map<String, CompletableFuture<Void>> watchesByRun = new HashMap<>();
     private final AtomicReference<@Nullable Unanswered> unanswered = new AtomicReference<>();
 
     /** Both suppliers are called on the loop. {@code beat} stores this node's heartbeat. */
@@ -81,14 +74,10 @@ public final class PeerHandshake implements Admission {
     public CompletableFuture<Void> admit(
             String address, Frame.Hello hello, Function<Call<?>, CompletableFuture<Reply>> ask) {
         String run = hello.routes().runOf(hello.node());
-        heartbeats.noteRelease(address, run == null);
         if (run == null) {
-            return ask.apply(new Call.GetStatus())
-                    .thenApply(reply -> statusIn(reply, hello.node()))
-                    .thenComposeAsync(
-                            said -> watch(address, said).thenRun(() -> oldRunByAddress.put(address, said.run())), loop);
+            return disown(address);
         }
-        return run.equals(introduced.get(address)) && trusts(address, run)
+        return trusts(address, run)
                 ? Futures.done()
                 : show(address, run)
                         .thenComposeAsync(shown -> shown ? introduce(address, run, ask, true) : disown(address), loop);
@@ -100,7 +89,7 @@ public final class PeerHandshake implements Admission {
                 trusts(peer.address(), peer.run()) ? Futures.completed(true) : show(peer.address(), peer.run());
         return shown.thenApply(known -> {
             if (known) {
-                noteIntroduced(peer.address(), peer.run());
+                runByAddress.put(peer.address(), peer.run());
             }
             return new Reply.Recognition(known);
         });
@@ -113,22 +102,12 @@ public final class PeerHandshake implements Admission {
         }
     }
 
-    /** Throws unless the sender of this status is trusted, and starts to look for its heartbeat. On the loop. */
+    /** Throws unless the sender of this status is trusted, and starts to look for its heartbeat. Only a node that has found this one's pings it. */
     public void check(NodeStatus sender) {
         if (!trusts(sender.address(), sender.run())) {
-            watch(sender.address(), sender);
+            answer(new Call.Introduce(sender.address(), sender.run()));
             throw unproven(sender.address());
         }
-    }
-
-    /** Whether this run has taken part in the proof, as only this release does. */
-    boolean wasIntroduced(NodeStatus peer) {
-        return peer.run().equals(introduced.get(peer.address()));
-    }
-
-    /** Whether this run is known to be of the last release. */
-    boolean isOld(NodeStatus peer) {
-        return peer.run().equals(oldRunByAddress.get(peer.address())) && !wasIntroduced(peer);
     }
 
     /** Whether a process has long been waiting to be judged, because this node cannot read the heartbeats. */
@@ -150,11 +129,6 @@ public final class PeerHandshake implements Admission {
         });
     }
 
-    private void noteIntroduced(String address, String run) {
-        introduced.put(address, run);
-        runByAddress.put(address, run);
-    }
-
     private boolean trusts(String address, String run) {
         return run.equals(runByAddress.get(address));
     }
@@ -167,7 +141,7 @@ public final class PeerHandshake implements Admission {
                 .thenComposeAsync(
                         reply -> {
                             if (expect(Reply.Recognition.class, reply).known()) {
-                                noteIntroduced(address, run);
+                                runByAddress.put(address, run);
                                 return Futures.done();
                             }
                             if (firstTry) {
@@ -179,53 +153,9 @@ public final class PeerHandshake implements Admission {
                         loop);
     }
 
-    /** Succeeds once the store holds a later status of the same run than one that it has just given. */
-    private CompletableFuture<Void> watch(String address, NodeStatus said) {
-        if (trusts(address, said.run())) {
-            return Futures.done();
-        }
-        watchesByRun.values().removeIf(CompletableFuture::isDone);
-        return watchesByRun.computeIfAbsent(
-                said.run(),
-                _ -> look(
-                        address,
-                        said,
-                        loop.nanoTime() + timing.strangerTimeout().toNanos()));
-    }
-
-    private CompletableFuture<Void> look(String address, NodeStatus said, long untilNanos) {
-        return heartbeats
-                .newest(address)
-                .thenComposeAsync(
-                        found -> {
-                            NodeStatus stored =
-                                    found.map(beat -> beat.status().restore()).orElse(null);
-                            if (stored == null || !stored.run().equals(said.run())) {
-                                throw foreign(address);
-                            }
-                            if (stored.beat() > said.beat()) {
-                                runByAddress.put(address, said.run());
-                                return Futures.done();
-                            }
-                            if (loop.nanoTime() - untilNanos > 0) {
-                                throw unproven(address);
-                            }
-                            return loop.sleep(timing.quickHeartbeat())
-                                    .thenCompose(_ -> look(address, said, untilNanos));
-                        },
-                        loop);
-    }
-
     private CompletableFuture<Void> disown(String address) {
         runByAddress.remove(address);
         return Futures.failed(foreign(address));
-    }
-
-    private static NodeStatus statusIn(Reply reply, String node) {
-        return expect(Reply.Status.class, reply).nodes().stream()
-                .filter(status -> status.address().equals(node))
-                .findFirst()
-                .orElseThrow(() -> unproven(node));
     }
 
     /** Whatever a process says before it is trusted, calls for its address may be sent again. */

@@ -3,15 +3,16 @@ package io.tidewater.core.format;
 import com.fasterxml.jackson.annotation.JsonIgnoreProperties;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Futures;
 import io.tidewater.store.ObjectStore;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * The object that the first node writes. Only its level ever changes.
  *
  * @param roots how many shards the cluster started with
- * @param level the format that nodes write, and that a node must know to start or to be heard. A release with a later
- *     format writes this one until every node's status shows that it knows the later, and only then raises it
+ * @param level see {@link Levels}. Format 1 has none, and it is below {@link Levels#LOWEST} until an upgrade has ended
  * @param childrenApart see {@link ShardStriping}
  */
 @JsonIgnoreProperties({"id", "buckets"}) // A copy of the Identity may stand in for a lost one.
@@ -31,17 +32,36 @@ public record ClusterFile(int roots, int level, boolean childrenApart) {
                 .thenCompose(cluster -> AddedBucket.useKnown(store).thenApply(_ -> cluster));
     }
 
+    /** For a command. Fails if the cluster is beyond this release. */
     public static CompletableFuture<ClusterFile> open(ObjectStore store) {
-        return store.find(Keys.CLUSTER)
-                .thenCompose(found -> found.map(ClusterFile::read)
-                        .orElseThrow(() -> new TidewaterException(
-                                ErrorCode.BAD_REQUEST, "there is no Tidewater cluster at " + store.locationOf("")))
-                        .arrange(store, ""));
+        return fetch(store)
+                .thenCompose(cluster -> cluster.refusalOf(Levels.NEWEST)
+                        .map(why -> Futures.<ClusterFile>failed(new TidewaterException(ErrorCode.BAD_REQUEST, why)))
+                        .orElseGet(() -> cluster.arrange(store, "")));
     }
 
-    /** The object's envelope gets the new version too, so that earlier releases refuse to start. */
-    public CompletableFuture<ClusterFile> raise(ObjectStore store) {
-        var raised = new ClusterFile(roots, Levels.LOWEST, childrenApart);
+    /** Only reads it, for a store that is open already. */
+    public static CompletableFuture<ClusterFile> fetch(ObjectStore store) {
+        return store.find(Keys.CLUSTER)
+                .thenApply(found -> found.map(ClusterFile::read)
+                        .orElseThrow(() -> new TidewaterException(
+                                ErrorCode.BAD_REQUEST, "there is no Tidewater cluster at " + store.locationOf(""))));
+    }
+
+    /** Why a release that knows no level above {@code newest} may not use this cluster, if it may not. */
+    public Optional<String> refusalOf(int newest) {
+        return level <= newest
+                ? Optional.empty()
+                : Optional.of("the cluster is at level " + level + ", and this release knows levels up to " + newest
+                        + ": upgrade Tidewater");
+    }
+
+    /**
+     * Stores it again, with this level. A write that lands late can undo a later one's, which is safe: nodes then write less
+     * than they might, and raise it again.
+     */
+    public CompletableFuture<ClusterFile> raise(ObjectStore store, int to) {
+        var raised = new ClusterFile(roots, to, childrenApart);
         return store.upload(Keys.CLUSTER, Envelope.CLUSTER.write(raised)).thenApply(_ -> raised);
     }
 

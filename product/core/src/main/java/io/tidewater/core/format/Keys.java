@@ -27,6 +27,9 @@ public final class Keys {
     public static final String TRASH = "trash/";
     public static final String DROPPED = "dropped/";
 
+    /** Nodes of formats 1 and 2 keep theirs one folder up, and would delete any there that they could not read. */
+    private static final String CURRENT_HEARTBEATS = "v3/";
+
     private static final String MARKS = "/marks/";
     private static final int DIGITS = 12;
     private static final int TIME_DIGITS = 15;
@@ -39,17 +42,27 @@ public final class Keys {
     }
 
     public static String heartbeat(String folder, String address) {
-        return folder
+        return currentHeartbeatsIn(folder)
                 + Base64.getUrlEncoder().withoutPadding().encodeToString(address.getBytes(StandardCharsets.UTF_8));
     }
 
-    /** Where one of the buckets that the cluster began with keeps its copies of the heartbeats. */
+    /** Where one of the buckets that the cluster began with keeps its copies of the heartbeats, of every format. */
     public static String heartbeatsIn(int bucket) {
         return bucket == 0 ? NODES : MIRRORS + bucket + "/" + NODES;
     }
 
     public static boolean isHeartbeat(String key) {
         return key.startsWith(NODES) || key.startsWith(SPARE_NODES);
+    }
+
+    /** The part of such a folder that running nodes use. */
+    public static String currentHeartbeatsIn(String folder) {
+        return folder + CURRENT_HEARTBEATS;
+    }
+
+    /** Whether a heartbeat's key is of format 1 or 2. */
+    public static boolean isOldHeartbeat(String heartbeatKey) {
+        return !heartbeatKey.contains(currentHeartbeatsIn(NODES));
     }
 
     public static String addressOf(String heartbeatKey) {

@@ -168,7 +168,7 @@ public final class HighWaterMarks {
                         .toList()));
     }
 
-    /** The last release knows only the first, which is lost with the shard's folder and down with its first bucket. */
+    /** The first is lost with the shard's folder and down with its first bucket. */
     public List<String> foldersOf(String shard) {
         return Stream.concat(
                         Stream.of(Keys.marksOfRoot(shard)),

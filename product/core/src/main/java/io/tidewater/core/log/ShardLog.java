@@ -256,7 +256,7 @@ public final class ShardLog {
                 now,
                 retention.toMillis() + lagBehindStore(now),
                 records);
-        Futures.supplyAsync(object::encode, env.background())
+        Futures.supplyAsync(() -> object.encode(env.level().current()), env.background())
                 .thenAccept(bytes -> store(object, bytes))
                 .exceptionallyAsync(this::halt, env.loop());
     }

@@ -188,7 +188,7 @@ public final class Takeover<S extends LogState> {
         if (first == null) {
             return Futures.completed(replayed);
         }
-        return Futures.supplyAsync(first::encode, env.background())
+        return Futures.supplyAsync(() -> first.encode(env.level().current()), env.background())
                 .thenCompose(bytes -> env.store().upload(first.key(), bytes))
                 .thenApply(_ -> replayed);
     }
@@ -336,7 +336,9 @@ public final class Takeover<S extends LogState> {
                 env.loop().wallMillis(),
                 List.of(mine));
         CompletableFuture<LogObject> there = env.store()
-                .create(Keys.log(shard, claim.position()), claim.encode())
+                .create(
+                        Keys.log(shard, claim.position()),
+                        claim.encode(env.level().current()))
                 .thenApplyAsync(
                         rival -> rival.map(bytes -> LogObject.decode(shard, claim.position(), bytes))
                                 .orElse(claim),

@@ -41,7 +41,7 @@ public final class Trimmer {
         ShardId shard = snapshot.shard();
         String recent = trimmedThrough > LOOK_BACK ? Keys.snapshot(shard, trimmedThrough - LOOK_BACK) : "";
         CompletableFuture<Void> done = requireLog(snapshot)
-                .thenApplyAsync(_ -> snapshot.encode(), env.chores())
+                .thenApplyAsync(_ -> snapshot.encode(env.level().current()), env.chores())
                 .thenCompose(bytes -> store.upload(snapshot.key(), bytes))
                 .thenCompose(_ -> store.list(Keys.snapshotsOf(shard), recent, Integer.MAX_VALUE))
                 .thenCompose(snapshots -> {

@@ -13,7 +13,10 @@ record ClaimPolicy(LogRecord.Claim mine, ShardId shard, Membership membership, D
         implements Takeover.Judge {
     @Override
     public Takeover.Verdict judge(LogRecord.@Nullable Claim claim, Duration waited) {
-        if (claim == null || claim.address().equals(mine.address()) || membership.isDead(claim.address())) {
+        if (claim == null
+                || claim.equals(UpgradeFences.NOBODYS)
+                || claim.address().equals(mine.address())
+                || membership.isDead(claim.address())) {
             return Takeover.Verdict.DISPLACE;
         }
         NodeStatus claimant = membership.livePeers().stream()

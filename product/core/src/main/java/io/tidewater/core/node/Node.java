@@ -9,6 +9,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.client.routing.Transport;
 import io.tidewater.core.connection.Relaying;
 import io.tidewater.core.connection.RouteFeed;
+import io.tidewater.core.control.LevelKeeper;
 import io.tidewater.core.control.Membership;
 import io.tidewater.core.control.PeerTransport;
 import io.tidewater.core.control.Trials;
@@ -47,6 +48,7 @@ public final class Node {
     private final Inbox inbox;
     private final RowChecker checker;
     private final Membership membership;
+    private final LevelKeeper levels;
     private final PeerTransport peers;
     private final Router router;
     private final RouteFeed routes = new RouteFeed();
@@ -66,6 +68,7 @@ public final class Node {
         this.checker = new RowChecker(env.decoder());
         this.membership =
                 new Membership(address, env, new Timing(settings.failureTimeout()), this::status, this::peersChanged);
+        this.levels = new LevelKeeper(env, new Timing(settings.failureTimeout()), membership::peersLevels);
         env.transport().admitBy(membership.handshake());
         this.peers = new PeerTransport(address, env, membership, this::handle);
         this.router = new Router(
@@ -79,8 +82,7 @@ public final class Node {
             }
         });
         this.pools = new Pools(settings, env);
-        this.services =
-                new NodeServices(env, settings, counters, router, new Stalls(env.loop()), membership::hasOldPeers);
+        this.services = new NodeServices(env, settings, counters, router, new Stalls(env.loop()));
     }
 
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */
@@ -89,14 +91,16 @@ public final class Node {
                         ClusterFile.openOrCreate(env.store(), settings.shards()),
                         env.store(),
                         () -> env.loop().sleep(new Timing(settings.failureTimeout()).storeTimeout()))
+                .thenCompose(new Upgrade(env, settings)::ifNeeded)
                 .thenComposeAsync(
                         cluster -> {
+                            levels.start(cluster);
                             RandomGenerator random = env.loop().random();
                             var claim = new LogRecord.Claim(
                                     address, new UUID(random.nextLong(), random.nextLong()).toString());
 
                             controller = new NodeController(
-                                    claim, services, pools, new ShardMap(cluster.roots()), membership, peers);
+                                    claim, services, pools, new ShardMap(cluster.roots()), membership, levels, peers);
                             return membership.join(cluster);
                         },
                         env.loop())
@@ -202,11 +206,11 @@ public final class Node {
     }
 
     /**
-     * Completes with the reason if another process is to keep this node's address. The process must then end without a
-     * {@link #drain}, which would speak for the other and delete its heartbeat.
+     * Completes with the reason if another process is to keep this node's address, or the cluster's level has passed its
+     * release. The process must then end without a {@link #drain}, which would speak for the other and delete its heartbeat.
      */
     public CompletableFuture<String> ousted() {
-        return membership.ousted();
+        return membership.ousted().applyToEither(levels.outdated(), reason -> reason);
     }
 
     public Stalls stalls() {

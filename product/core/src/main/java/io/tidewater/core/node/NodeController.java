@@ -12,10 +12,10 @@ import io.tidewater.client.routing.Transport;
 import io.tidewater.core.control.BucketWatch;
 import io.tidewater.core.control.Directory;
 import io.tidewater.core.control.Handicaps;
+import io.tidewater.core.control.LevelKeeper;
 import io.tidewater.core.control.Membership;
 import io.tidewater.core.control.Standing;
 import io.tidewater.core.format.Keys;
-import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
@@ -40,6 +40,7 @@ final class NodeController implements Claims.Listener {
     private final Timing timing;
     private final ShardMap map;
     private final Membership membership;
+    private final LevelKeeper levels;
     private final BucketWatch buckets;
     private final Handicaps handicaps;
     private final Standing standing;
@@ -65,6 +66,7 @@ final class NodeController implements Claims.Listener {
             Pools pools,
             ShardMap map,
             Membership membership,
+            LevelKeeper levels,
             Transport peers) {
         this.mine = mine;
         this.node = node;
@@ -73,6 +75,7 @@ final class NodeController implements Claims.Listener {
         this.timing = new Timing(node.settings().failureTimeout());
         this.map = map;
         this.membership = membership;
+        this.levels = levels;
         this.buckets = new BucketWatch(node.env(), timing, membership, node.stalls());
         this.handicaps = new Handicaps(node.env(), timing, membership);
         this.standing = new Standing(loop, timing, node.env().cores());
@@ -159,7 +162,7 @@ final class NodeController implements Claims.Listener {
                 shards,
                 pools.workers().status(failing),
                 node.stalls().found().after(membership.isolation()).after(membership.twin()),
-                Levels.NEWEST);
+                node.env().level().newest());
     }
 
     Reply.Status clusterStatus() {
@@ -224,6 +227,7 @@ final class NodeController implements Claims.Listener {
     private void tick() {
         loop.schedule(timing.tick(), this::tick);
         membership.tick();
+        levels.tick();
         buckets.tick();
         List<Shard> served = claims.served();
         boolean wasRelieved = standing.isRelieved();

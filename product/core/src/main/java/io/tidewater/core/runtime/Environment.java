@@ -3,6 +3,7 @@ package io.tidewater.core.runtime;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.client.routing.Transport;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.core.port.RowDecoder;
@@ -30,7 +31,34 @@ public record Environment(
         Transport transport,
         Lake lake,
         PackCache cache,
-        RowDecoder decoder) {
+        RowDecoder decoder,
+        ClusterLevel level) {
+    /** For a node of this release. */
+    public Environment(
+            Scheduler loop,
+            Executor background,
+            Executor chores,
+            Executor workers,
+            int cores,
+            ObjectStore store,
+            Transport transport,
+            Lake lake,
+            PackCache cache,
+            RowDecoder decoder) {
+        this(
+                loop,
+                background,
+                chores,
+                workers,
+                cores,
+                store,
+                transport,
+                lake,
+                cache,
+                decoder,
+                new ClusterLevel(Levels.NEWEST));
+    }
+
     /** Runs the work in the background and delivers its outcome on the loop. */
     public <T> CompletableFuture<T> offload(Supplier<T> work) {
         return loop.resume(Futures.supplyAsync(work, background));

@@ -68,11 +68,6 @@ public record Timing(Duration failureTimeout) {
         return isolation().multipliedBy(4);
     }
 
-    /** How long after the last node of the last release has gone that one is still expected back. */
-    public Duration secondThoughts() {
-        return deadNodeExpiry().multipliedBy(3);
-    }
-
     /** When a dead node's heartbeat is deleted, and a restart no longer counts as flapping. */
     public Duration deadNodeExpiry() {
         return failureTimeout.multipliedBy(250);

@@ -24,7 +24,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of a checkpoint, and reading a tablet. Nothing here outlives the request that it serves (rule R10). */
@@ -37,7 +36,6 @@ final class CheckpointCalls {
     private final Publisher publisher;
     private final PublishWaiters waiters;
     private final Scrubber lacks;
-    private final BooleanSupplier oldPeers;
 
     CheckpointCalls(
             ShardContext context,
@@ -46,8 +44,7 @@ final class CheckpointCalls {
             Merger merger,
             Publisher publisher,
             PublishWaiters waiters,
-            Scrubber lacks,
-            BooleanSupplier oldPeers) {
+            Scrubber lacks) {
         this.context = context;
         this.lookup = lookup;
         this.views = views;
@@ -55,7 +52,6 @@ final class CheckpointCalls {
         this.publisher = publisher;
         this.waiters = waiters;
         this.lacks = lacks;
-        this.oldPeers = oldPeers;
     }
 
     /** A seal is logged even when there seems nothing to seal, since only the log can say so (rule R6). */
@@ -83,10 +79,7 @@ final class CheckpointCalls {
                                 sealed.tablets(),
                                 tablet.numbering().shown(sealed.generation()),
                                 tablet.isHome() && !publisher.holdsBack(tablet) ? views.receipt(tablet) : null,
-                                // A node of the last release refuses a ticket that has one.
-                                tablet.isHome() && !oldPeers.getAsBoolean()
-                                        ? context.manifest().origin()
-                                        : null);
+                                tablet.isHome() ? context.manifest().origin() : null);
                     });
         });
     }

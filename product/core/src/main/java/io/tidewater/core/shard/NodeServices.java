@@ -5,14 +5,6 @@ import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.protocol.routing.Caller;
-import java.util.function.BooleanSupplier;
 
 /** What a node hands to each of its shards, besides leases. Each may be called from any thread. */
-public record NodeServices(
-        Environment env,
-        Settings settings,
-        Counters counters,
-        Caller caller,
-
-        Stalls stalls,
-        BooleanSupplier oldPeers) {}
+public record NodeServices(Environment env, Settings settings, Counters counters, Caller caller, Stalls stalls) {}

@@ -15,7 +15,6 @@ import io.tidewater.core.shard.state.Tablet;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -26,11 +25,9 @@ import org.jspecify.annotations.Nullable;
 final class Reinstaller {
     private final ShardContext context;
     private final Manifest manifest;
-    private final BooleanSupplier oldPeers;
     private final Map<TabletRef, CompletableFuture<Boolean>> asking = new HashMap<>();
 
-    Reinstaller(ShardContext context, BooleanSupplier oldPeers) {
-        this.oldPeers = oldPeers;
+    Reinstaller(ShardContext context) {
         this.context = context;
         this.manifest = context.manifest();
     }
@@ -111,12 +108,6 @@ final class Reinstaller {
         int first = tablet == null ? 0 : tablet.definition().schemas().size();
         if (first > table.schemaId() || (tablet == null && !hasYetToBeMade(ref, home))) {
             return Futures.completed(false);
-        }
-        if (oldPeers.getAsBoolean()) {
-            // Such a node could not read the record, and so could never take this shard.
-            throw new TidewaterException(
-                    ErrorCode.UNAVAILABLE,
-                    "a tablet of \"" + ref.table() + "\" cannot be set up until the cluster's upgrade has ended");
         }
         TableDefinition news =
                 table.withSchemas(table.schemas().subList(first, table.schemas().size()));

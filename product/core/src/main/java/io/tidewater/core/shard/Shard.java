@@ -97,10 +97,10 @@ public final class Shard {
         var intents = new DefinitionPropagator(context, tombstones);
         var lookup = new Lookup(context, intents);
         var views = new Views(manifest, node.env().store(), context.log()::readableUntilMillis);
-        reinstaller = new Reinstaller(context, node.oldPeers());
+        reinstaller = new Reinstaller(context);
         tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
         streams = new StreamCalls(context, lookup, node, leases, mergeTrigger, load);
-        checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks, node.oldPeers());
+        checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks);
     }
 
     /** What rebuilds shards' states from their logs, for a takeover or a standby. */

@@ -25,7 +25,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.BooleanSupplier;
 import org.jspecify.annotations.Nullable;
 
 /** Opening, appending to, listing and deleting streams. */
@@ -43,9 +42,6 @@ final class StreamCalls {
     private final MergeTrigger mergeTrigger;
     private final LargeBatches batches;
     private final OfferedLoad load;
-
-    /** A node of the last release takes only bare counters for tokens, and may be the shard's next owner. */
-    private final BooleanSupplier oldPeers;
 
     private final Opens opens;
     private long rowsCounted;
@@ -72,7 +68,6 @@ final class StreamCalls {
         this.opens = new Opens(context, lookup);
         this.rowsCounted = context.manifest().rowsAdded();
         context.log().onApplied(schemas::forgetDropped);
-        this.oldPeers = node.oldPeers();
     }
 
     CompletableFuture<Reply> open(Call.OpenStream call) {
@@ -94,18 +89,14 @@ final class StreamCalls {
 
     private CompletableFuture<Reply> logOpen(TabletRef ref, Call.OpenStream call) {
         return opens.submit(ref, call)
-                .thenApply(outcome ->
-                        outcome instanceof Reply.Opened opened && opened.held() == null && !oldPeers.getAsBoolean()
-                                ? new Reply.Opened(WriterTokens.shown(opened.stream(), call.writer()))
-                                : outcome);
+                .thenApply(outcome -> outcome instanceof Reply.Opened opened && opened.held() == null
+                        ? new Reply.Opened(WriterTokens.shown(opened.stream(), call.writer()))
+                        : outcome);
     }
 
     CompletableFuture<Reply> list(Call.ListStreams call) {
         return lookup.confirmed(new TabletRef(call.table(), call.tableId(), call.tablet()))
-                .thenApply(tablet -> new Reply.Streams(
-                        oldPeers.getAsBoolean()
-                                ? tablet.streams().states()
-                                : tablet.streams().shownStates()));
+                .thenApply(tablet -> new Reply.Streams(tablet.streams().shownStates()));
     }
 
     CompletableFuture<Reply> delete(Call.DeleteStream call) {

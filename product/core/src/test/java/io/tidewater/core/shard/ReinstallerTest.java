@@ -1,7 +1,6 @@
 package io.tidewater.core.shard;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -48,7 +47,7 @@ class ReinstallerTest {
     private final Manifest manifest = new Manifest(Snapshot.empty(SHARD));
 
     @Test
-    void noRecordIsLoggedThatARunningNodeOfTheLastReleaseCouldNotRead() {
+    void aTabletThatAnotherTablesTombstoneKeptOutIsMadeWhenItIsUsed() {
         log(0, new LogRecord.Create(TABLE, new BaseTable("v0", null, null, false), 0));
         log(0, new LogRecord.Remove(TableName.parse("web.other"), TABLE.id(), 1, List.of()));
         log(1, new LogRecord.Claim("http://node", "run"));
@@ -56,10 +55,7 @@ class ReinstallerTest {
         var context = new ShardContext(
                 manifest, env, Settings.defaults(), new Counters(), home(), new Stalls(loop), () -> Duration.ZERO);
 
-        assertThatThrownBy(() -> use(new Reinstaller(context, () -> true))).hasMessageContaining("upgrade");
-        assertThat(bucket.objects()).hasSize(3);
-
-        use(new Reinstaller(context, () -> false));
+        use(new Reinstaller(context));
         assertThat(manifest.named(NAME, 1)).isNotNull();
     }
 

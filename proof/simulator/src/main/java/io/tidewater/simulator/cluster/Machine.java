@@ -3,7 +3,9 @@ package io.tidewater.simulator.cluster;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.connection.PeerLinks;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.node.Node;
+import io.tidewater.core.runtime.ClusterLevel;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
 import io.tidewater.protocol.routing.Caller;
@@ -28,6 +30,7 @@ public final class Machine {
     private final String address;
     private final Disk disk;
     private Duration clockError = Duration.ZERO;
+    private int newestLevel = Levels.NEWEST;
     private Host host;
     private Node node;
 
@@ -67,6 +70,11 @@ public final class Machine {
         return node.caller();
     }
 
+    /** From its next start it runs a release that knows levels up to this one. */
+    public void install(int level) {
+        newestLevel = level;
+    }
+
     /** Starts the process, unless it is running. */
     public void start() {
         if (host.dead()) {
@@ -94,7 +102,8 @@ public final class Machine {
                 disk,
                 (format, _, _, _) -> {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no simulated client sends " + format);
-                });
+                },
+                new ClusterLevel(newestLevel));
         var launched = new Node(address, cluster.settings(), environment);
         var port = new NodePort(cluster, process, launched, threads);
         cluster.network().listen(process, port);

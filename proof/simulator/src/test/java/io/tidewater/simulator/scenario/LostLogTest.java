@@ -3,14 +3,12 @@ package io.tidewater.simulator.scenario;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
-import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.cluster.Machine;
@@ -127,17 +125,7 @@ class LostLogTest {
     @Test
     void theHeartbeatOfANodeOfFormatOneShowsAShortLogToo() {
         long kept = writeTwice();
-        String key = Keys.heartbeat(story.owner().address());
-        story.cluster.machines().forEach(Machine::kill);
-        story.pass(1);
-        var heartbeat =
-                Envelope.HEARTBEAT.read(key, story.cluster.store().objects().get(key), ObjectNode.class);
-        heartbeat.withObject("status").put("address", "old-node").remove("format");
-        var store = story.cluster.store().direct();
-        store.delete(story.cluster.store().objects().keySet().stream()
-                .filter(Keys::isHeartbeat)
-                .toList());
-        store.put(Keys.heartbeat("old-node"), Envelope.HEARTBEAT.write(heartbeat));
+        new OldNode(story, 1);
         loseAfter(kept);
 
         story.cluster.machines().forEach(Machine::start);

@@ -31,8 +31,8 @@ final class Outsider implements AutoCloseable {
         this(story, address, objects, false);
     }
 
-    /** One that is {@code old} introduces itself to nobody and names no run in its hello, like the last release's nodes. */
-    Outsider(Story story, String address, SimulatedStore objects, boolean old) {
+    /** One that is {@code nameless} introduces itself to nobody and names no run in its hello. */
+    Outsider(Story story, String address, SimulatedStore objects, boolean nameless) {
         this.story = story;
         this.host = new Host(story.world, address);
         Network network = story.cluster.network();
@@ -52,11 +52,11 @@ final class Outsider implements AutoCloseable {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no rows are decoded here");
                 });
         this.node = new Node(address, story.cluster.settings(), env);
-        if (old) {
+        if (nameless) {
             transport.admitBy((_, _, _) -> Futures.done());
         }
         story.await(node.start());
-        RouteFeed routes = old ? new RouteFeed() : node.routes();
+        RouteFeed routes = nameless ? new RouteFeed() : node.routes();
         var budget = new Budget(1 << 20, 100);
         var sessions = new Sessions(new Sessions.Port(address, routes, budget, budget, host, 1 << 10), host);
         network.listen(host, (pipe, _, direct) -> sessions.open(pipe, new Plain(), !direct));

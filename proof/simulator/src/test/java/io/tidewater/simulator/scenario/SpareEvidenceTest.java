@@ -72,7 +72,7 @@ class SpareEvidenceTest {
         assertTakesARowWithin(table, 5);
     }
 
-    /** The last release keeps its marks only in the parent's bucket. */
+    /** The first release of format 2 kept its marks only in the parent's bucket. */
     @ParameterizedTest
     @EnumSource(names = {"VANISHES", "FAILS"})
     void soDoesOneThatHasNoSpareMark(Fate fate) {

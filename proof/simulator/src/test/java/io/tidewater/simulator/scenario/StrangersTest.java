@@ -85,19 +85,18 @@ class StrangersTest {
     }
 
     @Test
-    void aNodeOfTheLastReleaseIsAdmittedOnceItsHeartbeatMoves() {
-        try (var _ = new Outsider(story, "old", story.cluster.store(), true)) {
+    void aNodeThatDoesNotSayWhoItIsIsSentNoCall() {
+        try (var _ = new Outsider(story, "nameless", story.cluster.store(), true)) {
             story.pass(10);
             for (Machine member : story.cluster.machines()) {
-                assertThat(addressesIn(statusOf(member))).contains("old");
-                assertThat(story.await(story.ask(member, new Call.Relay("old", new Call.GetStatus()))))
-                        .isInstanceOf(Reply.Status.class);
+                assertThat(story.await(story.ask(member, new Call.Relay("nameless", new Call.GetStatus()))))
+                        .isInstanceOf(Reply.Failure.class);
             }
         }
     }
 
     @Test
-    void aNodeOfTheLastReleaseOnACopyIsToldNoStatus() {
+    void norIsOneOnACopyToldAnyStatus() {
         copy("");
         try (var copy = new Outsider(story, STAGING, elsewhere, true)) {
             story.pass(15);

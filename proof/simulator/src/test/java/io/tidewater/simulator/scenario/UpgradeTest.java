@@ -1,8 +1,8 @@
 package io.tidewater.simulator.scenario;
 
+import static io.tidewater.simulator.scenario.Story.sentBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -10,69 +10,163 @@ import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.Levels;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Counters.Count;
+import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.SimulatedStore.Cut;
+import java.nio.ByteBuffer;
+import java.util.List;
 import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A node of format 1 is played by its heartbeat, which has no {@code format}. */
+/** The step from formats 1 and 2, which stops every node once. */
 class UpgradeTest {
-    private static final String OLD = "old-node";
-
     @AutoClose
-    private final Story story = new Story();
+    private final Story story = new Story(Story.hasty().shards(12), 1);
 
-    private ObjectNode heartbeat;
-    private long beats;
+    private final Map<String, byte[]> objects = story.cluster.store().objects();
+    private final Machine first = story.cluster.machines().getFirst();
 
     @BeforeEach
-    void leaveAClusterOfFormatOne() {
+    void write() {
         story.write(5);
-        String own = Keys.heartbeat(story.owner().address());
-        story.cluster.machines().forEach(Machine::kill);
-        heartbeat = Envelope.HEARTBEAT.read(own, story.cluster.store().objects().get(own), ObjectNode.class);
-        heartbeat.withObject("status").put("address", OLD).put("run", "old").remove("format");
-        story.cluster.store().direct().put(Keys.CLUSTER, Envelope.CLUSTER.write(Map.of("roots", 1)));
-        beatFor(1);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void newNodesChangeNothingWhileAnOldOneRunsAndUpgradeOnceItHasStopped(int format) {
+        var old = new OldNode(story, format);
+        Map<String, byte[]> before = allButTheOldHeartbeat();
+        story.cluster.machines().forEach(Machine::start);
+
+        old.beatFor(30);
+        assertThat(allButTheOldHeartbeat()).containsExactlyEntriesOf(before);
+
+        story.until(this::isUpgraded);
+        assertThat(story.rows()).isEqualTo(5);
+        assertThat(objects).doesNotContainKey(OldNode.HEARTBEAT);
     }
 
     @Test
-    void newNodesChangeNothingWhileAnOldOneRunsAndUpgradeOnceItHasStopped() {
-        long position = story.manifest().position();
-        story.cluster.machines().forEach(Machine::start);
+    void everyLogEndsInTheNewFormatBeforeAnyNodeServesEvenAChildsThatNobodyHadClaimed() {
+        Manifest parent = story.manifest();
+        Machine owner = story.owner();
+        var childrensFirstWrites = story.when(
+                request -> request.puts()
+                        && parent.shard().children().stream()
+                                .anyMatch(child -> request.key().startsWith(Keys.SHARDS + child)),
+                Fate.VANISHES);
+        story.ask(
+                owner,
+                new Call.SplitShard(parent.shard().start(), parent.shard().name()));
+        story.until(parent::isSplit);
+        new OldNode(story, 2, owner);
+        childrensFirstWrites.lift();
 
-        beatFor(30);
-        assertThat(level()).isZero();
-        assertThat(story.manifest().position()).isEqualTo(position);
+        first.start();
+        story.until(this::isUpgraded);
 
-        story.until(() -> level() == Levels.LOWEST);
+        assertThat(logs()).hasSize(13).allSatisfy(log -> {
+            assertThat(versionOf(Keys.log(log.shard(), log.position()))).isEqualTo(Levels.LOWEST);
+            assertThat(log.claim().address()).isEqualTo("upgrade");
+        });
         assertThat(story.rows()).isEqualTo(5);
     }
 
     @Test
-    void anOldNodeThatStoodStillDuringTheUpgradeIsNotHeard() {
+    void anUpgradeThatIsCutShortKeepsOldNodesOutAndIsFinishedWhateverWakes() {
+        var old = new OldNode(story, 2);
+        var fence = story.hold(story.logging(LogRecord.Claim.class));
+        first.start();
+        story.untilHit(fence);
+        first.kill();
+        fence.stopMatching();
+        assertThat(isUpgraded()).isFalse();
+        assertThat(objects.keySet().stream().filter(key -> key.endsWith(Keys.CLUSTER)))
+                .hasSize(2)
+                .allMatch(key -> versionOf(key) == Levels.LOWEST);
+
+        story.peersOf(first).forEach(Machine::start);
+        old.beatFor(10);
+
+        assertThat(isUpgraded()).isTrue();
+        assertThat(story.rows()).isEqualTo(5);
+    }
+
+    @Test
+    void aNodeThatStoodStillInItsUpgradeDisplacesNobodyWhenItGoesOn() {
+        new OldNode(story, 2);
+        first.start();
+        var looks = story.hold(sentBy(first).and(request -> request.key().startsWith(Keys.SHARDS)));
+        story.untilHit(looks);
+        story.peersOf(first).forEach(Machine::start);
+        story.write(5);
+        story.pass(5);
+
+        looks.lift();
+        story.pass(20);
+
+        assertThat(nodes()).hasSize(3);
+        assertThat(story.count(Count.CLAIMS_LOST)).isZero();
+        assertThat(story.rows()).isEqualTo(10);
+    }
+
+    @ParameterizedTest
+    @ValueSource(ints = {0, 1})
+    void nothingIsChangedWhileABucketIsDown(int bucket) {
+        new OldNode(story, 2);
+        Map<String, byte[]> before = allButTheOldHeartbeat();
+        var outage = story.cluster.store().cutBucket(bucket, Cut.EVERYTHING, story.cluster.addresses(), Fate.FAILS);
+
         story.cluster.machines().forEach(Machine::start);
-        story.until(() -> level() == Levels.LOWEST);
+        story.pass(90);
+        assertThat(allButTheOldHeartbeat()).containsExactlyEntriesOf(before);
 
-        beatFor(30);
+        outage.lift();
+        assertThat(story.rows()).isEqualTo(5);
+    }
 
+    @ParameterizedTest
+    @ValueSource(ints = {1, 2})
+    void anOldNodeThatStoodStillDuringTheUpgradeIsNotHeard(int format) {
+        var old = new OldNode(story, format);
+        story.cluster.machines().forEach(Machine::start);
+        story.until(this::isUpgraded);
+
+        old.beatFor(30);
+
+        assertThat(nodes()).hasSize(3).doesNotContain(OldNode.ADDRESS);
+        assertThat(story.rows()).isEqualTo(5);
+    }
+
+    private List<String> nodes() {
         Reply.Status status = story.await(story.client.router().ask(new Call.GetStatus()));
-        assertThat(status.nodes()).map(NodeStatus::address).hasSize(3).doesNotContain(OLD);
-        assertThat(story.rows()).isEqualTo(5);
+        assertThat(status.silent()).isEmpty();
+        return status.nodes().stream().map(NodeStatus::address).toList();
     }
 
-    private void beatFor(int seconds) {
-        for (int second = 0; second < seconds; second++) {
-            heartbeat.withObject("status").put("beat", ++beats);
-            story.cluster.store().direct().put(Keys.heartbeat(OLD), Envelope.HEARTBEAT.write(heartbeat));
-            story.pass(1);
-        }
+    private List<Manifest> logs() {
+        return story.cluster.auditors().history().manifests();
     }
 
-    private int level() {
-        return Envelope.CLUSTER
-                .read(Keys.CLUSTER, story.cluster.store().objects().get(Keys.CLUSTER), ClusterFile.class)
-                .level();
+    private Map<String, byte[]> allButTheOldHeartbeat() {
+        var copy = new TreeMap<>(objects);
+        copy.remove(OldNode.HEARTBEAT);
+        return copy;
+    }
+
+    private int versionOf(String key) {
+        return Envelope.versionAt(ByteBuffer.wrap(objects.get(key)));
+    }
+
+    private boolean isUpgraded() {
+        return ClusterFile.read(objects.get(Keys.CLUSTER)).level() == Levels.LOWEST;
     }
 }

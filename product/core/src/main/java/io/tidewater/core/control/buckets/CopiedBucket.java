@@ -10,7 +10,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.stream.Gatherers;
-import org.jspecify.annotations.Nullable;
 
 /**
  * Finds out whether one of two buckets is a copy, and the other in use. A copy has the original's {@code Identity}. But a
@@ -27,7 +26,7 @@ final class CopiedBucket {
     /** A bucket, and its place among those that the cluster began with. */
     record Numbered(int number, BlockingBucket bucket) {
         List<String> addresses() {
-            return bucket.firstKeys(Keys.heartbeatsIn(number)).stream()
+            return bucket.firstKeys(Keys.currentHeartbeatsIn(Keys.heartbeatsIn(number))).stream()
                     .filter(key -> !key.endsWith("/"))
                     .map(Keys::addressOf)
                     .toList();
@@ -46,12 +45,10 @@ final class CopiedBucket {
 
     record Status(String run, long beat) {}
 
-    /** What matters here of a heartbeat. That of an earlier release has no reach. */
-    record Pulse(Status status, @Nullable HeartbeatCopies reach) {
+    /** What matters here of a heartbeat. */
+    record Pulse(Status status, HeartbeatCopies reach) {
         long beatTakenBy(Numbered other) {
-            return reach == null || other.number() >= reach.beats().size()
-                    ? 0
-                    : reach.beats().get(other.number());
+            return other.number() >= reach.beats().size() ? 0 : reach.beats().get(other.number());
         }
 
         boolean isOfRun(Pulse other) {
@@ -92,7 +89,7 @@ final class CopiedBucket {
     /** Each reading of {@code doubted} follows that of what it should hold, so a sound bucket is never behind. */
     private static void compare(String address, Numbered witness, Numbered doubted) {
         Pulse said = witness.pulseOf(address).orElse(null);
-        if (said == null || said.reach() == null) {
+        if (said == null) {
             return;
         }
         Optional<Pulse> held = doubted.pulseOf(address);

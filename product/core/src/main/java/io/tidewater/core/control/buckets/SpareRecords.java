@@ -24,7 +24,7 @@ public final class SpareRecords {
     private final ClusterFile cluster;
     private CompletableFuture<Integer> bucketsCopied = Futures.completed(0);
 
-    /** @param cluster at this release's level, since a node that starts from the copy cannot raise it */
+    /** @param cluster an upgraded one, since an upgrade needs the first bucket */
     public SpareRecords(ObjectStore store, ClusterFile cluster) {
         this.store = store;
         this.cluster = cluster;
@@ -57,6 +57,13 @@ public final class SpareRecords {
                 .thenCompose(cluster -> AddedBucket.useKnown(store).thenApply(_ -> cluster));
     }
 
+    /** Stores the copy of {@link ClusterFile}, if there is a second bucket. */
+    public static CompletableFuture<Void> copy(ClusterFile cluster, ObjectStore store) {
+        return store.buckets().first() <= BUCKET
+                ? Futures.done()
+                : store.upload(CLUSTER, Envelope.CLUSTER.write(cluster));
+    }
+
     /** Begins to store the copies, unless they are up to date or on their way. For one thread at a time. */
     public void update() {
         Buckets buckets = store.buckets();
@@ -70,7 +77,7 @@ public final class SpareRecords {
             var added = new AddedBucket(buckets.added().get(number - buckets.first()));
             stored = stored.thenCompose(_ -> store.upload(key, Envelope.CLUSTER.write(added)));
         }
-        bucketsCopied = stored.thenCompose(_ -> store.upload(CLUSTER, Envelope.CLUSTER.write(cluster)))
-                .handle((_, failure) -> failure == null ? known : 0);
+        bucketsCopied =
+                stored.thenCompose(_ -> copy(cluster, store)).handle((_, failure) -> failure == null ? known : 0);
     }
 }

@@ -77,8 +77,7 @@ public sealed interface LogRecord {
     }
 
     /**
-     * An {@link Install} that no tombstone stops, since the home has just said that the table exists. It is a kind of its
-     * own so that a release that would ignore it, and so lose the tablet's rows, refuses the log instead.
+     * An {@link Install} that no tombstone stops, since the home has just said that the table exists.
      */
     record Reinstall(SavedDefinition definition, int index, int firstSchemaId) implements LogRecord {
         public Reinstall(TableDefinition definition, int index, int firstSchemaId) {

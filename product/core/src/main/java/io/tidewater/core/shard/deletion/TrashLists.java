@@ -97,7 +97,8 @@ final class TrashLists {
 
     private CompletableFuture<Void> upload(String key, List<String> keys) {
         return context.env()
-                .offload(() -> Envelope.TRASH.write(new TrashList(keys)))
+                .offload(() -> Envelope.TRASH.write(
+                        new TrashList(keys), context.env().level().current()))
                 .thenCompose(bytes -> store.upload(key, bytes));
     }
 

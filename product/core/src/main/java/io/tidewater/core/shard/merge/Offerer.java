@@ -5,7 +5,6 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.MergeList;
 import io.tidewater.core.runtime.Environment;
@@ -70,7 +69,8 @@ final class Offerer {
         Environment env = context.env();
         return context.uploads().withLot(lot -> {
             String key = lot.keyPrefix() + "merges.list";
-            return context.resume(Futures.supplyAsync(() -> MergeList.encode(merges, Levels.LOWEST), env.background())
+            return context.resume(Futures.supplyAsync(
+                                    () -> MergeList.encode(merges, env.level().current()), env.background())
                             .thenCompose(bytes -> env.store().upload(key, bytes)))
                     .thenCompose(_ -> context.call(new Call.Offer(table.name(), table.id(), List.of(), key)));
         });
