@@ -7,6 +7,7 @@ import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.ingest.WaitingAppends;
 import io.tidewater.core.shard.merge.Merger;
+import io.tidewater.core.shard.state.Agenda;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
@@ -29,6 +30,7 @@ final class StallMonitor {
     private final ShardContext context;
     private final Merger merger;
     private final WaitingAppends waiting;
+    private final Agenda agenda;
     private Map<String, Debt> debts = new LinkedHashMap<>();
     private Map<String, Debt> earlier = new LinkedHashMap<>();
 
@@ -36,6 +38,7 @@ final class StallMonitor {
         this.context = context;
         this.merger = merger;
         this.waiting = waiting;
+        this.agenda = context.newAgenda();
     }
 
     void start() {
@@ -56,24 +59,30 @@ final class StallMonitor {
         }
         waiting.forEachTable((table, letIn) ->
                 owe("appending to " + table, table, letIn, "other calls leave no room in the node (request-memory)"));
-        for (Tablet tablet : manifest.tablets()) {
-            long retired = tablet.generations().retiredThrough();
-            if (tablet.hasIntent()) {
-                owe(
-                        (tablet.isDropped() ? "dropping " : "giving every tablet the schema of ")
-                                + tablet.ref().table(),
-                        tablet.ref().table(),
-                        tablet.home().installedSchemas(),
-                        context.failures()
-                                .causeOf(tablet)
-                                .orElse("it waits for the shards of the table's other tablets"));
-            }
-            if (retired < tablet.generations().sealedThrough() && !merger.isResting(tablet)) {
-                owe("merging " + tablet, tablet.ref().table(), retired, whyUnmerged(tablet, retired + 1));
-            }
-        }
+        agenda.round(context.env().loop().wallMillis(), this::lookAt);
         earlier.values().forEach(paid -> paid.work().end());
         return Futures.done();
+    }
+
+    private long lookAt(Tablet tablet) {
+        if (tablet.isRemoved()) {
+            return Agenda.WHEN_CHANGED;
+        }
+        long retired = tablet.generations().retiredThrough();
+        if (tablet.hasIntent()) {
+            owe(
+                    (tablet.isDropped() ? "dropping " : "giving every tablet the schema of ")
+                            + tablet.ref().table(),
+                    tablet.ref().table(),
+                    tablet.home().installedSchemas(),
+                    context.failures().causeOf(tablet).orElse("it waits for the shards of the table's other tablets"));
+        }
+        if (retired < tablet.generations().sealedThrough() && !merger.isResting(tablet)) {
+            owe("merging " + tablet, tablet.ref().table(), retired, whyUnmerged(tablet, retired + 1));
+        }
+        return tablet.hasIntent() || retired < tablet.generations().sealedThrough()
+                ? Agenda.NEXT_ROUND
+                : Agenda.WHEN_CHANGED;
     }
 
     private String whyUnmerged(Tablet tablet, long generation) {

@@ -2,6 +2,7 @@ package io.tidewater.core.table;
 
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Agenda;
 import io.tidewater.core.shard.state.Tablet;
 import java.time.Duration;
 import java.util.ArrayDeque;
@@ -20,33 +21,37 @@ final class BackgroundPublisher {
     private final ShardContext context;
     private final Publisher publisher;
     private final Queue<Tablet> cold;
-    private long walkedAtMillis;
+    private final Agenda agenda;
+    private long lastRoundMillis;
 
     BackgroundPublisher(ShardContext context, Publisher publisher) {
         this.context = context;
         this.publisher = publisher;
         this.cold = new ArrayDeque<>(context.manifest().tablets());
-        this.walkedAtMillis = context.env().loop().wallMillis();
+        this.agenda = context.newAgenda();
+        this.lastRoundMillis = context.env().loop().wallMillis();
     }
 
     void start() {
         Duration interval =
                 Collections.min(List.of(LONGEST_INTERVAL, context.settings().mergeAge()));
         // Not at once, since a takeover has more pressing reads.
-        context.chores().after(interval, () -> context.chores().repeat(interval, this::walk));
+        context.chores().after(interval, () -> context.chores().repeat(interval, this::round));
     }
 
-    private CompletableFuture<Void> walk() {
+    private CompletableFuture<Void> round() {
         long now = context.env().loop().wallMillis();
         var periods = Periods.ofVersions(context.settings());
-        for (Tablet tablet : context.manifest().tablets()) {
-            if (tablet.isHome()
-                    && !tablet.generations().merges().isEmpty()
-                    && periods.differ(tablet, walkedAtMillis, now)) {
+        agenda.round(now, tablet -> {
+            if (!tablet.isHome() || tablet.generations().merges().isEmpty()) {
+                return Agenda.WHEN_CHANGED;
+            }
+            if (periods.differ(tablet, lastRoundMillis, now)) {
                 publisher.publishMerged(tablet);
             }
-        }
-        walkedAtMillis = now;
+            return periods.endOf(tablet, now);
+        });
+        lastRoundMillis = now;
         warm();
         return Futures.done();
     }

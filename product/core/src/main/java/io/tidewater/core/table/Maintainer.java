@@ -108,10 +108,13 @@ public final class Maintainer {
         };
     }
 
+    /** Whether the table's version needs a round, now or later. That changes only with the version. */
+    public boolean hasWorkOn(Tablet tablet) {
+        return tablet.isHome() && !tablet.isDropped() && renewals.upkeepOf(tablet) != Upkeep.NONE;
+    }
+
     private boolean wantsMaintenance(Tablet tablet) {
-        return tablet.isHome()
-                && !tablet.isDropped()
-                && renewals.upkeepOf(tablet) != Upkeep.NONE
+        return hasWorkOn(tablet)
                 && renewals.phaseOf(tablet) != Renewals.Phase.PUT_OFF
                 && context.log().isOpen()
                 && !context.logIsStuck();

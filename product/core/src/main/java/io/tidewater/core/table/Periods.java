@@ -23,7 +23,12 @@ public record Periods(long lengthMillis) {
 
     /** Whether two times lie in different periods of the tablet's table. */
     public boolean differ(Tablet tablet, long oneMillis, long otherMillis) {
+        return endOf(tablet, oneMillis) != endOf(tablet, otherMillis);
+    }
+
+    /** When the table's next period begins, after the one that this time lies in. */
+    public long endOf(Tablet tablet, long millis) {
         long phase = Math.floorMod((tablet.definition().id().hashCode() * 0x9E3779B97F4A7C15L) >>> 8, lengthMillis);
-        return Math.floorDiv(oneMillis + phase, lengthMillis) != Math.floorDiv(otherMillis + phase, lengthMillis);
+        return millis + lengthMillis - Math.floorMod(millis + phase, lengthMillis);
     }
 }

@@ -14,6 +14,7 @@ import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.shard.state.Agenda;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.protocol.routing.Caller;
@@ -118,6 +119,13 @@ public final class ShardContext {
 
     public Chores chores() {
         return chores;
+    }
+
+    /** A new agenda for one chore, which follows the log. */
+    public Agenda newAgenda() {
+        var agenda = new Agenda(manifest);
+        log.onApplied(agenda::noteChanges);
+        return agenda;
     }
 
     public Failures failures() {

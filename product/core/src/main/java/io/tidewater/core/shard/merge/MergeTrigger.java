@@ -5,8 +5,10 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.lease.Workers;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Agenda;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.core.shard.state.TabletQueue;
 import io.tidewater.core.table.Maintainer;
 import io.tidewater.core.table.Periods;
 import io.tidewater.core.table.Publisher;
@@ -17,7 +19,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
-/** Walks a shard's tablets and starts the work that nobody asked for: passes by size and by age, and maintenance. */
+/** Starts the work that nobody asked for: passes by size and by age, and maintenance. */
 public final class MergeTrigger {
     private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(1);
 
@@ -25,22 +27,26 @@ public final class MergeTrigger {
     private final Merger merger;
     private final Maintainer maintainer;
     private final Set<Tablet> sealing = new HashSet<>();
-    private long oldestUnmergedAtMillis = Long.MAX_VALUE;
+    private final Periods periods;
+    private final Agenda agenda;
+    private final TabletQueue byOldestRow = new TabletQueue();
 
     public MergeTrigger(ShardContext context, Workers pool, Merger merger, Publisher publisher) {
         this.context = context;
         this.merger = merger;
+        this.periods = Periods.ofMerges(context.settings());
+        this.agenda = context.newAgenda();
         this.maintainer = new Maintainer(context, pool, publisher);
-        // A table can have dozens of commits between two walks, or under owners that last for none.
+        // A table can have dozens of commits between two rounds, or under owners that last for none.
         publisher.onUpkeep(maintainer::consider);
         context.chores()
                 .repeat(
                         Collections.min(
                                 List.of(LONGEST_INTERVAL, context.settings().mergeAge())),
-                        this::walk);
+                        this::round);
     }
 
-    /** Called after each append, because a hot tablet would overshoot its size between walks. */
+    /** Called after each append, because a hot tablet would overshoot its size between rounds. */
     public void checkSize(Tablet tablet) {
         if (tablet.generations().openBytes() >= context.settings().mergeBytes()) {
             seal(tablet);
@@ -59,28 +65,31 @@ public final class MergeTrigger {
     }
 
     public long oldestUnmergedMillis() {
-        return Math.max(0, context.env().loop().wallMillis() - oldestUnmergedAtMillis);
+        return Math.max(0, context.env().loop().wallMillis() - byOldestRow.earliestMillis());
     }
 
-    private CompletableFuture<Void> walk() {
+    private CompletableFuture<Void> round() {
         long now = context.env().loop().wallMillis();
-        var periods = Periods.ofMerges(context.settings());
-        long oldest = Long.MAX_VALUE;
-        for (Tablet tablet : context.manifest().tablets()) {
-            Generations rows = tablet.generations();
-            oldest = Math.min(oldest, rows.oldestMillis());
-            if (rows.hasSealed()) {
-                merger.queue(tablet);
-            } else if (rows.openBytes() > 0 && periods.differ(tablet, rows.oldestMillis(), now)) {
-                seal(tablet);
-            }
-            checkSize(tablet);
-            maintainer.consider(tablet);
-        }
-        oldestUnmergedAtMillis = oldest;
+        agenda.round(now, tablet -> lookAt(tablet, now));
         merger.followLog();
         maintainer.followLog();
         return Futures.done();
+    }
+
+    private long lookAt(Tablet tablet, long now) {
+        Generations rows = tablet.generations();
+        byOldestRow.put(tablet, rows.oldestMillis());
+        if (rows.hasSealed()) {
+            merger.queue(tablet);
+        } else if (rows.openBytes() > 0 && periods.differ(tablet, rows.oldestMillis(), now)) {
+            seal(tablet);
+        }
+        checkSize(tablet);
+        maintainer.consider(tablet);
+        if (rows.hasSealed() || maintainer.hasWorkOn(tablet)) {
+            return Agenda.NEXT_ROUND;
+        }
+        return rows.openBytes() > 0 ? periods.endOf(tablet, now) : Agenda.WHEN_CHANGED;
     }
 
     private void seal(Tablet tablet) {

@@ -32,6 +32,30 @@ public final class Merger {
 
     private static final long LONGEST_HEAD_START_MILLIS = 750;
 
+    /**
+     * Where a tablet's next merge stands. A tablet that has nothing sealed has no stage.
+     *
+     * <pre>
+     * (none)     -> Queued      a generation is sealed
+     * Queued     -> Encoding    a worker takes it
+     * Queued     -> PutOff      a worker would, but the log is stuck; and back once it is not
+     * Encoding   -> Committing  its files are made
+     * Committing -> Queued      the merge is logged, and more is sealed; otherwise to (none)
+     * either     -> Failed      and after a pause to Queued
+     * </pre>
+     */
+    private sealed interface Stage {}
+
+    private record Queued() implements Stage {}
+
+    private record PutOff() implements Stage {}
+
+    private record Encoding(Workers.Worker worker) implements Stage {}
+
+    private record Committing(Workers.Worker worker, Pass pass) implements Stage {}
+
+    private record Failed() implements Stage {}
+
     private final ShardContext context;
     private final Workers pool;
     private final PackReads reader;
@@ -79,7 +103,10 @@ public final class Merger {
         if (context.logIsStuck()) {
             works.values().forEach(Work::leavePoolIfUploaded);
         } else {
-            works.values().stream().filter(work -> work.putOff).toList().forEach(Work::enqueue);
+            works.values().stream()
+                    .filter(work -> work.stage instanceof PutOff)
+                    .toList()
+                    .forEach(Work::enqueue);
         }
     }
 
@@ -104,7 +131,7 @@ public final class Merger {
         String slowedBy = context.env().store().isThrottling() ? "the store is throttling this node's requests" : null;
         return work == null
                 ? new Progress(Progress.State.COMMITTING, 0, slowedBy, null)
-                : new Progress(work.state, pool.placeOf(work), slowedBy, null);
+                : new Progress(work.shownState(), pool.placeOf(work), slowedBy, null);
     }
 
     /** Whether all that is sealed is merged, and waits only because nobody has asked for it. */
@@ -162,10 +189,10 @@ public final class Merger {
     /** A tablet's place in the pool, from when it is queued until it has no sealed generation left. */
     private final class Work implements Workers.Job {
         final Tablet tablet;
-        Progress.State state = Progress.State.QUEUED;
+        Stage stage = new Queued();
         long triggeredThrough;
         boolean basePrefetched;
-        boolean putOff;
+
         int bucket = ANY_BUCKET;
         int failures;
 
@@ -177,11 +204,6 @@ public final class Merger {
 
         /** Of the last trigger, which the pass under way may have begun too early to serve. */
         Due latestDue;
-
-        Workers.@Nullable Worker worker;
-
-        @Nullable
-        Pass pass;
 
         Work(Tablet tablet, Due due) {
             this.tablet = tablet;
@@ -204,8 +226,17 @@ public final class Merger {
             return bucket == ANY_BUCKET ? Workers.Route.ONLY : new Workers.Route(context.bucket(), bucket);
         }
 
+        Progress.State shownState() {
+            return switch (stage) {
+                case Queued _, PutOff _ -> Progress.State.QUEUED;
+                case Encoding _ -> Progress.State.RUNNING;
+                case Committing _ -> Progress.State.COMMITTING;
+                case Failed _ -> Progress.State.FAILING;
+            };
+        }
+
         void leavePoolIfUploaded() {
-            if (state == Progress.State.COMMITTING && worker != null && pass != null && pass.isUploaded()) {
+            if (stage instanceof Committing(Workers.Worker worker, Pass pass) && pass.isUploaded()) {
                 worker.end();
             }
         }
@@ -215,21 +246,25 @@ public final class Merger {
             triggeredThrough = through;
             latestDue = latestStart(tablet);
             due = latestDue.isBefore(due) ? latestDue : due;
-            if (promoted && state == Progress.State.QUEUED && !putOff) {
-                prefetch();
-                pool.enqueue(this, due);
-            } else if (worker != null) {
-                worker.hasten(due);
+            switch (stage) {
+                case Queued _
+                when promoted -> {
+                    prefetch();
+                    pool.enqueue(this, due);
+                }
+                case Encoding(Workers.Worker worker) -> worker.hasten(due);
+                case Committing committing -> committing.worker().hasten(due);
+                case Queued _, PutOff _, Failed _ -> {}
             }
         }
 
         void enqueue() {
-            putOff = false;
+
             if (!isPassable(tablet, triggeredThrough)) {
                 works.remove(tablet);
                 return;
             }
-            state = Progress.State.QUEUED;
+            stage = new Queued();
             basePrefetched = false;
             bucket = context.bucketForFilesOf(tablet);
             if (isTriggered()) {
@@ -254,20 +289,19 @@ public final class Merger {
                 return Futures.done();
             }
             if (context.logIsStuck()) {
-                putOff = true;
+                stage = new PutOff();
                 return Futures.done();
             }
-            state = Progress.State.RUNNING;
-            this.worker = worker;
+            stage = new Encoding(worker);
             prefetchBase();
-            pass = new Pass(
+            var pass = new Pass(
                     context,
                     reader,
                     publisher,
                     tablet,
                     Math.max(triggeredThrough, tablet.generations().sealedThrough()));
             return pass.run(worker, () -> {
-                        state = Progress.State.COMMITTING;
+                        stage = new Committing(worker, pass);
                         worker.encoded();
                     })
                     .whenComplete((_, failure) -> ended(failure));
@@ -286,8 +320,7 @@ public final class Merger {
         }
 
         private void ended(@Nullable Throwable failure) {
-            worker = null;
-            pass = null;
+
             due = failure == null && isTriggered()
                     ? latestDue
                     : context.dueNow(tablet.ref().table()).plus(slackOf(tablet));
@@ -298,7 +331,7 @@ public final class Merger {
                 enqueue();
                 return;
             }
-            state = Progress.State.FAILING;
+            stage = new Failed();
             cause = context.failures().report("a pass over " + tablet, failure);
             context.counters().increment(Counters.Count.PASSES_FAILED);
             // The cause may be that a successor has deleted what this node still believes in (rule R6).

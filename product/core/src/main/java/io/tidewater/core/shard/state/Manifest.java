@@ -64,6 +64,7 @@ public final class Manifest implements LogState {
 
     private @Nullable Long ration;
     private long streamBytes;
+    private long tabletsAdded;
 
     public Manifest(Snapshot saved) {
         shard = saved.shard();
@@ -378,6 +379,7 @@ public final class Manifest implements LogState {
 
     private void add(Tablet tablet) {
         lastChanged.add(tablet);
+        tablet.placeAt(tabletsAdded++);
         tablet.shareSchemas(schemas);
         streamBytes += tablet.streams().sizeBytes();
         tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);

@@ -8,6 +8,7 @@ import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.SavedGeneration;
 import io.tidewater.core.format.snapshot.SavedTablet;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Objects;
@@ -15,12 +16,16 @@ import org.jspecify.annotations.Nullable;
 
 /** One table's part of one shard. Tablets compare by identity, so a table made again under its name is another. */
 public final class Tablet {
+    /** That of {@link Manifest#tablets}. */
+    static final Comparator<Tablet> MANIFEST_ORDER = Comparator.comparingLong(tablet -> tablet.place);
+
     private final TabletRef ref;
     private final Streams streams;
     private final Generations generations;
     private TableDefinition definition;
     private @Nullable Home home;
     private GenerationNumbering numbering = GenerationNumbering.FIRST;
+    private long place;
     private boolean removed;
 
     Tablet(TableDefinition definition, int index, Streams streams, Generations generations, @Nullable Home home) {
@@ -158,6 +163,15 @@ public final class Tablet {
         Home old = home();
         home = new Home(old.base(), old.published(), old.installedSchemas(), true);
         generations.discard();
+    }
+
+    void placeAt(long placeInManifest) {
+        place = placeInManifest;
+    }
+
+    /** Whether its manifest has let go of it. A home stays for a while after its table is dropped. */
+    public boolean isRemoved() {
+        return removed;
     }
 
     void remove() {

@@ -1,0 +1,49 @@
+package io.tidewater.core.shard.state;
+
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.ToLongFunction;
+
+/**
+ * The tablets that one chore must look at: those that the log has changed, and those whose time has come. So a round costs
+ * nothing for a tablet that is idle or only waiting, however many of those a shard has.
+ */
+public final class Agenda {
+    /** Asks for another look in the next round. */
+    public static final long NEXT_ROUND = Long.MIN_VALUE;
+
+    /** Asks for no other look unless the tablet changes. */
+    public static final long WHEN_CHANGED = TabletQueue.NEVER;
+
+    private final Manifest manifest;
+    private final TabletQueue waiting = new TabletQueue();
+    private Set<Tablet> changed;
+    private long lastRoundMillis = Long.MIN_VALUE;
+
+    /** The first round looks at every tablet. */
+    public Agenda(Manifest manifest) {
+        this.manifest = manifest;
+        this.changed = new HashSet<>(manifest.tablets());
+    }
+
+    /** Must be called after each log object. */
+    public void noteChanges() {
+        changed.addAll(manifest.lastChanged());
+    }
+
+    /**
+     * Shows the tablets to {@code look}, in the manifest's order. It gives the wall time of each one's next look. A tablet
+     * that has been removed is shown one last time. If the clock has gone back, every time counts as come.
+     */
+    public void round(long nowMillis, ToLongFunction<Tablet> look) {
+        Set<Tablet> due = changed;
+        changed = new HashSet<>();
+        waiting.through(nowMillis < lastRoundMillis ? Long.MAX_VALUE : nowMillis)
+                .forEach(due::add);
+        lastRoundMillis = nowMillis;
+        for (Tablet tablet : due.stream().sorted(Tablet.MANIFEST_ORDER).toList()) {
+            long next = look.applyAsLong(tablet);
+            waiting.put(tablet, tablet.isRemoved() ? WHEN_CHANGED : next);
+        }
+    }
+}
