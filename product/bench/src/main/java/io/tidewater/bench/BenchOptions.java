@@ -43,7 +43,8 @@ public record BenchOptions(
         @Nullable Path keep,
         @Nullable Share share,
         Part checked,
-        Duration clockSkew) {
+        Duration clockSkew,
+        @Nullable Duration backupAt) {
 
     public static final int DEFAULT_NODE_CORES = 4;
 
@@ -79,6 +80,7 @@ public record BenchOptions(
         private @Nullable Path keep;
         private @Nullable Share share;
         private Part checked = Part.WHOLE;
+        private @Nullable Duration backupAt;
         private Duration clockSkew = DEFAULT_CLOCK_SKEW;
 
         private Builder(Path workload) {
@@ -165,6 +167,12 @@ public record BenchOptions(
             return this;
         }
 
+        /** Backs the bench's own cluster up from this time of the run, and checks the restore too. */
+        public Builder backupAt(@Nullable Duration backupAt) {
+            this.backupAt = backupAt;
+            return this;
+        }
+
         public BenchOptions build() {
             return new BenchOptions(
                     workload,
@@ -183,7 +191,8 @@ public record BenchOptions(
                     keep,
                     share,
                     checked,
-                    clockSkew);
+                    clockSkew,
+                    backupAt);
         }
     }
 }

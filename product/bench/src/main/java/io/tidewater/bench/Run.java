@@ -18,6 +18,7 @@ import io.tidewater.bench.load.Part;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.report.Report;
 import io.tidewater.bench.report.Reporter;
+import io.tidewater.bench.rig.BackupDrill;
 import io.tidewater.bench.rig.Monitor;
 import io.tidewater.bench.rig.OwnRig;
 import io.tidewater.bench.rig.Probe;
@@ -64,6 +65,8 @@ final class Run implements AutoCloseable {
     private final Fleet fleet = new Fleet();
     private final Findings findings = new Findings();
     private final Thread onInterrupt = new Thread(() -> clear(false));
+    private final @Nullable BackupDrill drill;
+    private long backupBeganMicros;
     private boolean succeeded;
     private boolean cleared;
 
@@ -77,6 +80,7 @@ final class Run implements AutoCloseable {
         this.rig = options.url() == null
                 ? new OwnRig(plan, clusterOptions(), narrator::at)
                 : new RemoteRig(workload, options.url(), options.token(), options.caFile(), options.stores());
+        this.drill = options.backupAt() != null && rig instanceof OwnRig own ? own.backupDrill(narrator::say) : null;
         this.objects = new StoredObjects(rig::openStore);
         this.receipts = new Receipts(objects);
         Runtime.getRuntime().addShutdownHook(onInterrupt);
@@ -112,6 +116,9 @@ final class Run implements AutoCloseable {
         RunClock clock = start == null ? RunClock.startingIn(LEAD) : RunClock.startingAt(start);
         fleet.start(clock);
         rig.startFaults(clock);
+        if (drill != null) {
+            drill.start(clock, Objects.requireNonNull(options.backupAt()));
+        }
         narrator.offering(fleet.pids().size());
         List<Sample> samples;
         try (var probe = new Probe(rig.httpOptions())) {
@@ -119,6 +126,10 @@ final class Run implements AutoCloseable {
                 narrator.sampled(sample);
                 fleet.newReceipts().forEach(receipts::watch);
             });
+        }
+        if (drill != null) {
+            // Before the store is made quick for the checks, so that the times of both mean something.
+            backupBeganMicros = drill.restore();
         }
         var recording = new Recording(
                 file.json(), namespace, part.index(), part.count(), fleet.histories(), samples, rig.settle(findings));
@@ -173,6 +184,17 @@ final class Run implements AutoCloseable {
                 options.checked().of(plan.tables()).size(),
                 secondsSince(began));
 
+        if (drill != null) {
+            drill.serveRestored();
+            narrator.say("Reading every restored table in full");
+            try (var reader = new FinalReader(plan, access)) {
+                audit.checkRestored(
+                        reader::read,
+                        reader::streamsOf,
+                        backupBeganMicros,
+                        FinalReader.AT_ONCE_A_NODE * workload.nodes());
+            }
+        }
         Report report = reporter.join().report(findings, checks, settings(recordings.size()));
         if (options.report() != null) {
             Files.writeString(options.report(), report.json() + "\n");
@@ -225,6 +247,9 @@ final class Run implements AutoCloseable {
         if (options.checked().count() > 1) {
             settings.put("checked", options.checked().toString());
         }
+        if (options.backupAt() != null) {
+            settings.put("backup_at_ms", Long.toString(options.backupAt().toMillis()));
+        }
         if (parts > 1) {
             settings.put("parts", Integer.toString(parts));
             settings.put("clock_skew_ms", Long.toString(options.clockSkew().toMillis()));
@@ -248,6 +273,9 @@ final class Run implements AutoCloseable {
         }
         cleared = true;
         fleet.close();
+        if (drill != null) {
+            drill.close();
+        }
         receipts.close();
         objects.close();
         rig.close();

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toList;
 
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.StreamState;
 import io.tidewater.bench.check.Findings.Kind;
 import io.tidewater.bench.check.Judge.Claim;
 import io.tidewater.bench.check.Ledger.Moment;
@@ -118,15 +119,38 @@ public final class Audit {
 
     /** Reads every table in full, {@code parallelism} at a time. */
     public void checkTables(Function<Table, Sighting> readInFull, int parallelism) {
+        readEach(
+                "the final read",
+                parallelism,
+                table -> judge.judgeRead(new Claim("the final read", table, Moment.END, 0), readInFull.apply(table)));
+    }
+
+    /** The same for a restored cluster, whose backup began at that time of the run. */
+    public void checkRestored(
+            Function<Table, Sighting> readInFull,
+            Function<Table, List<StreamState>> streams,
+            long beganMicros,
+            int parallelism) {
+        String what = "the restore of the backup" + at(beganMicros);
+        readEach(
+                what,
+                parallelism,
+                table -> judge.judgeRestored(
+                        new Claim(what, table, new Moment(0, beganMicros), 0),
+                        readInFull.apply(table),
+                        streams.apply(table)));
+    }
+
+    private void readEach(String what, int parallelism, Consumer<Table> check) {
         // The largest go first, so that the check does not end with one long read running alone.
         List<Table> largestFirst = tables.of(plan.tables()).stream()
                 .sorted((a, b) -> Double.compare(b.rowsPerSecond(), a.rowsPerSecond()))
                 .toList();
         inParallel(parallelism, largestFirst, table -> {
             try {
-                judge.judgeRead(new Claim("the final read", table, Moment.END, 0), readInFull.apply(table));
+                check.accept(table);
             } catch (RuntimeException e) {
-                findings.add(Kind.UNFINISHED, 1, table.name() + ": the final read failed: " + cause(e));
+                findings.add(Kind.UNFINISHED, 1, table.name() + ": " + what + " failed: " + cause(e));
             }
         });
     }

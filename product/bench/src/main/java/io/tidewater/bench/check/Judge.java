@@ -1,5 +1,6 @@
 package io.tidewater.bench.check;
 
+import io.tidewater.api.table.StreamState;
 import io.tidewater.bench.check.Findings.Kind;
 import io.tidewater.bench.check.Ledger.Moment;
 import io.tidewater.bench.history.RowIds;
@@ -7,7 +8,11 @@ import io.tidewater.bench.history.Sighting;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Stream;
 import io.tidewater.bench.plan.Table;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
+import java.util.stream.Collectors;
 
 /** Compares what a read found with what had been acknowledged before it. Thread-safe. */
 final class Judge {
@@ -30,6 +35,28 @@ final class Judge {
     void judgeRead(Claim claim, Sighting found) {
         judgeExtras(claim, found);
         shortfall(claim, found.ids()).ifPresent(missing -> findings.add(Kind.LOST, missing.rows, missing.description));
+    }
+
+    /** A writer that resumed from a restored stream would skip the rows that it lacks, and double those beyond it. */
+    void judgeRestored(Claim claim, Sighting found, List<StreamState> restored) {
+        judgeRead(claim, found);
+        Map<String, StreamState> byName =
+                restored.stream().collect(Collectors.toMap(StreamState::name, state -> state));
+        for (Stream stream : plan.streamsOf(claim.table)) {
+            StreamState state = byName.get(stream.name());
+            long offset = state == null ? 0 : state.nextOffset();
+            String cursor = state == null ? null : state.cursor();
+            long before = found.ids().countIn(stream.rowId(0), stream.rowId(offset));
+            long beyond = found.ids().countIn(stream.rowId(offset), stream.rowId(stream.totalRows()));
+            String mismatch = about(
+                    claim,
+                    "has %s at offset %d with the cursor %s, and %d of its rows before that and %d beyond"
+                            .formatted(stream.name(), offset, cursor, before, beyond));
+            findings.add(Kind.LOST, offset - before, mismatch);
+            findings.add(Kind.DUPLICATED, beyond, mismatch);
+            findings.add(
+                    Kind.WRONG, Objects.equals(cursor, offset == 0 ? null : Long.toString(offset)) ? 0 : 1, mismatch);
+        }
     }
 
     /** A row that the base table lacks after a checkpoint makes the checkpoint false. */

@@ -1,6 +1,7 @@
 package io.tidewater.bench.load;
 
 import io.tidewater.api.scan.ScanRequest;
+import io.tidewater.api.table.StreamState;
 import io.tidewater.bench.history.Sighting;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Table;
@@ -84,6 +85,11 @@ public final class FinalReader implements Dataset.Reader, AutoCloseable {
             Thread.currentThread().interrupt();
             throw new CancellationException("the final read was interrupted");
         }
+    }
+
+    public List<StreamState> streamsOf(Table table) {
+        return clients.get(table.number() % CLIENTS)
+                .listStreams(dataset.nameOf(table).toString());
     }
 
     @Override

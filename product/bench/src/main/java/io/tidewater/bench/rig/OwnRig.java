@@ -27,6 +27,7 @@ import java.util.Objects;
 import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.function.BiConsumer;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import javax.net.ssl.SSLContext;
 
@@ -180,6 +181,10 @@ public final class OwnRig implements Rig {
                 stats.lateAnswers(),
                 stats.objects(),
                 stats.bytes());
+    }
+
+    public BackupDrill backupDrill(Consumer<String> narration) {
+        return new BackupDrill(cluster, narration);
     }
 
     @Override

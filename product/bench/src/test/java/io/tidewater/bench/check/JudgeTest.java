@@ -2,6 +2,7 @@ package io.tidewater.bench.check;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.table.StreamState;
 import io.tidewater.bench.Workloads;
 import io.tidewater.bench.check.Findings.Kind;
 import io.tidewater.bench.check.Judge.Claim;
@@ -58,6 +59,25 @@ class JudgeTest {
 
         judge.judgeRead(claim(Moment.END, 0), rows(0, 103));
         assertThat(findings.count(Kind.WRONG)).isEqualTo(3);
+    }
+
+    @Test
+    void aRestoredStreamMustEndJustWhereItsRowsDo() {
+        Claim backup = claim(new Moment(0, 2_000_000), 0);
+        judge.judgeRestored(backup, rows(0, 20), streamAt(20, "20"));
+        assertThat(findings.descriptions()).isEmpty();
+
+        judge.judgeRestored(backup, rows(0, 20), streamAt(10, "10"));
+        judge.judgeRestored(backup, rows(0, 17), streamAt(20, "20"));
+        judge.judgeRestored(backup, rows(0, 20), streamAt(20, "10"));
+
+        assertThat(List.of(Kind.DUPLICATED, Kind.LOST, Kind.WRONG))
+                .map(findings::count)
+                .containsExactly(10L, 3L, 1L);
+    }
+
+    private static List<StreamState> streamAt(long offset, String cursor) {
+        return List.of(new StreamState("stream-0", 1, offset, cursor, 0));
     }
 
     private Ledger ledger() {

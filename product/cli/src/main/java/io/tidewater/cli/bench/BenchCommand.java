@@ -135,6 +135,12 @@ public final class BenchCommand extends Action {
             description = "With --merge: the most by which the machines' clocks differ. Default: 50ms.")
     private Duration clockSkew = BenchOptions.DEFAULT_CLOCK_SKEW;
 
+    @Option(
+            names = "--backup-at",
+            paramLabel = "DURATION",
+            description = "Run a backup from this time on. Afterwards, restore it and check every row of that too.")
+    private @Nullable Duration backupAt;
+
     @Override
     public Exit run(Terminal terminal) {
         checkUsage();
@@ -169,7 +175,8 @@ public final class BenchCommand extends Action {
                         bucket,
                         store == null || endpoint == null ? endpoint : S3Store.endpointOf(bucket, store, endpoint)))
                 .checked(check == null ? Part.WHOLE : parsePart(check))
-                .clockSkew(clockSkew);
+                .clockSkew(clockSkew)
+                .backupAt(backupAt);
     }
 
     private void checkUsage() {
@@ -179,7 +186,15 @@ public final class BenchCommand extends Action {
         needs("--part-file", "--part");
         needs("--merge", "--clock-skew");
         needs("--endpoint", "--store");
-        excludes("--url", "--node-cores", "--set", "--node-jvm-flag", "--node-build", "--blob", "--buckets");
+        excludes(
+                "--url",
+                "--node-cores",
+                "--set",
+                "--node-jvm-flag",
+                "--node-build",
+                "--blob",
+                "--buckets",
+                "--backup-at");
         excludes("--part", "--merge", "--report", "--check");
         if (nodeCores < 0) {
             throw badUsage("--node-cores cannot be negative");
