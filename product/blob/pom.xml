@@ -42,7 +42,6 @@
       <groupId>io.tidewater</groupId>
       <artifactId>tidewater-s3</artifactId>
       <version>${project.version}</version>
-      <scope>test</scope>
     </dependency>
   </dependencies>
 </project>

@@ -52,7 +52,7 @@ class LayersTest {
             lake                | core.rows
             repair              | lake core.pack core.shard.state core.control
             server              | core.node lake formats client s3
-            blob                | api
+            blob                | s3
             cluster             | server blob
             bench               | cluster
             cli                 | bench repair

@@ -2,6 +2,7 @@ package io.tidewater.blob.s3;
 
 import io.tidewater.blob.disk.ObjectDisk;
 import io.tidewater.blob.s3.Operation.Verb;
+import io.tidewater.store.s3.SigningKey;
 import java.io.IOException;
 import java.util.Map;
 import java.util.Set;
@@ -48,7 +49,7 @@ public final class S3Api {
     public Operation receive(S3Request request) throws IOException {
         for (String parameter : request.query().keySet()) {
             if (!PARAMETERS.contains(parameter)) {
-                throw S3Error.unsupported("?" + S3Request.encode(parameter));
+                throw S3Error.unsupported("?" + SigningKey.encode(parameter));
             }
         }
         if (request.header("x-amz-copy-source").isPresent()) {

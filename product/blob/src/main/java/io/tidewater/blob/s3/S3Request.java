@@ -2,9 +2,9 @@ package io.tidewater.blob.s3;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.store.s3.SigningKey;
 import java.io.InputStream;
 import java.net.URLDecoder;
-import java.net.URLEncoder;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
@@ -80,23 +80,11 @@ public record S3Request(
 
     /** The bytes that the client means, without any aws-chunked framing. Their end fails if their SHA-256 is wrong. */
     InputStream body() {
-        String declared = header(SignatureV4.PAYLOAD_HEADER).orElse(SignatureV4.UNSIGNED_PAYLOAD);
+        String declared = header(SigningKey.PAYLOAD_HEADER).orElse(SigningKey.UNSIGNED_PAYLOAD);
         if (declared.startsWith("STREAMING-")) {
             return new AwsChunkedInputStream(rawBody);
         }
-        return declared.equals(SignatureV4.UNSIGNED_PAYLOAD) ? rawBody : new VerifiedInputStream(rawBody, declared);
-    }
-
-    /** Percent-encoding as AWS defines it: everything but letters, digits and {@code -._~}. */
-    public static String encode(String text) {
-        return URLEncoder.encode(text, UTF_8)
-                .replace("+", "%20")
-                .replace("*", "%2A")
-                .replace("%7E", "~");
-    }
-
-    static String encodePath(String path) {
-        return encode(path).replace("%2F", "/");
+        return declared.equals(SigningKey.UNSIGNED_PAYLOAD) ? rawBody : new VerifiedInputStream(rawBody, declared);
     }
 
     private static String decode(String text) {

@@ -1,5 +1,6 @@
 package io.tidewater.blob.s3;
 
+import io.tidewater.store.s3.SigningKey;
 import java.io.IOException;
 import java.io.InputStream;
 import java.security.DigestInputStream;
@@ -11,7 +12,7 @@ final class VerifiedInputStream extends DigestInputStream {
     private boolean verified;
 
     VerifiedInputStream(InputStream body, String expectedHex) {
-        super(body, SignatureV4.newSha256());
+        super(body, SigningKey.newSha256());
         this.expectedHex = expectedHex;
     }
 

@@ -1,5 +1,12 @@
 package io.tidewater.store.s3;
 
+import java.util.TreeMap;
+import java.util.SortedMap;
+import java.util.Map;
+import java.time.InstantSource;
+import static io.netty.handler.codec.http.HttpMethod.POST;
+import static io.netty.handler.codec.http.HttpMethod.PUT;
+import static io.netty.handler.codec.http.HttpMethod.GET;
 import static io.tidewater.store.s3.Answer.NO_BODY;
 import static io.tidewater.store.s3.Answer.text;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -32,25 +39,20 @@ import software.amazon.awssdk.utils.Md5Utils;
 import software.amazon.awssdk.utils.http.SdkHttpUtils;
 
 /**
- * S3's requests and the meaning of their answers. They use the SDK's endpoint rules, credentials and signer directly,
+ * S3's requests and the meaning of their answers. They use the SDK's endpoint rules and credentials directly,
  * because {@code S3Client}'s general pipeline and HTTP clients cost several times the CPU. Objects go up in one PUT, which
  * S3 allows up to 5 GB.
  */
 final class S3Bucket implements Bucket {
-    private static final AwsV4HttpSigner SIGNER = AwsV4HttpSigner.create();
-
     private final StoreUrl url;
-    private final String region;
-    private final FreshCredentials credentials;
+    private final Signer signer;
     private final ObjectTransport.Host host;
+    private final String authority;
 
-    /** A request for the bucket itself. Its path ends with a slash. */
-    private final SdkHttpRequest root;
+    /** The bucket's path, encoded and ending with a slash. */
+    private final String root;
 
     private volatile Optional<DatedAnswer> lastListing = Optional.empty();
-
-    /** S3 refuses a signature that is dated over 15 minutes from its own time. The refusal sets this for the next try. */
-    private volatile Clock signingClock = Clock.systemUTC();
 
     private interface Reading<T> {
         T read(Answer answer) throws IOException;
@@ -59,11 +61,11 @@ final class S3Bucket implements Bucket {
     S3Bucket(S3Endpoint endpoint, StoreUrl url, FreshCredentials credentials, ObjectTransport transport) {
         URI bucket = endpoint.urlOf(url.bucket());
         this.url = url;
-        this.region = endpoint.region();
-        this.credentials = credentials;
+        this.signer = new Signer(endpoint.region(), credentials::current, InstantSource.system());
         this.host = transport.hostOf(bucket);
-        this.root =
-                SdkHttpRequest.builder().method(SdkHttpMethod.GET).uri(bucket).build();
+        boolean usualPort = SdkHttpUtils.isUsingStandardPort(bucket.getScheme(), bucket.getPort());
+        this.authority = usualPort ? bucket.getHost() : bucket.getRawAuthority();
+        this.root = bucket.getRawPath();
     }
 
     @Override
@@ -93,14 +95,14 @@ final class S3Bucket implements Bucket {
 
     @Override
     public CompletableFuture<Optional<byte[]>> get(String key) {
-        return read(host.sendPromptly(() -> sign(object(key)), NO_BODY), Answer::object);
+        return read(host.sendPromptly(() -> object(GET, key, headers()), NO_BODY), Answer::object);
     }
 
     @Override
     public CompletableFuture<Optional<byte[]>> getRange(String key, long offset, int length) {
         String range = "bytes=" + offset + "-" + (offset + length - 1);
         return read(
-                host.sendInBulk(range, () -> sign(object(key).putHeader("Range", range)), NO_BODY),
+                host.sendInBulk(range, () -> object(GET, key, with("range", range, headers())), NO_BODY),
                 answer -> answer.range(offset, length));
     }
 
@@ -112,9 +114,8 @@ final class S3Bucket implements Bucket {
     private CompletableFuture<Page> list(String prefix, String parameter, String position) {
         long askedNanos = System.nanoTime();
         Supplier<HttpRequest> request = () -> {
-            var listing = bucket().putRawQueryParameter("list-type", "2")
-                    .putRawQueryParameter("prefix", url.prefix() + prefix);
-            return sign(position.isEmpty() ? listing : listing.putRawQueryParameter(parameter, position));
+            var query = new TreeMap<>(Map.of("list-type", "2", "prefix", url.prefix() + prefix));
+            return bucket(GET, position.isEmpty() ? query : with(parameter, position, query), headers());
         };
         return read(host.sendInBulk(prefix, request, NO_BODY), answer -> {
             XmlElement page = answer.expectXml("ListBucketResult");
@@ -156,11 +157,10 @@ final class S3Bucket implements Bucket {
                         "<Quiet>true</Quiet></Delete>"))
                 .getBytes(UTF_8);
         // DeleteObjects needs a checksum, and Content-MD5 is the one that every store accepts.
-        Supplier<HttpRequest> request = () -> sign(bucket().method(SdkHttpMethod.POST)
-                .putRawQueryParameter("delete", "")
-                .putHeader("Content-Type", "application/xml")
-                .putHeader("Content-Length", Integer.toString(body.length))
-                .putHeader("Content-MD5", Md5Utils.md5AsBase64(body)));
+        Supplier<HttpRequest> request = () -> bucket(
+                POST,
+                new TreeMap<>(Map.of("delete", "")),
+                with("content-md5", Md5Utils.md5AsBase64(body), carrying("application/xml", body)));
         return read(host.sendInBulk("", request, body), answer -> {
             // The status is 200 even when single keys fail.
             for (XmlElement error : answer.expectXml("DeleteResult").getElementsByName("Error")) {
@@ -186,14 +186,28 @@ final class S3Bucket implements Bucket {
         return url.locationOf(key);
     }
 
-    private SdkHttpRequest.Builder bucket() {
-        String path = root.encodedPath();
-        return root.toBuilder().encodedPath(path.length() > 1 ? path.substring(0, path.length() - 1) : path);
+    private HttpRequest bucket(HttpMethod method, SortedMap<String, String> query, SortedMap<String, String> headers) {
+        String encoded = query.entrySet().stream()
+                .map(parameter -> parameter.getKey() + "=" + SigningKey.encode(parameter.getValue()))
+                .collect(joining("&"));
+        return signer.sign(method, root.length() > 1 ? root.substring(0, root.length() - 1) : root, encoded, headers);
     }
 
-    private SdkHttpRequest.Builder object(String key) {
-        return root.toBuilder()
-                .encodedPath(root.encodedPath() + SdkHttpUtils.urlEncodeIgnoreSlashes(url.prefix() + key));
+    private HttpRequest object(HttpMethod method, String key, SortedMap<String, String> headers) {
+        return signer.sign(method, root + SigningKey.encodePath(url.prefix() + key), "", headers);
+    }
+
+    private SortedMap<String, String> carrying(String type, byte[] body) {
+        return with("content-type", type, with("content-length", Integer.toString(body.length), headers()));
+    }
+
+    private SortedMap<String, String> headers() {
+        return with("host", authority, new TreeMap<>());
+    }
+
+    private static SortedMap<String, String> with(String name, String value, SortedMap<String, String> others) {
+        others.put(name, value);
+        return others;
     }
 
     /** One PUT. With its checksum, the store refuses a damaged body instead of acknowledging it. Object Lock demands one. */
@@ -208,11 +222,11 @@ final class S3Bucket implements Bucket {
         }
 
         HttpRequest always() {
-            return sign(unsigned());
+            return object(PUT, key, describingBody());
         }
 
         HttpRequest ifAbsent() {
-            return sign(unsigned().putHeader("If-None-Match", "*"));
+            return object(PUT, key, with("if-none-match", "*", describingBody()));
         }
 
         @SuppressWarnings("NullAway") // Void has no other value.
@@ -229,42 +243,15 @@ final class S3Bucket implements Bucket {
             return true;
         }
 
-        private SdkHttpRequest.Builder unsigned() {
+        private SortedMap<String, String> describingBody() {
             var crc = new CRC32C();
             crc.update(body);
             checksum = Base64.getEncoder()
                     .encodeToString(ByteBuffer.allocate(Integer.BYTES)
                             .putInt((int) crc.getValue())
                             .array());
-            return object(key)
-                    .method(SdkHttpMethod.PUT)
-                    .putHeader("Content-Type", "application/octet-stream")
-                    .putHeader("Content-Length", Integer.toString(body.length))
-                    .putHeader(Answer.CHECKSUM, checksum);
+            return with(Answer.CHECKSUM, checksum, carrying("application/octet-stream", body));
         }
-    }
-
-    /** The body is not hashed: TLS guards it on its way, and its checksum is signed. */
-    private HttpRequest sign(SdkHttpRequest.Builder unsigned) {
-        SdkHttpRequest signed = SIGNER.sign(signing -> signing.identity(credentials.current())
-                        .request(unsigned.build())
-                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
-                        .putProperty(AwsV4HttpSigner.REGION_NAME, region)
-                        .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, signingClock)
-                        .putProperty(AwsV4HttpSigner.DOUBLE_URL_ENCODE, false)
-                        .putProperty(AwsV4HttpSigner.NORMALIZE_PATH, false)
-                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
-                .request();
-        String target = signed.encodedPath()
-                + signed.encodedQueryParameters().map(query -> "?" + query).orElse("");
-        var request = new DefaultHttpRequest(
-                HttpVersion.HTTP_1_1, HttpMethod.valueOf(signed.method().name()), target);
-        signed.forEachHeader(request.headers()::add);
-        return request;
-    }
-
-    private void signBy(long storeMillis) {
-        signingClock = Clock.offset(Clock.systemUTC(), Duration.ofMillis(storeMillis - System.currentTimeMillis()));
     }
 
     private <T> CompletableFuture<T> read(Transfer<Answer> sent, Reading<T> reading) {
@@ -272,7 +259,7 @@ final class S3Bucket implements Bucket {
         sent.whenComplete((answer, failure) -> {
             try {
                 if (failure == null) {
-                    answer.millisToSignBy().ifPresent(this::signBy);
+                    answer.millisToSignBy().ifPresent(signer::signBy);
                     outcome.complete(reading.read(answer));
                 } else {
                     outcome.completeExceptionally(failure);
