@@ -1,5 +1,7 @@
 package io.tidewater.server;
 
+import io.tidewater.api.time.ThreadScheduler;
+import io.tidewater.api.time.ExecutorScheduler;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.http.HttpTransport;
@@ -80,7 +82,7 @@ public final class NodeServer implements AutoCloseable {
             Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
                     .openOrCreate(settings.protocol().shards());
             s3.keepWarm();
-            return new Storage(buckets, s3::endpoint, s3.region());
+            return new Storage(buckets, s3.scheduler(NodeThreads::halt), s3::endpoint, s3.region());
         });
         LOG.info("Listening at {}, on the store {}", server.address, settings.get(Options.STORE));
         server.own(new WarmUp(settings, server.directory, server.node));
@@ -89,11 +91,11 @@ public final class NodeServer implements AutoCloseable {
 
     /** A node of a cluster of its own, which ends with it. */
     static NodeServer startInMemory(ServerSettings settings) {
-        return start(settings, _ -> new Storage(new MemoryBucket(), _ -> Optional.empty(), "none"));
+        return start(settings, _ -> new Storage(new MemoryBucket(), new ThreadScheduler("store", NodeThreads::halt), _ -> Optional.empty(), "none"));
     }
 
-    /** The buckets, and how outside readers reach them. */
-    private record Storage(Bucket bucket, IntFunction<Optional<URI>> endpoints, String region) {}
+    /** The buckets, the thread that owns their retries and hedges, and how outside readers reach them. */
+    private record Storage(Bucket bucket, ExecutorScheduler scheduler, IntFunction<Optional<URI>> endpoints, String region) {}
 
     private static NodeServer start(ServerSettings settings, Function<Deque<AutoCloseable>, Storage> openStorage) {
         var opened = new ArrayDeque<AutoCloseable>();
@@ -114,6 +116,7 @@ public final class NodeServer implements AutoCloseable {
             Storage storage,
             Deque<AutoCloseable> opened) {
         this.opened = opened;
+        var storeThread = own(storage.scheduler());
         var threads = own(new NodeThreads(settings.get(Options.SCANS)));
         var connections = new Connections(settings.find(Options.CONNECTIONS).orElseGet(Connections::affordable));
         var listener = own(new HttpListener(
@@ -125,7 +128,7 @@ public final class NodeServer implements AutoCloseable {
         var peers = new PeerLinks(
                 own(new HttpTransport(exposure.towardsPeers(address))),
                 own(new HttpTransport(exposure.towardsPeers(address))));
-        var store = new RetryingStore(storage.bucket(), threads.store());
+        var store = new RetryingStore(storage.bucket(), storeThread);
         var lake = new IcebergLake(
                 store,
                 threads.commits(),
@@ -171,7 +174,7 @@ public final class NodeServer implements AutoCloseable {
         endpoints.addAll(new CheckpointsApi(client).endpoints());
         endpoints.addAll(new CatalogApi(client, lake, store, storage.endpoints(), storage.region()).endpoints());
         endpoints.addAll(
-                new MonitoringApi(address, node::hasMetPeers, gateway::status, metrics, threads.store()).endpoints());
+                new MonitoringApi(address, node::hasMetPeers, gateway::status, metrics, storeThread).endpoints());
         endpoints.addAll(Console.endpoints());
         endpoints.add(openApi());
         // Thousands of jobs may be waiting, and their handshakes would leave the replays no processor time.

@@ -11,7 +11,7 @@ import java.util.function.Supplier;
 
 /**
  * A future keeps whatever its step throws, so an {@link Error} in a step that nobody waits for would vanish, and leave its
- * work half done. This one, and each that follows from it, also tells the {@link ThreadScheduler} that runs the step, if
+ * work half done. This one, and each that follows from it, also tells the {@link ExecutorScheduler} that runs the step, if
  * one does.
  */
 final class WatchedFuture<T> extends CompletableFuture<T> {
@@ -127,7 +127,7 @@ final class WatchedFuture<T> extends CompletableFuture<T> {
             return step.get();
         } catch (Error e) {
             // No call is made here, since the stack may have no room for one.
-            if (thread instanceof ThreadScheduler.LoopThread loop) {
+            if (thread instanceof ExecutorScheduler.LoopThread loop) {
                 loop.swallowed = e;
             }
             throw e;

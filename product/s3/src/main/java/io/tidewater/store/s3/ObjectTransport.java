@@ -1,5 +1,8 @@
 package io.tidewater.store.s3;
 
+import java.util.concurrent.ThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
+import io.tidewater.api.time.ExecutorScheduler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -61,9 +64,9 @@ final class ObjectTransport implements AutoCloseable {
     /** Long enough for a lost SYN to be sent again. */
     private static final int CONNECT_MILLIS = 2500;
 
-    private final EventLoopGroup promptLoop = loops("store-prompt", 1);
+    private final EventLoopGroup promptLoop = loops(1, task -> ExecutorScheduler.newThread(() -> FastThreadLocalThread.runWithFastThreadLocal(task), "store-prompt"));
     private final int bulkCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
-    private final EventLoopGroup bulkLoops = loops("store-bulk", bulkCount);
+    private final EventLoopGroup bulkLoops = loops(bulkCount, new DefaultThreadFactory("store-bulk", true));
     private final Map<URI, Host> hosts = new ConcurrentHashMap<>();
     private final @Nullable Path authorities;
     private final Bootstrap sockets;
@@ -125,6 +128,10 @@ final class ObjectTransport implements AutoCloseable {
 
     Host hostOf(URI url) {
         return hosts.computeIfAbsent(URI.create(url.getScheme() + "://" + url.getRawAuthority()), Host::new);
+    }
+
+    EventLoop promptLoop() {
+        return promptLoop.next();
     }
 
     /** From now on, hosts that use TLS have connections ready for a burst. */
@@ -194,10 +201,10 @@ final class ObjectTransport implements AutoCloseable {
         return all;
     }
 
-    private static EventLoopGroup loops(String name, int count) {
+    private static EventLoopGroup loops(int count, ThreadFactory threads) {
         return new MultiThreadIoEventLoopGroup(
                 count,
-                new DefaultThreadFactory(name, true),
+                threads,
                 Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 }

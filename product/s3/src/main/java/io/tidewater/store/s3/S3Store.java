@@ -1,5 +1,7 @@
 package io.tidewater.store.s3;
 
+import java.util.function.Consumer;
+import io.tidewater.api.time.ExecutorScheduler;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.store.Bucket;
@@ -101,6 +103,14 @@ public final class S3Store implements AutoCloseable {
         for (int i = 0; i < urls.size(); i++) {
             stripes.add(new S3Bucket(services.get(i % services.size()), urls.get(i), fresh, transport));
         }
+    }
+
+    /**
+     * For the retries and hedges of this store's requests. It runs on the thread that carries log writes, so that each is
+     * handed from thread to thread twice and not four times. Tasks must be brief.
+     */
+    public ExecutorScheduler scheduler(Consumer<Throwable> onUncaught) {
+        return new ExecutorScheduler(transport.promptLoop(), onUncaught);
     }
 
     /** Another bucket, at the first one's endpoint. */

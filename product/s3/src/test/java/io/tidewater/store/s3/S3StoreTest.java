@@ -1,5 +1,7 @@
 package io.tidewater.store.s3;
 
+import java.util.concurrent.CompletableFuture;
+import io.tidewater.api.time.Futures;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -39,6 +41,21 @@ class S3StoreTest {
     void aDirectoryBucketIsRefused() {
         assertThatThrownBy(() -> StoreUrl.parse("s3://lake--use1-az4--x-s3/prod"))
                 .hasMessageContaining("not in order");
+    }
+
+    @Test
+    @Timeout(value = 30, threadMode = Timeout.ThreadMode.SEPARATE_THREAD)
+    void anErrorInAStepOnTheStoresOwnThreadIsReported() {
+        var uncaught = new CompletableFuture<Throwable>();
+        var error = new StackOverflowError();
+        try (var store = S3Store.open("s3://lake", "http://127.0.0.1:1", "id", "secret");
+                var scheduler = store.scheduler(uncaught::complete)) {
+            scheduler.execute(() -> Futures.done().thenRun(() -> {
+                throw error;
+            }));
+
+            assertThat(uncaught.join()).isSameAs(error);
+        }
     }
 
     @Test

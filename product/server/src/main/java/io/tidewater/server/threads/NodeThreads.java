@@ -23,7 +23,6 @@ public final class NodeThreads implements AutoCloseable {
     private final List<ThreadPoolExecutor> pools = new ArrayList<>();
 
     private final ThreadScheduler loop = new ThreadScheduler("protocol", NodeThreads::halt);
-    private final ThreadScheduler store = new ThreadScheduler("store", NodeThreads::halt);
     private final Executor background = pool("background", Math.max(48, 4 * cores), Priority.NORMAL);
     private final Executor chores = pool("chore", cores, Priority.BELOW_PASSES);
     private final Executor commits = pool("commit", cores, Priority.NORMAL);
@@ -47,11 +46,6 @@ public final class NodeThreads implements AutoCloseable {
     /** Owns the protocol's state. */
     public Scheduler loop() {
         return loop;
-    }
-
-    /** Owns the store's retries and hedges. */
-    public Scheduler store() {
-        return store;
     }
 
     /** Has more threads than cores, so that a log object finds one free while shards replay and passes read. */
@@ -97,7 +91,6 @@ public final class NodeThreads implements AutoCloseable {
     @Override
     public void close() {
         loop.close();
-        store.close();
         pools.forEach(ThreadPoolExecutor::shutdownNow);
     }
 
@@ -135,7 +128,7 @@ public final class NodeThreads implements AutoCloseable {
     }
 
     /** State that a task left half changed must not acknowledge anything more. The other nodes take over. */
-    private static void halt(Throwable thrown) {
+    public static void halt(Throwable thrown) {
         try {
             LOG.error(
                     "Stopping at once, because of a failure on thread {}",
