@@ -1,5 +1,13 @@
 package io.tidewater.server.http;
 
+import java.util.Optional;
+import java.io.IOException;
+import io.tidewater.api.time.Futures;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.error.ErrorCode;
+import io.netty.handler.ssl.OpenSslX509KeyManagerFactory;
+import io.netty.handler.ssl.OpenSslContextOption;
+import io.netty.handler.ssl.OpenSslCertificateCompressionConfig;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import io.netty.buffer.ByteBufUtil;
@@ -45,7 +53,7 @@ final class PortTls implements AutoCloseable {
     private static final int HANDSHAKE_RECORD = 22;
 
     private final X509Certificate certificate;
-    private final SslContext current;
+    private final CompletableFuture<SslContext> current;
     private final SslContext older;
     private final ExecutorService signers;
     private final HandshakeQueue queue;
@@ -60,19 +68,14 @@ final class PortTls implements AutoCloseable {
                 .findFirst()
                 .orElseThrow(() -> new SSLException("tls-key must be an RSA or an EC key"));
         PrivateKey key = keys.getPrivateKey(alias);
-        certificate = keys.getCertificateChain(alias)[0];
+        X509Certificate[] chain = keys.getCertificateChain(alias);
+        certificate = chain[0];
         requirePair(key, certificate);
-        var builder = SslContextBuilder.forServer(key, keys.getCertificateChain(alias))
-                .sslProvider(OpenSsl.isAvailable() ? SslProvider.OPENSSL_REFCNT : SslProvider.JDK);
-        current = builder.protocols("TLSv1.3").build();
-        older = builder.protocols("TLSv1.2").build();
-        // Only in TLS 1.3 does a resumed session get fresh keys. Given no key for tickets, BoringSSL makes and rotates
-        // its own.
-        if (current.sessionContext() instanceof OpenSslSessionContext sessions) {
-            sessions.setTicketKeys();
-        }
+        older = build(SslContextBuilder.forServer(key, chain), "TLSv1.2");
         signers = Executors.newFixedThreadPool(
                 threads, Thread.ofPlatform().name("handshake-", 0).daemon().factory());
+        // The signer's library takes a while to load, in which the node can join its cluster.
+        current = CompletableFuture.supplyAsync(() -> currentContext(key, chain), signers);
         queue = new HandshakeQueue(signers, System::nanoTime);
     }
 
@@ -81,6 +84,7 @@ final class PortTls implements AutoCloseable {
      * again and again, and its first try uses up the ticket that spares this node a signature.
      */
     void open() {
+        Futures.await(current);
         queue.open();
     }
 
@@ -102,7 +106,7 @@ final class PortTls implements AutoCloseable {
     @Override
     public void close() {
         signers.shutdownNow();
-        ReferenceCountUtil.release(current);
+        current.thenAccept(ReferenceCountUtil::release);
         ReferenceCountUtil.release(older);
     }
 
@@ -123,8 +127,40 @@ final class PortTls implements AutoCloseable {
         }
     }
 
+    private static SslContext currentContext(PrivateKey key, X509Certificate[] chain) {
+        try {
+            Optional<RsaSigner> signer = RsaSigner.of(key);
+            // Netty ignores a signing method if the context also has a key.
+            SslContext context = build(
+                    signer.isPresent()
+                            ? SslContextBuilder.forServer(OpenSslX509KeyManagerFactory.newKeyless(chain))
+                                    .option(OpenSslContextOption.PRIVATE_KEY_METHOD, signer.get())
+                            : SslContextBuilder.forServer(key, chain),
+                    "TLSv1.3");
+            // Only in TLS 1.3 does a resumed session get fresh keys. Given no key for tickets, BoringSSL makes and
+            // rotates its own.
+            if (context.sessionContext() instanceof OpenSslSessionContext sessions) {
+                sessions.setTicketKeys();
+            }
+            return context;
+        } catch (IOException | GeneralSecurityException e) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, "cannot use tls-key: " + e.getMessage(), e);
+        }
+    }
+
+    private static SslContext build(SslContextBuilder builder, String protocol) throws SSLException {
+        if (OpenSsl.isAvailable()) {
+            // Left alone, it would compress the certificate anew for each client, to save under 1 kB.
+            builder.sslProvider(SslProvider.OPENSSL_REFCNT)
+                    .option(
+                            OpenSslContextOption.CERTIFICATE_COMPRESSION_ALGORITHMS,
+                            OpenSslCertificateCompressionConfig.newBuilder().build());
+        }
+        return builder.protocols(protocol).build();
+    }
+
     private @Nullable Begun begin(byte[] hello, ByteBufAllocator allocator) {
-        for (SslContext context : List.of(current, older)) {
+        for (SslContext context : List.of(current.join(), older)) {
             SslHandler handler = context.newHandler(allocator);
             try {
                 return new Begun(handler, answer(handler.engine(), ByteBuffer.wrap(hello)));
