@@ -1,6 +1,7 @@
 package io.tidewater.server;
 
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.client.TableWriter;
 import io.tidewater.client.Tidewater;
@@ -12,9 +13,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.UUID;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executors;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 
-/** Appends to a hundred new tables, checkpoints them all at once and reads one, over and over. */
+/** Appends to a hundred new tables, and has a job for each checkpoint it and read it, all at once and over and over. */
 final class PracticeBursts {
     private static final int TABLES = 100;
     private static final int BATCHES = 3;
@@ -23,41 +27,50 @@ final class PracticeBursts {
             "id long not null, at timestamptz not null, key uuid, amount double, ok boolean, kind string, text string");
 
     private final Random random = new Random(0);
-    private final Tidewater client;
+    private final Supplier<Tidewater> clients;
     private final List<String> tables =
             IntStream.range(0, TABLES).mapToObj(i -> "scratch.table_" + i).toList();
-    private final List<TableWriter> writers = new ArrayList<>();
 
-    PracticeBursts(Tidewater client) {
-        this.client = client;
+    PracticeBursts(Supplier<Tidewater> clients) {
+        this.clients = clients;
     }
 
-    /** Blocks for some seconds, and gives the rows that it read back from one table after the last burst. */
+    /** Blocks for some seconds, and gives the rows that the last burst's jobs read. */
     long play(int bursts) {
-        for (int i = 0; i < TABLES; i++) {
-            client.createTable(tables.get(i), SCHEMA, i % 25 == 1 ? 2 : 1, i % 4 == 3 ? List.of() : List.of("day(at)"));
-            writers.add(client.stream(tables.get(i), "writer"));
-        }
-        long read = 0;
-        for (int burst = 0; burst < bursts; burst++) {
-            for (int batch = 0; batch < BATCHES; batch++) {
-                RowBatch rows = someRows();
-                writers.stream().map(writer -> writer.append(rows)).toList().forEach(client::await);
+        try (Tidewater client = clients.get();
+                var jobs = Executors.newVirtualThreadPerTaskExecutor()) {
+            var writers = new ArrayList<TableWriter>();
+            for (int i = 0; i < TABLES; i++) {
+                client.createTable(
+                        tables.get(i), SCHEMA, i % 25 == 1 ? 2 : 1, i % 4 == 3 ? List.of() : List.of("day(at)"));
+                writers.add(client.stream(tables.get(i), "writer"));
             }
-            client.checkpoint(tables);
-            read = rowsIn(tables.get(burst % TABLES));
+            long read = 0;
+            for (int burst = 0; burst < bursts; burst++) {
+                for (int batch = 0; batch < BATCHES; batch++) {
+                    RowBatch rows = someRows();
+                    writers.stream().map(writer -> writer.append(rows)).toList().forEach(client::await);
+                }
+                List<CompletableFuture<Long>> reads = tables.stream()
+                        .map(table -> CompletableFuture.supplyAsync(() -> checkpointAndRead(table), jobs))
+                        .toList();
+                read = reads.stream().mapToLong(client::await).sum();
+            }
+            return read;
         }
-        return read;
     }
 
-    private long rowsIn(String table) {
-        long rows = 0;
-        try (Scan scan = client.scan(table)) {
-            for (RowBatch batch : scan) {
-                rows += batch.rowCount();
+    private long checkpointAndRead(String table) {
+        try (Tidewater job = clients.get()) {
+            job.checkpoint(table);
+            long rows = 0;
+            try (Scan scan = job.scan(table, ScanRequest.all().withBaseOnly(true))) {
+                for (RowBatch batch : scan) {
+                    rows += batch.rowCount();
+                }
             }
+            return rows;
         }
-        return rows;
     }
 
     private RowBatch someRows() {

@@ -69,12 +69,13 @@ final class WarmUp implements AutoCloseable {
                 "gather", "10ms",
                 "pack-interval", "1s"));
         tokens.ifPresent(file -> flags.put("tokens-file", file.toString()));
-        try (NodeServer scratch = NodeServer.startInMemory(ServerSettings.resolve(flags, Map.of()));
-                Tidewater client = Tidewater.builder(scratch.address())
-                        .token(tokens.map(Tokens::read).map(Tokens::nodeToken).orElse(null))
-                        .abandonWritersAtEnd()
-                        .build()) {
-            return new PracticeBursts(client).play(bursts);
+        String token = tokens.map(Tokens::read).map(Tokens::nodeToken).orElse(null);
+        try (NodeServer scratch = NodeServer.startInMemory(ServerSettings.resolve(flags, Map.of()))) {
+            return new PracticeBursts(() -> Tidewater.builder(scratch.address())
+                            .token(token)
+                            .abandonWritersAtEnd()
+                            .build())
+                    .play(bursts);
         }
     }
 
