@@ -1,9 +1,9 @@
 package io.tidewater.server;
 
-import io.tidewater.api.time.ThreadScheduler;
-import io.tidewater.api.time.ExecutorScheduler;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.ExecutorScheduler;
+import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.connection.Sessions;
@@ -91,11 +91,18 @@ public final class NodeServer implements AutoCloseable {
 
     /** A node of a cluster of its own, which ends with it. */
     static NodeServer startInMemory(ServerSettings settings) {
-        return start(settings, _ -> new Storage(new MemoryBucket(), new ThreadScheduler("store", NodeThreads::halt), _ -> Optional.empty(), "none"));
+        return start(
+                settings,
+                _ -> new Storage(
+                        new MemoryBucket(),
+                        new ThreadScheduler("store", NodeThreads::halt),
+                        _ -> Optional.empty(),
+                        "none"));
     }
 
     /** The buckets, the thread that owns their retries and hedges, and how outside readers reach them. */
-    private record Storage(Bucket bucket, ExecutorScheduler scheduler, IntFunction<Optional<URI>> endpoints, String region) {}
+    private record Storage(
+            Bucket bucket, ExecutorScheduler scheduler, IntFunction<Optional<URI>> endpoints, String region) {}
 
     private static NodeServer start(ServerSettings settings, Function<Deque<AutoCloseable>, Storage> openStorage) {
         var opened = new ArrayDeque<AutoCloseable>();

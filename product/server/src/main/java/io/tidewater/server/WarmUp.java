@@ -1,6 +1,5 @@
 package io.tidewater.server;
 
-import io.tidewater.server.threads.Priority;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -43,8 +42,6 @@ final class WarmUp implements AutoCloseable {
                 LOG.info("Warming up, on a scratch node that has a store in memory");
                 play(settings.find(Options.TOKENS_FILE), directory.resolve("warm-up"), BURSTS);
                 HeapPages.touch();
-                // Until now a busy node needed it to get up to speed.
-                Priority.idleOptimizingCompiler();
                 LOG.info("Warmed up");
             } catch (InterruptedException stopping) {
                 Thread.currentThread().interrupt();

@@ -1,8 +1,5 @@
 package io.tidewater.store.s3;
 
-import java.util.concurrent.ThreadFactory;
-import io.netty.util.concurrent.FastThreadLocalThread;
-import io.tidewater.api.time.ExecutorScheduler;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -24,8 +21,10 @@ import io.netty.resolver.dns.DnsNameResolverBuilder;
 import io.netty.resolver.dns.NoopDnsCache;
 import io.netty.resolver.dns.SingletonDnsServerAddressStreamProvider;
 import io.netty.util.concurrent.DefaultThreadFactory;
+import io.netty.util.concurrent.FastThreadLocalThread;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.ExecutorScheduler;
 import io.tidewater.store.Transfer;
 import java.io.IOException;
 import java.io.InputStream;
@@ -43,6 +42,7 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
+import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
@@ -64,7 +64,10 @@ final class ObjectTransport implements AutoCloseable {
     /** Long enough for a lost SYN to be sent again. */
     private static final int CONNECT_MILLIS = 2500;
 
-    private final EventLoopGroup promptLoop = loops(1, task -> ExecutorScheduler.newThread(() -> FastThreadLocalThread.runWithFastThreadLocal(task), "store-prompt"));
+    private final EventLoopGroup promptLoop = loops(
+            1,
+            task -> ExecutorScheduler.newThread(
+                    () -> FastThreadLocalThread.runWithFastThreadLocal(task), "store-prompt"));
     private final int bulkCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
     private final EventLoopGroup bulkLoops = loops(bulkCount, new DefaultThreadFactory("store-bulk", true));
     private final Map<URI, Host> hosts = new ConcurrentHashMap<>();
@@ -203,8 +206,6 @@ final class ObjectTransport implements AutoCloseable {
 
     private static EventLoopGroup loops(int count, ThreadFactory threads) {
         return new MultiThreadIoEventLoopGroup(
-                count,
-                threads,
-                Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
+                count, threads, Epoll.isAvailable() ? EpollIoHandler.newFactory() : NioIoHandler.newFactory());
     }
 }

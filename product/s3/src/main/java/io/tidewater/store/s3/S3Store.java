@@ -1,9 +1,8 @@
 package io.tidewater.store.s3;
 
-import java.util.function.Consumer;
-import io.tidewater.api.time.ExecutorScheduler;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.ExecutorScheduler;
 import io.tidewater.store.Bucket;
 import java.net.URI;
 import java.nio.file.Path;
@@ -12,6 +11,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;

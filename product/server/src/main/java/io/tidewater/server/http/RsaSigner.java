@@ -1,6 +1,5 @@
 package io.tidewater.server.http;
 
-import org.slf4j.LoggerFactory;
 import com.amazon.corretto.crypto.provider.AmazonCorrettoCryptoProvider;
 import io.netty.handler.ssl.OpenSsl;
 import io.netty.handler.ssl.OpenSslPrivateKeyMethod;
@@ -14,6 +13,7 @@ import java.security.spec.MGF1ParameterSpec;
 import java.security.spec.PSSParameterSpec;
 import java.util.Optional;
 import javax.net.ssl.SSLEngine;
+import org.slf4j.LoggerFactory;
 
 /**
  * Signs TLS 1.3 handshakes in AWS-LC. It uses AVX-512 for RSA, which BoringSSL does not, and so takes under half the time.
@@ -40,7 +40,8 @@ final class RsaSigner implements OpenSslPrivateKeyMethod {
             var _ = signer.sign(SSL_SIGN_RSA_PSS_RSAE_SHA256, new byte[1]);
             return Optional.of(signer);
         } catch (GeneralSecurityException | RuntimeException e) {
-            LoggerFactory.getLogger(RsaSigner.class).info("Handshakes will be slower, as AWS-LC cannot use tls-key: {}", e.toString());
+            LoggerFactory.getLogger(RsaSigner.class)
+                    .info("Handshakes will be slower, as AWS-LC cannot use tls-key: {}", e.toString());
             return Optional.empty();
         }
     }

@@ -1,11 +1,9 @@
 package io.tidewater.server.threads;
 
 import static io.tidewater.server.threads.CLibrary.function;
-import static java.lang.foreign.ValueLayout.ADDRESS;
 import static java.lang.foreign.ValueLayout.JAVA_INT;
 
 import java.io.IOException;
-import java.lang.foreign.Arena;
 import java.lang.foreign.FunctionDescriptor;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -19,7 +17,6 @@ final class KernelThreads {
 
     private static final Path THREADS = Path.of("/proc/self/task");
     private static final int PRIO_PROCESS = 0;
-    private static final int SCHED_IDLE = 5;
 
     private KernelThreads() {}
 
@@ -46,15 +43,6 @@ final class KernelThreads {
             } catch (Throwable e) {
                 warn(e);
             }
-        }
-    }
-
-    static void runOnlyWhenIdle(int thread) {
-        try (Arena arena = Arena.ofConfined()) {
-            var _ = (int) function("sched_setscheduler", FunctionDescriptor.of(JAVA_INT, JAVA_INT, JAVA_INT, ADDRESS))
-                    .invokeExact(thread, SCHED_IDLE, arena.allocate(JAVA_INT));
-        } catch (Throwable e) {
-            warn(e);
         }
     }
 

@@ -27,12 +27,4 @@ public enum Priority {
     public static void lowerOptimizingCompiler() {
         KernelThreads.named(OPTIMIZING_COMPILER).forEach(id -> KernelThreads.setNiceness(id, BELOW_PASSES.niceness));
     }
-
-    /**
-     * Leaves it only the cores that nothing else wants, for good. Niceness is not enough: a core that runs a nice thread
-     * counts as busy, so threads that wake crowd onto the others. See journal/decisions/speed/a-one-second-burst.md.
-     */
-    public static void idleOptimizingCompiler() {
-        KernelThreads.named(OPTIMIZING_COMPILER).forEach(KernelThreads::runOnlyWhenIdle);
-    }
 }

@@ -108,7 +108,8 @@ class PortTlsTest {
         long began = echo(client, "TLSv1.3", "rsa_pss_rsae_sha256").getCreationTime();
         Thread.sleep(2);
 
-        assertThat(echo(client, "TLSv1.3", "rsa_pss_rsae_sha256").getCreationTime()).isEqualTo(began);
+        assertThat(echo(client, "TLSv1.3", "rsa_pss_rsae_sha256").getCreationTime())
+                .isEqualTo(began);
     }
 
     private static SSLContext newClient() throws Exception {
