@@ -1,0 +1,142 @@
+package io.tidewater.api.rows;
+
+import static io.tidewater.api.rows.BatchInput.NO_NULLS;
+
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
+import java.lang.invoke.MethodHandles;
+import java.lang.invoke.VarHandle;
+import java.nio.ByteOrder;
+import java.util.zip.CRC32C;
+
+/**
+ * Works out a {@link BatchDigest} from an encoded batch, in place. Each hash is a sum, over the values that are not null, of
+ * a mix of the value, its field's id and its place. So a column that was added since counts for nothing while it is null.
+ */
+final class BatchHasher {
+    private static final VarHandle BIG_LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.BIG_ENDIAN);
+
+    /** 2^64 over the golden ratio, whose small multiples lie far apart. */
+    private static final long STRIDE = 0x9E3779B97F4A7C15L;
+
+    /** A column's slots, of which those before {@code firstEnd} are the first row's, and from {@code lastStart} the last's. */
+    private record Slots(int count, int firstEnd, int lastStart, boolean ordered) {}
+
+    private static final class Sums {
+        long all;
+        long firstRow;
+        long lastRow;
+    }
+
+    private final BatchInput in;
+    private final CRC32C checksum = new CRC32C();
+    private final Sums floating = new Sums();
+    private final Sums exact = new Sums();
+
+    BatchHasher(byte[] batch) {
+        this.in = new BatchInput(batch, 0, batch.length);
+    }
+
+    BatchDigest hash(Schema schema) {
+        int rows = in.readVarint();
+        var slots = new Slots(rows, 1, rows - 1, true);
+        for (Field field : schema.fields()) {
+            hash(field, slots, false);
+        }
+        return new BatchDigest(
+                join(exact.all, floating.all),
+                join(exact.firstRow, floating.firstRow),
+                join(exact.lastRow, floating.lastRow));
+    }
+
+    private void hash(Field field, Slots slots, boolean parentHasNulls) {
+        Type type = field.type();
+        Type.Kind kind = type.kind();
+        Layout layout = Layout.of(type);
+        int nulls = in.readNulls(!field.required() || parentHasNulls, slots.count());
+        boolean hasLengths = layout == Layout.REPEATED || (layout == Layout.BYTES && !Layout.isWide(type));
+        BatchInput lengths = hasLengths ? in.from(in.position()) : in;
+        if (hasLengths) {
+            in.sumLengths(countPresent(nulls, slots.count()));
+        }
+
+        Sums sums = layout == Layout.FLOATS || layout == Layout.DOUBLES ? floating : exact;
+        long seed = mix(field.id());
+        long stride = slots.ordered() ? STRIDE : 0;
+        int items = 0;
+        int firstItems = 0;
+        int lastItems = 0;
+        for (int slot = 0; slot < slots.count(); slot++) {
+            if (in.isNull(nulls, slot)) {
+                continue;
+            }
+            int length = hasLengths ? lengths.readVarint() : 0;
+            long value = seed + (layout == Layout.BYTES ? nextBytes(kind, length) : next(layout, length));
+            sums.all += mix(value + slot * stride);
+            items += length;
+            if (slot < slots.firstEnd()) {
+                sums.firstRow += mix(value + slot * stride);
+                firstItems += length;
+            }
+            if (slot >= slots.lastStart()) {
+                sums.lastRow += mix(value + (slot - slots.lastStart()) * stride);
+                lastItems += length;
+            }
+        }
+
+        if (type.isNested()) {
+            // A map is the same in any order of its entries.
+            Slots inner = layout == Layout.STRUCTS
+                    ? slots
+                    : new Slots(items, firstItems, items - lastItems, slots.ordered() && kind == Type.Kind.LIST);
+            for (Field child : type.children()) {
+                hash(child, inner, layout == Layout.STRUCTS && nulls != NO_NULLS);
+            }
+        }
+    }
+
+    private int countPresent(int nulls, int slots) {
+        int present = slots;
+        for (int slot = 0; nulls != NO_NULLS && slot < slots; slot++) {
+            present -= in.isNull(nulls, slot) ? 1 : 0;
+        }
+        return present;
+    }
+
+    /** Every NaN counts as the same. */
+    private long next(Layout layout, int length) {
+        return switch (layout) {
+            case BOOLEANS -> in.bytes[in.take(1)];
+            case INTS -> LittleEndian.getInt(in.bytes, in.take(4));
+            case LONGS -> LittleEndian.getLong(in.bytes, in.take(8));
+            case FLOATS -> Float.floatToIntBits(Float.intBitsToFloat(LittleEndian.getInt(in.bytes, in.take(4))));
+            case DOUBLES ->
+                Double.doubleToLongBits(Double.longBitsToDouble(LittleEndian.getLong(in.bytes, in.take(8))));
+            case BYTES, REPEATED, STRUCTS -> length;
+        };
+    }
+
+    private long nextBytes(Type.Kind kind, int length) {
+        if (kind == Type.Kind.STRING || kind == Type.Kind.BINARY) {
+            checksum.reset();
+            checksum.update(in.bytes, in.take(length), length);
+            return checksum.getValue() << Integer.SIZE | length;
+        }
+        // A decimal that fits in a long gives that long, as it did before it was widened.
+        int at = in.take(Layout.WIDE_BYTES);
+        long low = (long) BIG_LONG.get(in.bytes, at + Long.BYTES);
+        return low + mix((long) BIG_LONG.get(in.bytes, at) - (low >> (Long.SIZE - 1)));
+    }
+
+    /** SplitMix64's finalizer, which takes 0 to 0. */
+    private static long mix(long value) {
+        long mixed = (value ^ value >>> 30) * 0xBF58476D1CE4E5B9L;
+        mixed = (mixed ^ mixed >>> 27) * 0x94D049BB133111EBL;
+        return mixed ^ mixed >>> 31;
+    }
+
+    private static long join(long high, long low) {
+        return high >>> Integer.SIZE << Integer.SIZE | low >>> Integer.SIZE;
+    }
+}

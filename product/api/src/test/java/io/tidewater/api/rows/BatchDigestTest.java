@@ -1,0 +1,144 @@
+package io.tidewater.api.rows;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
+import java.math.BigDecimal;
+import java.util.Arrays;
+import java.util.HexFormat;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.UUID;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class BatchDigestTest {
+    private static final Schema SCHEMA = Schema.parse("""
+            id int not null, flag boolean, ratio float, price decimal(9,2), key uuid, url string,
+            points list<struct<x double, tag string>>, counts map<string, list<long>>
+            """);
+    private static final Object[] FULL = {
+        -7,
+        true,
+        0.1f,
+        new BigDecimal("-1.50"),
+        new UUID(1, 2),
+        "/page",
+        List.of(List.of(1.5, "a"), Arrays.asList(null, "b")),
+        Map.of("k", List.of(1L, 2L))
+    };
+    private static final Object[] BARE = {8, null, null, null, null, null, null, null};
+
+    /** Logs and snapshots hold these numbers, so they must never change. */
+    @Test
+    void theHashesAreFixed() {
+        assertThat(digest(rows(FULL, BARE))).isEqualTo(new BatchDigest(-5758458767768480517L, -1775440053193075461L, 9203586707365036032L));
+    }
+
+    @Test
+    void aChangeToAnyValueShows() {
+        Object[] others = {
+            7,
+            false,
+            0.2f,
+            new BigDecimal("1.50"),
+            new UUID(2, 2),
+            "/pagf",
+            List.of(Arrays.asList(null, "b"), List.of(1.5, "a")),
+            Map.of("k", List.of(1L, 3L))
+        };
+        BatchDigest original = digest(rows(FULL, FULL, FULL));
+        for (int column = 0; column < FULL.length; column++) {
+            for (Object value : Arrays.asList(others[column], BARE[column])) {
+                Object[] changed = FULL.clone();
+                changed[column] = value;
+
+                assertThat(digest(rows(FULL, changed, FULL)).all()).isNotEqualTo(original.all());
+                assertThat(digest(rows(changed, FULL)).firstRow()).isNotEqualTo(original.firstRow());
+                assertThat(digest(rows(FULL, changed)).lastRow()).isNotEqualTo(original.lastRow());
+            }
+        }
+    }
+
+    @Test
+    void soDoesTheOrderOfRows() {
+        assertThat(digest(rows(FULL, BARE, BARE, FULL)).all())
+                .isNotEqualTo(digest(rows(BARE, FULL, FULL, BARE)).all());
+    }
+
+    @Test
+    void aRowHashesAlikeWhereverTheBatchIsCut() {
+        RowBatch rows = rows(FULL, BARE, FULL, FULL, BARE);
+        List<Long> alone = IntStream.range(0, rows.rowCount())
+                .mapToObj(row -> digest(rows.slice(row, row + 1)).all())
+                .toList();
+
+        for (int from = 0; from < rows.rowCount(); from++) {
+            for (int to = from + 1; to <= rows.rowCount(); to++) {
+                BatchDigest part = digest(rows.slice(from, to));
+                assertThat(List.of(part.firstRow(), part.lastRow()))
+                        .containsExactly(alone.get(from), alone.get(to - 1));
+            }
+        }
+    }
+
+    @Test
+    void noChangeOfSchemaMakesTheSameRowsDiffer() {
+        Schema later = SCHEMA.widen("id", Type.parse("long"))
+                .widen("ratio", Type.parse("double"))
+                .widen("price", Type.parse("decimal(30,2)"))
+                .addColumn("points.element.y", Type.parse("int"))
+                .addColumn("more", Type.parse("struct<a int not null>"));
+        RowBatch rows = rows(FULL, BARE);
+        long widened = digest(rows.project(later)).all();
+
+        assertThat(BatchDigest.differ(digest(rows).all(), widened, false)).isFalse();
+        assertThat(BatchDigest.differ(digest(rows(BARE, FULL)).all(), widened, false))
+                .isTrue();
+    }
+
+    @Test
+    void norDoesTheOrderOfAMap() {
+        Schema schema = Schema.parse("m map<string, list<int>>");
+        var map = new TreeMap<>(Map.of("a", List.of(1, 2), "b", List.of(3)));
+
+        assertThat(digest(RowBatch.builder(schema).addRow(Map.of("m", map)).build()))
+                .isEqualTo(digest(RowBatch.builder(schema)
+                        .addRow(Map.of("m", map.descendingMap()))
+                        .build()));
+    }
+
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            int             | 01 00 07000000    | 01 01 00 07000000
+            int             | 01 01 01          | 01 01 ff
+            string not null | 01 01 61          | 8100 8100 61
+            float not null  | 01 0000c07f       | 01 0100c0ff
+            double not null | 01 000000000000f87f | 01 010000000000f8ff
+            """)
+    void norDoesAnotherEncodingOfTheSameValues(String type, String one, String other) {
+        Schema schema = Schema.parse("v " + type);
+
+        assertThat(digest(schema, one)).isEqualTo(digest(schema, other));
+    }
+
+    private static BatchDigest digest(Schema schema, String hex) {
+        byte[] batch = HexFormat.of().parseHex(hex.replace(" ", ""));
+        BatchCodec.validate(schema, batch);
+        return BatchDigest.of(schema, batch);
+    }
+
+    private static BatchDigest digest(RowBatch rows) {
+        return BatchDigest.of(rows.schema(), BatchCodec.encode(rows));
+    }
+
+    private static RowBatch rows(Object[]... rows) {
+        RowBatchBuilder builder = RowBatch.builder(SCHEMA);
+        Arrays.stream(rows).forEach(builder::addRow);
+        return builder.build();
+    }
+}
