@@ -1,5 +1,12 @@
 package io.tidewater.simulator.check;
 
+import java.util.stream.Collectors;
+import java.util.Set;
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.repair.loss.Repair;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.runtime.Settings;
@@ -25,7 +32,7 @@ public final class Auditors {
     private final Stragglers stragglers;
     private final Map<String, List<Marks>> marksSeen = new HashMap<>();
 
-    private record Marks(long step, List<Long> generations) {}
+    private record Marks(long began, long step, List<Long> generations) {}
 
     public Auditors(World world, SimulatedStore store, Network network, Settings settings) {
         this.world = world;
@@ -53,10 +60,52 @@ public final class Auditors {
         return history;
     }
 
+    /**
+     * The store has lost objects of this shard's log after {@code kept}, and {@code accept-loss} has carried out its plan. Only
+     * what the plan names may be gone: rows that the lost positions or later ones logged, and any of a table with holes.
+     */
+    public void accepted(Repair.Plan plan, ShardId shard, long kept) {
+        long firstLostStep = history.stepOf(shard, kept + 1);
+        List<TableDefinition> before = history.tables();
+        history.carryOnFromSnapshots();
+        List<TableDefinition> after = history.tables();
+        Set<String> left = after.stream().map(TableDefinition::id).collect(Collectors.toSet());
+
+        for (TableDefinition table : before) {
+            if (!left.contains(table.id())) {
+                if (!plan.vanished().contains(table.name()) && !shard.contains(HashSpace.positionOf(table.name(), 0))) {
+                    throw Promise.AcknowledgedRowsAppearOnce.broken("accept-loss gave up " + table + " unannounced");
+                }
+                ledger.condemn(table.id());
+                ledger.losses().touch(table.name(), table.id());
+            }
+        }
+        for (TableDefinition table : after) {
+            TableName name = table.name();
+            if (plan.tables().contains(name)) {
+                ledger.losses().touch(name, table.id());
+                replies.forgetReceiptsOf(table.id());
+                ledger.left(
+                        table.id(),
+                        durable.idsIn(name),
+                        firstLostStep,
+                        (stream, storedAt) -> plan.holed().contains(name)
+                                || (storedAt >= firstLostStep
+                                        && shard.contains(HashSpace.positionOf(
+                                                name, HashSpace.tabletOf(stream, table.tablets())))));
+            }
+            if (plan.holed().contains(name) || plan.ahead().contains(name)) {
+                world.coverage().count("streams were stopped");
+                ledger.losses().stopStreamsOf(name);
+            }
+        }
+        durable.startAfresh();
+    }
+
     /** What is stored and should be deleted in time. */
     public List<String> garbage() {
         return durable.garbage().stream()
-                .filter(key -> !stragglers.includes(key))
+                .filter(key -> !stragglers.includes(key) && !history.predatesALoss(key))
                 .toList();
     }
 
@@ -74,14 +123,15 @@ public final class Auditors {
     }
 
     /** A client has been given these marks, in answer to something that it asked at the step {@code began}. */
-    public void sawMarks(String what, long began, List<Long> generations) {
+    public void sawMarks(String kind, String tableId, long began, List<Long> generations) {
+        String what = "the " + kind + " of " + tableId;
         List<Marks> seen = marksSeen.computeIfAbsent(what, _ -> new ArrayList<>());
         for (Marks earlier : seen) {
-            if (earlier.step < began && !Receipt.reaches(generations, earlier.generations)) {
+            if (earlier.step < began && !ledger.losses().touchedSince(tableId, earlier.began) && !Receipt.reaches(generations, earlier.generations)) {
                 world.fail(Promise.MarksNeverGoBack.broken(
                         what + " went from " + earlier.generations + " to " + generations));
             }
         }
-        seen.add(new Marks(world.steps(), generations));
+        seen.add(new Marks(began, world.steps(), generations));
     }
 }

@@ -16,6 +16,9 @@ public final class Batch {
     /** The session's last batch with rows. */
     final @Nullable Batch previous;
 
+    /** When an accepted loss took it or, if it has no rows, may have. */
+    long lostAt = NEVER;
+
     long storedAt = NEVER;
     long acknowledgedAt = NEVER;
     long readAt = NEVER;
@@ -33,9 +36,13 @@ public final class Batch {
         return (long) number * MOST_ROWS;
     }
 
+    boolean isLost() {
+        return lostAt != NEVER;
+    }
+
     /** A batch without rows leaves no trace in any read, so only its acknowledgement tells. */
     boolean isSurelyStored() {
-        return (rows > 0 ? storedAt : acknowledgedAt) != NEVER;
+        return !isLost() && (rows > 0 ? storedAt : acknowledgedAt) != NEVER;
     }
 
     /** What its writer saves with it, if it saves anything. */

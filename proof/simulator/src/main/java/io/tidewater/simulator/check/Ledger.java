@@ -1,5 +1,8 @@
 package io.tidewater.simulator.check;
 
+import java.util.function.BiPredicate;
+import java.util.Arrays;
+import io.tidewater.api.table.TableDefinition;
 import static io.tidewater.simulator.check.Batch.MOST_ROWS;
 import static io.tidewater.simulator.check.Batch.NEVER;
 
@@ -23,6 +26,7 @@ import org.jspecify.annotations.Nullable;
  */
 public final class Ledger {
     private final World world;
+    private final Losses losses;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Session> sessions = new ArrayList<>();
     private final Map<String, List<Batch>> batchesByTable = new HashMap<>();
@@ -30,6 +34,11 @@ public final class Ledger {
 
     public Ledger(World world) {
         this.world = world;
+        this.losses = new Losses(world);
+    }
+
+    public Losses losses() {
+        return losses;
     }
 
     /** Somebody is about to drop the table, so from now on it may be gone. */
@@ -41,8 +50,8 @@ public final class Ledger {
         return condemned.contains(tableId);
     }
 
-    public Session opened(String tableId, StreamState stream) {
-        var session = new Session(tableId, stream);
+    public Session opened(TableDefinition table, long began, StreamState stream) {
+        var session = new Session(table, began, stream);
         sessions.add(session);
         checkOffset(session);
         return session;
@@ -58,7 +67,7 @@ public final class Ledger {
 
     public void acknowledged(Batch batch) {
         batch.acknowledgedAt = world.steps();
-        if (!batch.isSurelyStored() && !mayBeDropped(batch.session.tableId)) {
+        if (!batch.isLost() && !batch.isSurelyStored() && !mayBeDropped(batch.session.tableId)) {
             world.fail(Promise.AcknowledgedRowsAppearOnce.broken(batch + " was acknowledged, but is not stored"));
         }
     }
@@ -66,12 +75,38 @@ public final class Ledger {
     /** The rows that the store would give a node that started now. */
     void stored(String tableId, long[] ids) {
         BitSet held = batchesIn(tableId, ids, "the store");
+        requireNoneLost(held, "the store");
         held.stream().mapToObj(batches::get).forEach(batch -> batch.storedAt = Math.min(batch.storedAt, world.steps()));
         require(Promise.AcknowledgedRowsAppearOnce, tableId, held, batch -> batch.storedAt != NEVER, "the store");
     }
 
-    /** The rows that a successful scan gave. */
+    /**
+     * A loss has been accepted, and the table is left with these rows.
+     *
+     * @param firstLostStep when the first of the lost objects was stored
+     * @param mayGo whether the operator was warned that rows of this stream, stored at this step, might go
+     */
+    void left(String tableId, long[] ids, long firstLostStep, BiPredicate<String, Long> mayGo) {
+        var held = new BitSet();
+        Arrays.stream(ids).forEach(id -> held.set((int) (id / MOST_ROWS)));
+        for (Batch batch : batchesOf(tableId)) {
+            if (batch.rows == 0) {
+                batch.lostAt = batch.acknowledgedAt >= firstLostStep ? world.steps() : batch.lostAt;
+            } else if (batch.isSurelyStored() && !held.get(batch.number)) {
+                if (!mayBeDropped(tableId) && !mayGo.test(batch.session.opened.name(), batch.storedAt)) {
+                    world.fail(Promise.AcknowledgedRowsAppearOnce.broken("accept-loss gave up " + batch + " unannounced"));
+                }
+                world.coverage().count("a batch was given up");
+                batch.lostAt = world.steps();
+            }
+        }
+    }
+
+    /** The rows that a successful scan gave. One that spans an accepted loss may have read either history. */
     public void scanned(String tableId, long began, long[] ids) {
+        if (losses.touchedSince(tableId, began)) {
+            return;
+        }
         BitSet held = readBy("a scan", tableId, ids);
         require(Promise.AcknowledgedRowsAppearOnce, tableId, held, batch -> batch.acknowledgedAt < began, "a scan");
         require(Promise.ReadsNeverGoBack, tableId, held, batch -> batch.readAt < began, "a scan");
@@ -79,6 +114,9 @@ public final class Ledger {
 
     /** The rows of a version of the base table, which was asked for at the step {@code began}. */
     public void scannedBase(String tableId, long began, long[] ids) {
+        if (losses.touchedSince(tableId, began)) {
+            return;
+        }
         BitSet held = readBy("the base table", tableId, ids);
         require(Promise.ReadsNeverGoBack, tableId, held, batch -> batch.readFromBaseAt < began, "the base table");
         held.stream()
@@ -86,15 +124,14 @@ public final class Ledger {
                 .forEach(batch -> batch.readFromBaseAt = Math.min(batch.readFromBaseAt, world.steps()));
     }
 
-    /** The rows of a receipt, for a checkpoint that began at the step {@code began}. */
-    public void checkpointed(String tableId, long began, long[] ids) {
+    /** The rows of a receipt, for a checkpoint that began at the step {@code began} and had its ticket by {@code sealed}. */
+    public void checkpointed(String tableId, long began, long sealed, long[] ids) {
         BitSet held = batchesIn(tableId, ids, "a receipt");
-        require(
-                Promise.CheckpointCoversEarlierWrites,
-                tableId,
-                held,
-                batch -> batch.acknowledgedAt < began,
-                "a receipt");
+        for (Batch batch : batchesOf(tableId)) {
+            if (batch.rows > 0 && batch.acknowledgedAt < began && batch.lostAt > sealed && !held.get(batch.number)) {
+                world.fail(Promise.CheckpointCoversEarlierWrites.broken("a receipt lacks " + batch));
+            }
+        }
         scannedBase(tableId, began, ids);
     }
 
@@ -116,7 +153,9 @@ public final class Ledger {
     }
 
     private void checkOffset(Session session) {
-        if (mayBeDropped(session.tableId)) {
+        if (mayBeDropped(session.tableId)
+                || losses.touchedSince(session.tableId, session.began)
+                || !losses.isSound(session.table, session.opened.name())) {
             return;
         }
         List<Batch> earlier = batchesOf(session.tableId).stream()
@@ -143,6 +182,7 @@ public final class Ledger {
 
     private BitSet readBy(String reader, String tableId, long[] ids) {
         BitSet held = batchesIn(tableId, ids, reader);
+        requireNoneLost(held, reader);
         held.stream().mapToObj(batches::get).forEach(batch -> {
             batch.readAt = Math.min(batch.readAt, world.steps());
             if (batch.storedAt == NEVER && !mayBeDropped(tableId)) {
@@ -150,6 +190,14 @@ public final class Ledger {
             }
         });
         return held;
+    }
+
+    private void requireNoneLost(BitSet held, String holder) {
+        held.stream()
+                .mapToObj(batches::get)
+                .filter(batch -> batch.isLost() && !mayBeDropped(batch.session.tableId))
+                .forEach(batch -> world.fail(
+                        Promise.LostClaimCommitsNothing.broken(holder + " holds " + batch + ", which was given up")));
     }
 
     /** The numbers of the batches that these rows make up, each of which must be there whole and once. */
@@ -170,7 +218,7 @@ public final class Ledger {
         held.stream().mapToObj(batches::get).forEach(batch -> {
             if (rows.nextClearBit((int) batch.firstId()) < batch.firstId() + batch.rows) {
                 world.fail(Promise.BatchesAreAtomic.broken(holder + " holds only a part of " + batch));
-            } else if (batch.previous != null && !held.get(batch.previous.number)) {
+            } else if (batch.previous != null && !batch.previous.isLost() && !held.get(batch.previous.number)) {
                 world.fail(Promise.BatchesAreAtomic.broken(holder + " holds " + batch + " but not the one before it"));
             }
         });
@@ -179,7 +227,7 @@ public final class Ledger {
 
     private void require(Promise promise, String tableId, BitSet held, Predicate<Batch> due, String holder) {
         for (Batch batch : batchesOf(tableId)) {
-            if (batch.rows > 0 && due.test(batch) && !held.get(batch.number)) {
+            if (batch.rows > 0 && !batch.isLost() && due.test(batch) && !held.get(batch.number)) {
                 world.fail(promise.broken(holder + " lacks " + batch));
             }
         }

@@ -44,6 +44,10 @@ final class ReplyAuditor implements Network.Observer, SimulatedStore.Observer {
         }
     }
 
+    void forgetReceiptsOf(String tableId) {
+        longestReceiptByKey.values().removeIf(receipt -> receipt.tableId().equals(tableId));
+    }
+
     @Override
     public void answered(Host node, long arrivedAtStep, Call<?> call, Reply reply) {
         if (call instanceof Call.Routed<?>) {
@@ -58,7 +62,7 @@ final class ReplyAuditor implements Network.Observer, SimulatedStore.Observer {
                     node + " answered " + call + " without proof that it still owned the shard"));
         }
         Receipt receipt = receiptIn(reply);
-        if (receipt != null) {
+        if (receipt != null && !ledger.losses().touchedSince(receipt.tableId(), arrivedAtStep)) {
             remember(receipt);
         }
     }

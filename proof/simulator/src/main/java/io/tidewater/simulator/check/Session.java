@@ -1,19 +1,25 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.core.shard.state.WriterTokens;
 import org.jspecify.annotations.Nullable;
 
 /** One writer's use of a stream, under one token. */
 public final class Session {
+    final TableName table;
     final String tableId;
+    final long began;
     final StreamState opened;
 
     @Nullable
     Batch last;
 
-    Session(String tableId, StreamState opened) {
-        this.tableId = tableId;
+    Session(TableDefinition table, long began, StreamState opened) {
+        this.table = table.name();
+        this.tableId = table.id();
+        this.began = began;
         this.opened = opened;
     }
 

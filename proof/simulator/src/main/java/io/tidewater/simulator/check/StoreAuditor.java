@@ -1,5 +1,6 @@
 package io.tidewater.simulator.check;
 
+import java.util.Objects;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
@@ -77,6 +78,18 @@ final class StoreAuditor implements SimulatedStore.Observer {
                 .toList();
     }
 
+    /** After an accepted loss, which changes every shard without a record. */
+    void startAfresh() {
+        mergedThrough.clear();
+        history.manifests().stream()
+                .flatMap(manifest -> manifest.tablets().stream())
+                .forEach(tablet -> mergedThrough.put(
+                        tablet.definition().id() + "/" + tablet.index(),
+                        tablet.generations().mergedThrough()));
+        keysInUse.clear();
+        history.tables().forEach(table -> audit(table.name()));
+    }
+
     private void audit(TrueHistory.Extension extension) {
         Set<TableName> touched = new TreeSet<>();
         for (int i = 0; i < extension.records().size(); i++) {
@@ -110,8 +123,14 @@ final class StoreAuditor implements SimulatedStore.Observer {
         Tablet home = history.tablet(name, 0);
         if (home == null || home.isDropped()) {
             keysInUse.remove(name);
-            return;
+        } else {
+            ledger.stored(home.definition().id(), idsIn(name));
         }
+    }
+
+    /** The rows of a table that exists. It also notes the objects that hold them, and fails if one is gone. */
+    long[] idsIn(TableName name) {
+        Tablet home = Objects.requireNonNull(history.tablet(name, 0));
         String versionKey = home.home().base().metadataKey();
         Metadata version = archive.version(versionKey);
         checkAddedOnce(version, home);
@@ -140,9 +159,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
             throw Promise.AcknowledgedRowsAppearOnce.broken(name + " needs " + key + ", which is not in the store");
         });
         keysInUse.put(name, keys);
-        ledger.stored(
-                definition.id(),
-                LongStream.concat(ids, Arrays.stream(archive.idsIn(files))).toArray());
+        return LongStream.concat(ids, Arrays.stream(archive.idsIn(files))).toArray();
     }
 
     private static void checkAddedOnce(Metadata version, Tablet home) {

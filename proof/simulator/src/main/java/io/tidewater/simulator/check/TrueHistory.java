@@ -1,5 +1,7 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.core.format.UploadKey;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Keys;
@@ -34,6 +36,9 @@ public final class TrueHistory {
     private final ShardMap map;
     private final Map<String, Chronicle> chronicles = new TreeMap<>();
 
+    /** By shard, the epoch at which it carried on after the last accepted loss. */
+    private final Map<String, Long> repairedEpochs = new HashMap<>();
+
     /** An object that has just extended a shard's history, and what each of its records came to. */
     record Extension(List<LogRecord> records, List<Outcome> outcomes) {}
 
@@ -42,7 +47,11 @@ public final class TrueHistory {
         final long origin;
         final Map<Long, byte[]> log = new HashMap<>();
         final Map<Long, Snapshot> states = new HashMap<>();
+        final Map<Long, Long> steps = new HashMap<>();
         final Map<Host, Long> lastWriteStep = new HashMap<>();
+
+        /** It began with an accepted loss, whose snapshot hides whatever lands at or below it. */
+        boolean repaired;
 
         /** The one process that has written under the current claim. */
         @Nullable
@@ -82,6 +91,44 @@ public final class TrueHistory {
         return map.shards().stream().map(shard -> chronicleOf(shard).manifest).toList();
     }
 
+    /** Those that exist, and are not being dropped. */
+    List<TableDefinition> tables() {
+        return manifests().stream()
+                .flatMap(manifest -> manifest.tablets().stream())
+                .filter(tablet -> tablet.isHome() && !tablet.isDropped())
+                .map(Tablet::definition)
+                .toList();
+    }
+
+    /** The position from which a replay of the shard's own log would start. */
+    public long startOf(ShardId shard) {
+        return newestSnapshotOf(shard).orElse(chronicleOf(shard).origin);
+    }
+
+    long stepOf(ShardId shard, long position) {
+        return Objects.requireNonNull(chronicleOf(shard).steps.get(position));
+    }
+
+    /** Takes the states that {@code accept-loss} has stored for the truth. */
+    void carryOnFromSnapshots() {
+        chronicles.keySet().forEach(shard -> repairedEpochs.put(shard, Long.MAX_VALUE));
+        for (ShardId shard : map.shards()) {
+            String key = Keys.snapshot(shard, newestSnapshotOf(shard).orElseThrow());
+            var next = new Chronicle(Snapshot.decode(key, Objects.requireNonNull(objects.get(key))));
+            next.repaired = true;
+            next.lastWriteStep.putAll(chronicleOf(shard).lastWriteStep);
+            chronicles.put(shard.name(), next);
+            repairedEpochs.put(shard.name(), next.manifest.epoch());
+        }
+    }
+
+    /** Whether an owner from before an accepted loss uploaded this. It may be the last copy of a row, and so may stay. */
+    boolean predatesALoss(String key) {
+        return UploadKey.of(key)
+                .filter(upload -> upload.epoch() <= repairedEpochs.getOrDefault(upload.shard(), -1L))
+                .isPresent();
+    }
+
     public Manifest manifestOf(TableName table, int tablet) {
         return chronicleOf(map.shardAt(HashSpace.positionOf(table, tablet))).manifest;
     }
@@ -100,6 +147,10 @@ public final class TrueHistory {
     Optional<Extension> landed(ShardId shard, StoreRequest request) {
         Chronicle chronicle = chronicleOf(shard);
         long position = Keys.numberIn(request.key());
+        if (chronicle.repaired && position <= chronicle.origin) {
+            world.coverage().count("a write from before an accepted loss landed after it");
+            return Optional.empty();
+        }
         if (!request.key().startsWith(Keys.logOf(shard))) {
             checkSnapshot(chronicle, request);
             return Optional.empty();
@@ -140,6 +191,7 @@ public final class TrueHistory {
         world.note(() -> "  epoch " + object.epoch() + " " + object.records());
         Snapshot state = manifest.snapshot();
         chronicle.log.put(object.position(), request.bytes());
+        chronicle.steps.put(object.position(), world.steps());
         chronicle.states.put(object.position(), state);
         if (manifest.isSplit()) {
             map.markSplit(manifest.shard());

@@ -54,8 +54,8 @@ public final class Client {
     private final Checkpoints checkpoints;
     private final ObjectStore store;
 
-    /** A ticket, and the step at which its checkpoint began. */
-    public record SavedTicket(Ticket ticket, long began) {}
+    /** A ticket, and the steps at which its checkpoint began and had sealed. */
+    public record SavedTicket(Ticket ticket, long began, long sealed) {}
 
     public Client(Cluster cluster, String name) {
         world = cluster.world();
@@ -113,7 +113,7 @@ public final class Client {
         return new Streams(eavesdropper, host)
                 .open(table, stream, StreamOptions.defaults())
                 .thenApply(writer -> new Writer(
-                        writer, auditors.ledger().opened(writer.table().id(), opened.getLast()), began));
+                        writer, auditors.ledger().opened(writer.table(), began, opened.getLast()), began));
     }
 
     private static Call.Append withoutCursor(Call.Append call) {
@@ -137,25 +137,25 @@ public final class Client {
 
     public CompletableFuture<Receipt> checkpoint(TableName table, CheckpointListener listener) {
         long began = world.steps();
-        return checkpoints.checkpoint(table, listener).thenApply(receipt -> checked(receipt, began, began));
+        return checkpoints.checkpoint(table, listener).thenApply(receipt -> checked(receipt, began, world.steps(), began));
     }
 
     public CompletableFuture<SavedTicket> seal(TableName table) {
         long began = world.steps();
         return checkpoints.seal(table).thenApply(ticket -> {
-            auditors.sawMarks("the ticket of " + ticket.tableId(), began, ticket.generations());
-            return new SavedTicket(ticket, began);
+            auditors.sawMarks("ticket", ticket.tableId(), began, ticket.generations());
+            return new SavedTicket(ticket, began, world.steps());
         });
     }
 
     public CompletableFuture<Receipt> finish(SavedTicket saved) {
         long resumed = world.steps();
-        return checkpoints.finish(saved.ticket).thenApply(receipt -> checked(receipt, saved.began, resumed));
+        return checkpoints.finish(saved.ticket).thenApply(receipt -> checked(receipt, saved.began, saved.sealed, resumed));
     }
 
-    private Receipt checked(Receipt receipt, long began, long asked) {
-        auditors.sawMarks("the receipt of " + receipt.tableId(), asked, receipt.published());
-        auditors.ledger().checkpointed(receipt.tableId(), began, auditors.idsIn(receipt));
+    private Receipt checked(Receipt receipt, long began, long sealed, long asked) {
+        auditors.sawMarks("receipt", receipt.tableId(), asked, receipt.published());
+        auditors.ledger().checkpointed(receipt.tableId(), began, sealed, auditors.idsIn(receipt));
         return receipt;
     }
 

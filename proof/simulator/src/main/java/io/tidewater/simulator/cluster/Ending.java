@@ -58,6 +58,7 @@ public final class Ending {
 
     /** A new client can write to each table, checkpoint it, and read the same from both tiers. */
     public void useEveryTable() {
+        awaitNone(Promise.EverythingFinishes, PATIENCE, "still to be deleted", new LostLog(cluster)::standIns);
         var client = new Client(cluster, "last");
         for (Tablet tablet : tablets()) {
             if (tablet.isHome()
@@ -65,7 +66,8 @@ public final class Ending {
                             .ledger()
                             .mayBeDropped(tablet.definition().id())) {
                 TableName table = tablet.definition().name();
-                await("an append", client.open(table, "s0").thenCompose(writer -> writer.append(1)));
+                String stream = cluster.auditors().ledger().losses().streamName(table, 0);
+                await("an append", client.open(table, stream).thenCompose(writer -> writer.append(1)));
                 await("a scan", scan(client, table, false, SCAN_ATTEMPTS));
                 await("a checkpoint", client.checkpoint(table));
                 await("a scan of the base", scan(client, table, true, SCAN_ATTEMPTS));

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.run;
 
+import io.tidewater.simulator.check.TrueHistory;
+import io.tidewater.simulator.cluster.LostLog;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
@@ -50,7 +52,8 @@ final class Nemesis implements SimulatedStore.Observer {
         SLOW_THREADS,
         ADD_MACHINE,
         ADD_BUCKET,
-        SPLIT_SHARD
+        SPLIT_SHARD,
+        ACCEPT_A_LOSS
     }
 
     private final Cluster cluster;
@@ -158,6 +161,7 @@ final class Nemesis implements SimulatedStore.Observer {
             }
             case ADD_BUCKET -> cluster.store().addBucket();
             case SPLIT_SHARD -> split();
+            case ACCEPT_A_LOSS -> acceptALoss();
             case ADD_MACHINE -> {
                 if (cluster.machines().size() < MOST_MACHINES) {
                     cluster.addMachine();
@@ -192,6 +196,32 @@ final class Nemesis implements SimulatedStore.Observer {
             ShardId shard = dice.pick(shards).shard();
             var operator = new Client(cluster, "operator");
             operator.router().call(new Call.SplitShard(shard.start(), shard.name()));
+        }
+    }
+
+    /** The operator has stopped some nodes, and overlooked others that are paused or even running. */
+    private void acceptALoss() {
+        TrueHistory history = cluster.auditors().history();
+        Manifest manifest = dice.pick(history.manifests());
+        long end = manifest.position();
+        int most = (int) Math.min(end - history.startOf(manifest.shard()), dice.pick(List.of(2, 8, 100)));
+        if (most < 1) {
+            return;
+        }
+        int lost = dice.between(1, most);
+        long kept = end - lost;
+        long last = dice.chance(0.7) ? end : kept + dice.between(1, lost);
+        if (!new LostLog(cluster).accept(manifest.shard(), kept, last, kept + dice.between(1, lost))) {
+            return;
+        }
+        world.coverage().count("a loss was accepted");
+        for (Machine machine : cluster.machines()) {
+            if (dice.chance(0.5)) {
+                restart(machine, dice.millis(50, 2_000));
+            } else if (dice.chance(0.7)) {
+                machine.pause();
+                later(dice.millis(50, 20_000), machine::wake);
+            }
         }
     }
 

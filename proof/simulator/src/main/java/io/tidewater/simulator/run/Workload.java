@@ -1,5 +1,6 @@
 package io.tidewater.simulator.run;
 
+import io.tidewater.simulator.check.Losses;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
@@ -188,7 +189,7 @@ final class Workload {
 
     private void open(Client client, TableName table) {
         // Few names, so that writers often preempt each other.
-        String stream = "s" + dice.between(0, 3);
+        String stream = cluster.auditors().ledger().losses().streamName(table, dice.between(0, 3));
         CompletableFuture<Client.Writer> opened = client.open(table, stream);
         List<CompletableFuture<?>> rivals = opens.computeIfAbsent(table + "/" + stream, _ -> new ArrayList<>());
         rivals.removeIf(CompletableFuture::isDone);
@@ -256,7 +257,11 @@ final class Workload {
     }
 
     private boolean mayFail(Action action, TableName table, long named, boolean hadRival, ErrorCode code) {
+        Losses losses = cluster.auditors().ledger().losses();
+        boolean undone = losses.touchedSince(table, named);
         return switch (code) {
+            // What it names may have been given up: a ticket's seal, a stream or a schema.
+            case BAD_TICKET, NO_SUCH_STREAM, BAD_REQUEST -> undone;
             case NO_SUCH_TABLE -> {
                 Created known = created.get(table);
                 yield known == null
@@ -266,7 +271,7 @@ final class Workload {
             case TABLE_EXISTS -> action == Action.CREATE;
             case SCHEMA_CONFLICT -> action == Action.ADD_COLUMN;
             // An open whose answer was lost is fenced if another writer opens before it is repeated.
-            case STREAM_FENCED -> action == Action.APPEND || hadRival;
+            case STREAM_FENCED -> action == Action.APPEND || hadRival || losses.hasStoppedStreams(table);
             // A reader that outlasts the retention period, or cannot reach the store, fails loudly.
             case UNAVAILABLE -> action == Action.SCAN || action == Action.SCAN_BASE;
             default -> false;

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.world;
 
+import java.lang.reflect.Proxy;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.ShardStriping;
@@ -84,6 +85,15 @@ public final class SimulatedStore {
     /** The same objects, answering at once and without faults. */
     public Bucket direct() {
         return bucket;
+    }
+
+    /** The same, and arranged in buckets as nodes see them. No observer hears of what is done through it. */
+    public Bucket seenByCommands() {
+        var buckets = new Buckets(STRIPES, ShardStriping.INSTANCE);
+        return (Bucket) Proxy.newProxyInstance(
+                Bucket.class.getClassLoader(),
+                new Class<?>[] {Bucket.class},
+                (_, method, arguments) -> method.getName().equals("buckets") ? buckets : method.invoke(bucket, arguments));
     }
 
     public long requests() {

@@ -1,0 +1,53 @@
+package io.tidewater.simulator.check;
+
+import io.tidewater.api.table.TableName;
+import io.tidewater.simulator.world.World;
+import java.util.HashMap;
+import java.util.Map;
+
+/** Which tables an accepted loss has touched, and when. Nothing else excuses a missing row or a refused token. */
+public final class Losses {
+    private final World world;
+    private final Map<TableName, Long> lastStepByName = new HashMap<>();
+    private final Map<String, Long> lastStepById = new HashMap<>();
+    private final Map<TableName, Integer> stoppings = new HashMap<>();
+
+    Losses(World world) {
+        this.world = world;
+    }
+
+    void touch(TableName table, String tableId) {
+        lastStepByName.put(table, world.steps());
+        lastStepById.put(tableId, world.steps());
+    }
+
+    void stopStreamsOf(TableName table) {
+        stoppings.merge(table, 1, Integer::sum);
+    }
+
+    public boolean touchedSince(TableName table, long step) {
+        return lastStepByName.getOrDefault(table, -1L) >= step;
+    }
+
+    boolean touchedSince(String tableId, long step) {
+        return lastStepById.getOrDefault(tableId, -1L) >= step;
+    }
+
+    public boolean hasStoppedStreams(TableName table) {
+        return stoppings.containsKey(table);
+    }
+
+    /** Writers take new names once a table's streams have been stopped, as they would if told to send only what is missing. */
+    public String streamName(TableName table, int number) {
+        return "s" + number + suffixOf(table);
+    }
+
+    /** Whether the stream's offset still has to match its rows. */
+    boolean isSound(TableName table, String stream) {
+        return stream.endsWith(suffixOf(table));
+    }
+
+    private String suffixOf(TableName table) {
+        return hasStoppedStreams(table) ? "-after-" + stoppings.get(table) : "";
+    }
+}
