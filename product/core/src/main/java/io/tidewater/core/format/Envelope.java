@@ -26,6 +26,7 @@ public enum Envelope {
     MERGE_LIST('M'),
     /** The index of a backup, and the runs of a backup or a restore. */
     BACKUP('B'),
+    TRASH_FATE('F'),
     TRASH('T');
 
     private static final short MAGIC = 'T' << 8 | 'W';

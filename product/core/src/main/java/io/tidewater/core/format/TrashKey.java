@@ -11,26 +11,37 @@ import java.util.regex.Pattern;
  */
 public record TrashKey(String shard, long position) {
     private static final String PERMIT = "-permit";
+    private static final String FATE = "-fate";
     private static final Pattern KEY = Pattern.compile(
-            Keys.TRASH + "\\d+/\\d+-(?<shard>\\d{3}[ab]*)-\\d+-\\d+(?:-(?<position>\\d{1,18})(?:" + PERMIT + ")?)?");
+            Keys.TRASH + "\\d+/\\d+-(?<shard>\\d{3}[ab]*)-\\d+-\\d+(?:-(?<position>\\d{1,18})(?:" + PERMIT + ")?)?(?:" + FATE + ")?");
 
     public static String key(ShardId shard, long dueMillis, long epoch, long number, long position) {
         return Keys.trash(shard, dueMillis, epoch, number) + "-" + position;
     }
 
     /**
-     * The empty list without which this one deletes nothing. Its filer stored that first, and then proved its claim. So a
-     * restore or an accepted loss, which deposes the filer, finds the permit and removes it, however late the list lands.
+     * The empty list without which this one deletes nothing. Its filer stored that first, and then proved its claim. So an
+     * accepted loss, which deposes the filer, finds the permit, however late the list lands.
      * An earlier release's list needs none.
      */
     public static Optional<String> permitFor(String key) {
-        return of(key).filter(filing -> filing.position() > 0 && !key.endsWith(PERMIT))
+        return of(key).filter(filing -> filing.position() > 0 && !key.endsWith(PERMIT) && !key.endsWith(FATE))
                 .map(_ -> key + PERMIT);
     }
 
     /** The list that this key permits, if it is a permit. */
     public static Optional<String> permittedBy(String key) {
-        return key.endsWith(PERMIT) ? Optional.of(key.substring(0, key.length() - PERMIT.length())) : Optional.empty();
+        return without(PERMIT, key);
+    }
+
+    /** Where the list's {@link TrashFate} is stored. */
+    public static String fateOf(String list) {
+        return list + FATE;
+    }
+
+    /** The list whose fate this key holds, if it holds one. */
+    public static Optional<String> decidedBy(String key) {
+        return without(FATE, key);
     }
 
     /** Nothing for a key that is not a trash list's. */
@@ -41,5 +52,9 @@ public record TrashKey(String shard, long position) {
         }
         String position = parts.group("position");
         return Optional.of(new TrashKey(parts.group("shard"), position == null ? 0 : Long.parseLong(position)));
+    }
+
+    private static Optional<String> without(String suffix, String key) {
+        return key.endsWith(suffix) ? Optional.of(key.substring(0, key.length() - suffix.length())) : Optional.empty();
     }
 }

@@ -76,7 +76,7 @@ final class DamageScan {
 
     /** Every log that an owner could still write to. */
     Stream<DamagedLog> open() {
-        return Stream.concat(unclosed.stream(), unsplit.stream()).filter(left -> !left.isBarred());
+        return Stream.concat(unclosed.stream(), unsplit.stream()).filter(left -> !left.isBarred() || !left.plugs().isEmpty());
     }
 
     /** When the last run that was told of a restore, and was cut short, barred a log. */
@@ -86,10 +86,17 @@ final class DamageScan {
                 .max();
     }
 
-    /** The log objects and snapshots that count as lost although something has their key. */
-    List<String> damaged() {
+    /** The snapshots that count as lost although something has their key. */
+    List<String> damagedSnapshots() {
         return Stream.concat(unclosed.stream(), unsplit.stream())
-                .flatMap(left -> left.damaged().stream())
+                .flatMap(left -> left.damaged().stream().filter(key -> key.startsWith(Keys.snapshotsOf(left.shard()))))
+                .toList();
+    }
+
+    /** A stand-in for each such log object. */
+    List<LogObject> replacements() {
+        return Stream.concat(unclosed.stream(), unsplit.stream())
+                .flatMap(left -> left.replacements().stream())
                 .toList();
     }
 
@@ -186,6 +193,7 @@ final class DamageScan {
         reached = Math.max(reached, damaged.isEmpty() ? 0 : damaged.last());
         var fences = new TreeSet<>(manifest.snapshot().fences());
         fences.retainAll(stored);
+        fences.addAll(damaged);
         for (LogObject object : beyond) {
             reached = Math.max(reached, object.position() - (Bars.isBar(object) ? 1 : 0));
             lastEpoch = Math.max(lastEpoch, object.epoch());

@@ -1,5 +1,8 @@
 package io.tidewater.repair.loss;
 
+import java.util.stream.Collectors;
+import java.util.TreeSet;
+import java.util.Set;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
@@ -76,8 +79,40 @@ record DamagedLog(
     List<LogObject> standIns() {
         return manifest.fences().stream()
                 .filter(position -> !fences.contains(position))
-                .map(position -> new LogObject(shard().name(), position, 0, 0, List.of(STAND_IN)))
+                .map(position -> standIn(shard(), position))
                 .toList();
+    }
+
+    /**
+     * A stand-in for the first position of each gap below the bar. An owner that stopped just before one finds its own last
+     * objects whole, and would take the position and acknowledge. It may never have met a lost claim there, or be the last
+     * owner of a log that only seemed short.
+     */
+    List<LogObject> plugs() {
+        var taken = new TreeSet<>(List.of(manifest.position()));
+        beyond.forEach(object -> taken.add(object.position()));
+        damagedLog().forEach(key -> taken.add(Keys.numberIn(key)));
+        Set<Long> ours = beyond.stream()
+                .filter(object -> Bars.isBar(object) || object.records().contains(STAND_IN))
+                .map(LogObject::position)
+                .collect(Collectors.toSet());
+        return taken.stream()
+                .filter(position -> position < reached && !ours.contains(position) && !taken.contains(position + 1))
+                .map(position -> standIn(shard(), position + 1))
+                .toList();
+    }
+
+    /** What replaces each damaged log object, which may have been a claim. */
+    List<LogObject> replacements() {
+        return damagedLog().map(key -> standIn(shard(), Keys.numberIn(key))).toList();
+    }
+
+    private Stream<String> damagedLog() {
+        return damaged.stream().filter(key -> key.startsWith(Keys.logOf(shard())));
+    }
+
+    private static LogObject standIn(ShardId shard, long position) {
+        return new LogObject(shard.name(), position, 0, 0, List.of(STAND_IN));
     }
 
     boolean isBarred() {

@@ -123,6 +123,8 @@ public final class Repair {
         List<DamagedLog> shards = remains.unsplit();
         List<Loss> losses = lossesIn(shards);
         List<DamagedLog> cut = shards.stream().filter(DamagedLog::isShort).toList();
+        var review = new TrashReview(store, shards);
+        review.requireSparable(review.unsafe(cut));
         Set<TableName> tables = tablesIn(cut.stream());
         Set<TableName> stopped = tabletsIn(shards.stream())
                 .filter(tablet -> tablet.streams().anyStopped())
@@ -157,7 +159,7 @@ public final class Repair {
     /** Gives up what the plan names, and no more. If it is cut short it can be run again. */
     public void accept(Plan plan) {
         if (!plan.unfenced().isEmpty()) {
-            read().standIns().forEach(claim -> await(store.create(keyOf(claim), claim.encode())));
+            read().standIns().forEach(this::store);
         }
         boolean wholeRestore = restored && plan.closed().isEmpty();
         if (wholeRestore) {
@@ -177,7 +179,8 @@ public final class Repair {
             save(closing);
         }
         // They have been copied aside, and snapshots cover their positions.
-        await(store.delete(remains.damaged()));
+        await(store.delete(remains.damagedSnapshots()));
+        remains.replacements().forEach(claim -> await(store.upload(keyOf(claim), claim.encode())));
     }
 
     private String keyOf(LogObject object) {
@@ -221,18 +224,27 @@ public final class Repair {
             if (open.isEmpty()) {
                 return remains;
             }
-            open.forEach(left -> bar(left, ofWholeRestore));
+            for (DamagedLog left : open) {
+                // An owner that takes a gap first has changed what is left, and the next reading starts from there.
+                if (left.plugs().stream().allMatch(this::store) && !left.isBarred()) {
+                    bar(left.shard(), left.bar(ofWholeRestore, nowMillis));
+                }
+            }
         }
     }
 
+    /** Gives whether the position was free. */
+    private boolean store(LogObject claim) {
+        return await(store.create(keyOf(claim), claim.encode())).isEmpty();
+    }
+
     /** A running owner may take the position first, and then the next one is tried. */
-    private void bar(DamagedLog left, boolean ofWholeRestore) {
-        LogObject bar = left.bar(ofWholeRestore, nowMillis);
+    private void bar(ShardId shard, LogObject bar) {
         for (long position = bar.position(); ; position++) {
             long at = position;
             var object = new LogObject(bar.shard(), at, bar.epoch(), nowMillis, bar.records());
-            boolean overtaken = await(store.create(Keys.log(left.shard(), at), object.encode()))
-                    .map(rival -> LogObject.decode(left.shard(), at, rival))
+            boolean overtaken = await(store.create(Keys.log(shard, at), object.encode()))
+                    .map(rival -> LogObject.decode(shard, at, rival))
                     .filter(rival -> rival.records().stream().noneMatch(LogRecord.Fence.class::isInstance))
                     .isPresent();
             if (!overtaken) {
@@ -254,15 +266,31 @@ public final class Repair {
         List<String> trash =
                 review.unsafe(shards.stream().filter(this::isWoundBack).toList());
 
+        review.spare(trash);
         if (!plan.losses().isEmpty()) {
             copyAside(shards.stream().flatMap(left -> historyOf(left.shard())).toList());
         }
         copyAside(trash);
         await(store.delete(trash));
         states.forEach(this::save);
+        shards.stream().filter(this::isWoundBack).forEach(this::barAgain);
         // By these a node that wakes knows, even without a shard's bucket, that it has outlived any children of its
         // lost part.
         states.forEach(state -> await(highWater.keep(state.shard().name(), state.position())));
+    }
+
+    /**
+     * A snapshot of the lost part that landed after the last reading may have covered the bar, and let a node claim the old
+     * log. No node can once the new state is stored, so whatever has is stopped here.
+     */
+    private void barAgain(DamagedLog left) {
+        LogObject first = left.beyond().getLast();
+        await(store.list(Keys.logOf(left.shard()), keyOf(first), Integer.MAX_VALUE)).stream()
+                .map(Keys::numberIn)
+                .filter(position -> position < first.position() + Reconciler.LEAP)
+                .max(Comparator.naturalOrder())
+                .ifPresent(last ->
+                        bar(left.shard(), new LogObject(first.shard(), last + 1, first.epoch(), nowMillis, first.records())));
     }
 
     private void requireNoMoreThan(Plan plan, List<DamagedLog> shards) {

@@ -1,5 +1,9 @@
 package io.tidewater.repair.loss;
 
+import java.util.Optional;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.core.format.TrashFate;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.core.format.Envelope;
@@ -19,8 +23,21 @@ import java.util.stream.Gatherers;
 import java.util.stream.Stream;
 
 /** Finds the trash lists that may name objects which are in use again, now that logs are wound back. It blocks. */
-final class TrashReview {
+public final class TrashReview {
     private static final int AT_ONCE = 32;
+
+    /** A node has begun to empty such a list. Only a cluster in another place is out of its reach. */
+    public static final class DeletionUnderWay extends TidewaterException {
+        private static final long serialVersionUID = 1;
+
+        private DeletionUnderWay(String list) {
+            super(
+                    ErrorCode.CORRUPT,
+                    "a node has begun to delete the objects in " + list + ", which the shortened log may need again, and a"
+                            + " deletion cannot be called back. Put the log's missing objects back, or copy what is left"
+                            + " to a new cluster with `tidewater restore`");
+        }
+    }
 
     /** @param relatives the wound-back shards under the same first shard as the one that filed it */
     private record Doubted(String key, TrashKey filing, List<DamagedLog> relatives, boolean namesWhatIsInUse) {}
@@ -40,6 +57,30 @@ final class TrashReview {
         }
     }
 
+    /** Fails if {@link #spare} would, as things stand. Changes nothing. */
+    void requireSparable(List<String> unsafe) {
+        unsafe.stream()
+                .filter(list -> await(TrashFate.find(store, list)).equals(Optional.of(TrashFate.EMPTIED)))
+                .forEach(this::requireGone);
+    }
+
+    /** Makes sure that these lists never delete anything, whichever nodes wake and whatever lands later. */
+    void spare(List<String> unsafe) {
+        unsafe.stream()
+                .map(key -> TrashKey.permittedBy(key).orElse(key))
+                .distinct()
+                .filter(list -> !await(TrashFate.SPARED.settle(store, list)))
+                .forEach(this::requireGone);
+    }
+
+    /** A list goes only after all that it names, so the objects that it took are simply missing. */
+    private void requireGone(String list) {
+        if (await(store.find(list)).isPresent()) {
+            throw new DeletionUnderWay(list);
+        }
+    }
+
+    /** The keys of the lists, and of their permits. */
     List<String> unsafe(List<DamagedLog> woundBack) {
         var stored = new LinkedHashSet<>(await(store.list(Keys.TRASH)));
         List<Doubted> lists = stored.stream()
@@ -65,7 +106,7 @@ final class TrashReview {
                 .filter(left -> key.startsWith(Keys.trashOf(left.shard())))
                 .toList();
         return TrashKey.of(key).stream()
-                .filter(_ -> !relatives.isEmpty())
+                .filter(_ -> !relatives.isEmpty() && TrashKey.decidedBy(key).isEmpty())
                 .map(filing -> new Doubted(key, filing, relatives, namesWhatIsInUse(key)));
     }
 

@@ -1,5 +1,6 @@
 package io.tidewater.repair.verify;
 
+import io.tidewater.core.format.TrashFate;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.core.control.Trials;
@@ -72,10 +73,18 @@ final class LogCheck {
     private void readTrash(String key) {
         Keys.numberIn(key);
         TrashKey.of(key).ifPresent(filing -> reportedPositions.merge(filing.shard(), filing.position(), Math::max));
+        if (TrashKey.decidedBy(key).isPresent()) {
+            TrashFate.read(key, fetch(key));
+            return;
+        }
         TrashList list = Envelope.TRASH.read(key, fetch(key), TrashList.class);
-        if (TrashKey.permitFor(key).map(inventory.under(Keys.TRASH)::contains).orElse(true)) {
+        if (TrashKey.permitFor(key).map(inventory.under(Keys.TRASH)::contains).orElse(true) && !isSpared(key)) {
             list.keys().forEach(inventory::doom);
         }
+    }
+
+    private boolean isSpared(String list) {
+        return await(TrashFate.find(store, list)).filter(TrashFate::spared).isPresent();
     }
 
     private void readShardObject(String key) {

@@ -1,5 +1,10 @@
 package io.tidewater.repair.loss;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.HashSet;
+import io.tidewater.api.schema.Type;
+import io.tidewater.core.format.TrashFate;
 import static io.tidewater.api.time.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -253,18 +258,106 @@ class RepairTest {
     }
 
     @Test
-    @ExpectedToFail(
-            value = "Only a published merge shows a missing tablet",
-            withExceptions = MultipleFailuresError.class)
     void soHasAShardThatLacksATabletWhichItsHomeKnowsToBeMade() {
         log(home, new LogRecord.Installed(HOME, 1));
         for (long position = 2; position <= away.position(); position++) {
             bucket.delete(List.of(Keys.log(away.shard(), position)));
         }
 
-        List<Repair.Loss> losses = salvage(store, false, NOW).plan().losses();
+        assertThat(planOf(store).losses()).containsExactly(new Repair.Loss(away.shard().name(), 1, 2));
+        accept(store);
+        assertThat(rowsAway()).isZero();
+        assertThat(planOf(store).losses()).isEmpty();
+    }
 
-        assertSoftly(fault -> fault.assertThat(losses).isNotEmpty());
+    @Test
+    void soHasAHomeThatLacksASchemaWhichATabletHas() {
+        log(away, new LogRecord.Install(TABLE.withSchema(TABLE.schema().addColumn("more", Type.parse("int"))), 1, 0));
+
+        assertOnlyItsEndIsGivenUp(home);
+    }
+
+    @Test
+    void theOwnerOfALogThatOnlySeemedShortIsFencedToo() {
+        log(away, new LogRecord.Install(TABLE.withSchema(TABLE.schema().addColumn("more", Type.parse("int"))), 1, 0));
+
+        accept(store);
+
+        assertThat(log(home, new LogRecord.Seal(HOME))).isFalse();
+    }
+
+    /** Its own objects are all there, so only the position of that claim can stop it. */
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void soIsOneWhoseSuccessorsClaimIsLost(boolean onlyDamaged) {
+        long claim = away.position() + 1;
+        bucket.put(Keys.mark(away.shard().name(), claim + 3), new byte[0]);
+        if (onlyDamaged) {
+            bucket.put(Keys.log(away.shard(), claim), new byte[40]);
+        }
+
+        accept(store);
+
+        assertThat(log(away, new LogRecord.Seal(AWAY))).isFalse();
+        new StoredCluster(store).forEachManifest(manifest -> {
+            if (manifest.shard().equals(away.shard())) {
+                assertThat(manifest.fences()).as("what no trim deletes").contains(claim);
+            }
+        });
+    }
+
+    @Test
+    void soIsOneThatALateSnapshotLetsPastTheBar() {
+        long kept = away.position();
+        IntStream.range(0, 5).forEach(_ -> append());
+        bucket.delete(LongStream.rangeClosed(kept + 1, away.position())
+                .mapToObj(position -> Keys.log(away.shard(), position))
+                .toList());
+        bucket.put(Keys.mark(away.shard().name(), kept + 1), new byte[0]);
+
+        accept(beforeEachWrite(() -> {
+            if (appended == 6 && bucket.objects().higherKey(Repair.GIVEN_UP).startsWith(Repair.GIVEN_UP)) {
+                bucket.put(away.snapshot().key(), away.snapshot().encode());
+                append();
+            }
+        }));
+
+        assertThat(appended).isEqualTo(7);
+        assertThat(log(away, new LogRecord.Seal(AWAY))).isFalse();
+    }
+
+    @Test
+    void aListThatANodeHasBegunToEmptyIsARefusalThatChangesNothing() {
+        String list = trash(home.shard(), home.position() + 1, "metadata");
+        await(TrashFate.EMPTIED.settle(store, list));
+        var before = new TreeMap<>(bucket.objects());
+
+        assertThatThrownBy(() -> accept(store)).hasMessageContainingAll(list, "tidewater restore");
+
+        assertThat(bucket.objects()).isEqualTo(before);
+    }
+
+    @Test
+    void ofAnEmptierAndTheCommandExactlyOneWins() {
+        String list = trash(home.shard(), home.position() + 1, "metadata");
+        var damaged = new TreeMap<>(bucket.objects());
+        var outcomes = new HashSet<Boolean>();
+        for (int write = 0; write < 8; write++) {
+            bucket.delete(List.copyOf(bucket.objects().keySet()));
+            damaged.forEach(bucket::put);
+            var left = new AtomicInteger(write);
+            var mayDelete = new CompletableFuture<Boolean>();
+
+            Throwable refusal = catchThrowable(() -> accept(beforeEachWrite(() -> {
+                if (left.getAndDecrement() == 0) {
+                    mayDelete.complete(await(TrashFate.EMPTIED.settle(store, list)));
+                }
+            })));
+
+            assertThat(mayDelete).isCompletedWithValue(refusal instanceof TrashReview.DeletionUnderWay);
+            outcomes.add(refusal == null);
+        }
+        assertThat(outcomes).hasSize(2);
     }
 
     private void assertOnlyItsEndIsGivenUp(Manifest log) {
@@ -402,9 +495,9 @@ class RepairTest {
         accept(store);
 
         assertThat(rowsAway()).isEqualTo(1);
-        assertThat(bucket.objects())
-                .containsKey(Repair.GIVEN_UP + NOW + "/" + last)
-                .doesNotContainKey(last);
+        assertThat(Envelope.isDamaged(bucket.objects().get(Repair.GIVEN_UP + NOW + "/" + last))).isTrue();
+        assertThat(LogObject.decode(away.shard(), away.position(), bucket.objects().get(last)).records())
+                .containsExactly(new LogRecord.Claim("accept-loss", "stand-in"));
     }
 
     @Test
@@ -479,6 +572,10 @@ class RepairTest {
         log(home, new LogRecord.Seal(HOME));
         log(home, new LogRecord.Seal(HOME));
         bucket.delete(List.of(Keys.log(home.shard(), home.position() - 1)));
+    }
+
+    private static Repair.Plan planOf(ObjectStore objects) {
+        return salvage(objects, false, NOW).plan();
     }
 
     private static void accept(ObjectStore objects) {

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.core.format.TrashFate;
+import io.tidewater.core.format.TrashKey;
 import java.util.stream.Collectors;
 import java.util.Set;
 import io.tidewater.api.cluster.HashSpace;
@@ -24,6 +26,7 @@ import java.util.Map;
 /** All the checks of one run, attached to its store and network. */
 public final class Auditors {
     private final World world;
+    private final Map<String, byte[]> objects;
     private final Ledger ledger;
     private final TrueHistory history;
     private final Archive archive;
@@ -36,6 +39,7 @@ public final class Auditors {
 
     public Auditors(World world, SimulatedStore store, Network network, Settings settings) {
         this.world = world;
+        objects = store.objects();
         ledger = new Ledger(world);
         history = new TrueHistory(world, store.objects(), settings.shards());
         archive = new Archive(new RetryingStore(store.direct(), new Host(world, "auditor")));
@@ -106,7 +110,12 @@ public final class Auditors {
     public List<String> garbage() {
         return durable.garbage().stream()
                 .filter(key -> !stragglers.includes(key) && !history.predatesALoss(key))
+                .filter(key -> !sparesAList(key))
                 .toList();
+    }
+
+    private boolean sparesAList(String key) {
+        return TrashKey.decidedBy(key).isPresent() && TrashFate.read(key, objects.get(key)).spared();
     }
 
     public Duration worstClockError() {

@@ -1,5 +1,7 @@
 package io.tidewater.simulator.cluster;
 
+import io.tidewater.repair.loss.TrashReview;
+import java.time.Duration;
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.Keys;
@@ -17,10 +19,12 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
- * The store loses some of a log's objects, and an operator runs the real {@code accept-loss} in the same instant. Nodes are
- * not stopped for it, and what they have sent may land afterwards.
+ * The store loses some of a log's objects, and an operator runs the real {@code accept-loss}. Every node stands
+ * still for that, but none is stopped, and what they have sent may land afterwards.
  */
 public final class LostLog {
+    private static final Duration OPERATORS_TIME = Duration.ofSeconds(2);
+
     private final Cluster cluster;
     private final World world;
 
@@ -55,9 +59,12 @@ public final class LostLog {
                 repair.accept(plan);
                 world.note(() -> "== positions " + (kept + 1) + " to " + last + " of " + shard + " are lost: " + plan);
                 cluster.auditors().accepted(plan, shard, kept);
+                world.leap(OPERATORS_TIME);
                 admitNewStreams();
                 return true;
             }
+        } catch (TrashReview.DeletionUnderWay refusal) {
+            world.coverage().count("accept-loss was refused for a deletion under way");
         }
         bucket.delete(List.copyOf(cluster.store().objects().keySet()));
         before.forEach(bucket::put);

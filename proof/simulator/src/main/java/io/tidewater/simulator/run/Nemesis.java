@@ -199,7 +199,7 @@ final class Nemesis implements SimulatedStore.Observer {
         }
     }
 
-    /** The operator has stopped some nodes, and overlooked others that are paused or even running. */
+    /** The operator has stopped some nodes, and overlooked others that are paused, for long or hardly at all. */
     private void acceptALoss() {
         TrueHistory history = cluster.auditors().history();
         Manifest manifest = dice.pick(history.manifests());

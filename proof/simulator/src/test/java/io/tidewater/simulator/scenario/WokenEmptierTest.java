@@ -1,5 +1,6 @@
 package io.tidewater.simulator.scenario;
 
+import io.tidewater.core.format.TrashFate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.format.Envelope;
@@ -55,6 +56,20 @@ class WokenEmptierTest {
         }
 
         assertSparedAfterPauseAt(held);
+    }
+
+    @Test
+    void aListThatWasSparedDeletesNothingThoughItLandsAgainWithItsPermit() {
+        bucket.put(TrashKey.fateOf(list), Envelope.TRASH_FATE.write(TrashFate.SPARED));
+        for (int landing = 0; landing < 2; landing++) {
+            file(FILES);
+
+            story.until(() -> !story.cluster.store().objects().containsKey(list));
+            story.pass(60);
+
+            assertThat(story.cluster.store().objects().keySet()).containsAll(FILES);
+        }
+        bucket.delete(FILES);
     }
 
     @Test

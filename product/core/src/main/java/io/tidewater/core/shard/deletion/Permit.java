@@ -8,8 +8,8 @@ import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 
 /**
- * The object by which a trash list may delete, and which a restore or an accepted loss removes. A node can be paused for the
- * whole of such a recovery, so having seen the object counts only for a moment. Thread-safe.
+ * The object by which a trash list may delete. It guards against a bucket that is wound back with no {@code accept-loss}, which
+ * takes the permit with it. A node can be paused for all of that, so having seen it counts only for a moment. Thread-safe.
  */
 final class Permit {
     private static final Duration MOMENT = Duration.ofSeconds(1);

@@ -1,5 +1,7 @@
 package io.tidewater.core.shard.deletion;
 
+import java.util.stream.Stream;
+import io.tidewater.core.format.TrashFate;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
@@ -18,7 +20,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
 
-/** Stores and removes trash lists, each with its {@link TrashKey#permitFor permit}. Runs on the loop. */
+/** Stores and removes trash lists, each with its {@link TrashKey#permitFor permit} and its {@link TrashFate}. Runs on the loop. */
 final class TrashLists {
     private static final Duration LEAST_WAIT_FOR_LIST = Duration.ofMinutes(1);
 
@@ -56,13 +58,27 @@ final class TrashLists {
         return latest - Keys.numberIn(permit) >= LEAST_WAIT_FOR_LIST.toMillis();
     }
 
-    /** Takes the keys of lists and of permits, as a listing gives them. */
+    /** Takes the keys of lists, permits and fates, as a listing gives them. */
     CompletableFuture<Void> empty(List<String> due, long nowMillis) {
-        return forEach(
-                due,
-                key -> TrashKey.permittedBy(key)
-                        .map(list -> due.contains(list) ? Futures.done() : dropUnused(key, list, nowMillis))
-                        .orElseGet(() -> emptyIfPermitted(key)));
+        return forEach(due, key -> {
+            Optional<String> permitted = TrashKey.permittedBy(key);
+            String list = permitted.or(() -> TrashKey.decidedBy(key)).orElse(key);
+            if (list.equals(key)) {
+                return emptyIfPermitted(list);
+            }
+            if (due.contains(list)) {
+                return Futures.done();
+            }
+            return permitted.isPresent() ? dropUnused(key, list, nowMillis) : dropSpentFate(list);
+        });
+    }
+
+    private CompletableFuture<Void> dropSpentFate(String list) {
+        return TrashFate.find(store, list)
+                .thenCombine(
+                        store.find(list),
+                        (fate, found) -> found.isEmpty() && fate.equals(Optional.of(TrashFate.EMPTIED)))
+                .thenCompose(spent -> spent ? store.delete(List.of(TrashKey.fateOf(list))) : Futures.done());
     }
 
     /** A permit is given time, since its list may be on its way. */
@@ -76,12 +92,15 @@ final class TrashLists {
 
     private CompletableFuture<Void> emptyIfPermitted(String list) {
         // An earlier release's list is its own permit.
-        var leave = new Permit(context.env(), TrashKey.permitFor(list).orElse(list));
-        return TrashKey.permitFor(list)
-                .map(permit -> store.find(permit)
-                        .thenCompose(found -> found.isPresent() ? deleteListed(list, leave) : Futures.done())
-                        .thenCompose(_ -> store.delete(List.of(list, permit))))
-                .orElseGet(() -> deleteListed(list, leave).thenCompose(_ -> store.delete(List.of(list))));
+        String permit = TrashKey.permitFor(list).orElse(list);
+        var leave = new Permit(context.env(), permit);
+        List<String> spent = Stream.of(list, permit).distinct().toList();
+        return store.find(permit)
+                .thenCompose(found -> found.isPresent() ? TrashFate.EMPTIED.settle(store, list) : Futures.completed(false))
+                .thenCompose(mayDelete -> mayDelete
+                        ? deleteListed(list, leave)
+                                .thenCompose(_ -> store.delete(Stream.concat(spent.stream(), Stream.of(TrashKey.fateOf(list))).toList()))
+                        : store.delete(spent));
     }
 
     private CompletableFuture<Void> deleteListed(String list, Permit permit) {

@@ -70,14 +70,9 @@ public final class Reconciler {
                     for (int index = 1; index < table.tablets(); index++) {
                         Manifest holder = holderOf(manifests, table, index);
                         Tablet away = tabletOf(holder, table, index);
-                        long published = tablet.home().published().get(index);
-                        if (away == null
-                                ? published > 0 && !holder.hasTombstone(table.id())
-                                : published > away.generations().mergedThrough()) {
+                        if (lacksWhatItsHomeHas(holder, away, tablet.home(), table, index)) {
                             behind.add(holder.shard());
-                        } else if (away == null
-                                ? published > 0
-                                : away.generations().retiredThrough() > published) {
+                        } else if (hasWhatItsHomeLacks(away, tablet.home().published().get(index), table)) {
                             behind.add(manifest.shard());
                         }
                     }
@@ -87,6 +82,22 @@ public final class Reconciler {
             }
         }
         return behind;
+    }
+
+    private static boolean lacksWhatItsHomeHas(
+            Manifest holder, @Nullable Tablet away, Home home, TableDefinition table, int index) {
+        long published = home.published().get(index);
+        return away == null
+                ? (published > 0 || home.installedSchemas() > 0) && !holder.hasTombstone(table.id())
+                : published > away.generations().mergedThrough();
+    }
+
+    /** That is a drop, a version or a schema. */
+    private static boolean hasWhatItsHomeLacks(@Nullable Tablet away, long published, TableDefinition table) {
+        return away == null
+                ? published > 0
+                : away.generations().retiredThrough() > published
+                        || away.definition().schemaId() > table.schemaId();
     }
 
     private static @Nullable Tablet tabletOf(Manifest holder, TableDefinition table, int index) {
