@@ -90,6 +90,8 @@ public final class Ledger {
         var held = new BitSet();
         Arrays.stream(ids).forEach(id -> held.set((int) (id / MOST_ROWS)));
         for (Batch batch : batchesOf(tableId)) {
+            // The base table may have lost a version, whose rows the tablets still hold.
+            batch.readFromBaseAt = NEVER;
             if (batch.rows == 0) {
                 batch.lostAt = batch.acknowledgedAt >= firstLostStep ? world.steps() : batch.lostAt;
             } else if (batch.isSurelyStored() && !held.get(batch.number)) {

@@ -130,7 +130,11 @@ public final class TrueHistory {
     }
 
     public Manifest manifestOf(TableName table, int tablet) {
-        return chronicleOf(map.shardAt(HashSpace.positionOf(table, tablet))).manifest;
+        return manifestAt(HashSpace.positionOf(table, tablet));
+    }
+
+    public Manifest manifestAt(long hashPosition) {
+        return chronicleOf(map.shardAt(hashPosition)).manifest;
     }
 
     public @Nullable Tablet tablet(TableName table, int tablet) {

@@ -120,6 +120,27 @@ final class Nemesis implements SimulatedStore.Observer {
         }
     }
 
+    /** A loss at a random time would seldom fall between a record and the call that carries it to another shard. */
+    @Override
+    public void stored(StoreRequest request) {
+        TrueHistory history = cluster.auditors().history();
+        if (faults.contains(Fault.ACCEPT_A_LOSS)
+                && history.recordsIn(request).stream().anyMatch(Nemesis::concernsAnotherShard)
+                && dice.chance(0.05)) {
+            ShardId shard = history.shardOf(request.key()).orElseThrow();
+            later(dice.millis(1, 300), () -> acceptALoss(shard));
+        }
+    }
+
+    private static boolean concernsAnotherShard(LogRecord record) {
+        return switch (record) {
+            case LogRecord.Drop _ -> true;
+            case LogRecord.Merged merged -> merged.tablet().index() > 0;
+            case LogRecord.Published version -> version.schema() != null;
+            default -> false;
+        };
+    }
+
     private void strike(Fault fault, Machine victim) {
         world.coverage().count("fault " + fault);
         world.note(() -> "== " + fault + " " + victim);
@@ -161,7 +182,7 @@ final class Nemesis implements SimulatedStore.Observer {
             }
             case ADD_BUCKET -> cluster.store().addBucket();
             case SPLIT_SHARD -> split();
-            case ACCEPT_A_LOSS -> acceptALoss();
+            case ACCEPT_A_LOSS -> acceptALoss(dice.pick(cluster.auditors().history().manifests()).shard());
             case ADD_MACHINE -> {
                 if (cluster.machines().size() < MOST_MACHINES) {
                     cluster.addMachine();
@@ -200,9 +221,9 @@ final class Nemesis implements SimulatedStore.Observer {
     }
 
     /** The operator has stopped some nodes, and overlooked others that are paused, for long or hardly at all. */
-    private void acceptALoss() {
+    private void acceptALoss(ShardId shard) {
         TrueHistory history = cluster.auditors().history();
-        Manifest manifest = dice.pick(history.manifests());
+        Manifest manifest = history.manifestAt(shard.start());
         long end = manifest.position();
         int most = (int) Math.min(end - history.startOf(manifest.shard()), dice.pick(List.of(2, 8, 100)));
         if (most < 1) {

@@ -1,0 +1,134 @@
+package io.tidewater.simulator.scenario;
+
+import io.tidewater.simulator.world.Fate;
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.Reply;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.simulator.cluster.LostLog;
+import io.tidewater.simulator.cluster.Machine;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.AutoClose;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+
+/**
+ * A table has its home on one node and its second tablet on another. A call passes between them, an accepted loss undoes
+ * what it rests on, and a node from before the loss then makes or answers it.
+ */
+class UndoneCallsTest {
+    @AutoClose
+    private final Story story = new Story(
+            Story.hasty().shards(12).packInterval(Duration.ofDays(1000)).sweepInterval(Duration.ofSeconds(20)), 2);
+
+    @BeforeEach
+    void write() {
+        assertThat(ownerOf(1)).isNotEqualTo(ownerOf(0));
+        story.writeTo(1, 2);
+    }
+
+    @Test
+    void aMergeThatWasUndoneIsNotPublished() {
+        story.checkpoint();
+        long kept = manifestOf(1).position();
+        story.writeTo(1, 1);
+        Call<?> offer = intercept(Call.Offer.class, () -> story.client.checkpoint(ORDERS));
+
+        loseAfter(1, kept);
+        deliver(offer, 0);
+
+        story.writeTo(1, 5);
+        story.checkpoint();
+        assertThat(story.rowsInBase()).isEqualTo(7);
+    }
+
+    @Test
+    void aDropThatWasUndoneRemovesNoTablet() {
+        long kept = manifestOf(0).position();
+        Call<?> removal = intercept(Call.RemoveTablet.class, () -> story.client.drop(ORDERS));
+
+        loseAfter(0, kept);
+        deliver(removal, 1);
+
+        assertThat(story.rows()).isEqualTo(2);
+    }
+
+    @Test
+    void aSchemaThatWasUndoneReachesNoTablet() {
+        long kept = manifestOf(0).position();
+        Call<?> install = intercept(Call.InstallTablet.class, () -> story.client.addColumn(ORDERS));
+
+        loseAfter(0, kept);
+        deliver(install, 1);
+
+        story.await(story.newClient().addColumn(ORDERS));
+        assertThat(story.tablet(1).definition()).isEqualTo(story.tablet(0).definition());
+    }
+
+    @Test
+    void aHomeWhoseVersionWasUndoneDoesNotCallTheMergePublished() {
+        long kept = manifestOf(0).position();
+        var retiring = story.when(story.logging(LogRecord.Retired.class), Fate.VANISHES);
+        story.client.checkpoint(ORDERS);
+        story.untilHit(retiring);
+        Machine sleeper = ownerOf(0);
+        sleeper.pause();
+
+        Call<?> offer = intercept(Call.Offer.class, () -> {
+            accept(0, kept);
+            story.peersOf(sleeper).forEach(UndoneCallsTest::restart);
+            retiring.lift();
+        });
+        var answer = story.ask(sleeper, offer);
+        story.pass(1);
+        sleeper.wake();
+
+        assertThat(story.await(answer)).isInstanceOf(Reply.Failure.class);
+    }
+
+    /** The first such call that the action leads to. None is delivered, then or later, but by {@link #deliver}. */
+    private Call<?> intercept(Class<?> kind, Runnable action) {
+        List<Call<?>> calls = new ArrayList<>();
+        var held = story.cluster.network().hold(request -> request.has(kind) && calls.addAll(request.calls()));
+        action.run();
+        story.untilHit(held);
+        held.stopMatching();
+        story.client.host().kill();
+        return calls.stream().filter(kind::isInstance).findFirst().orElseThrow();
+    }
+
+    private void loseAfter(int tablet, long kept) {
+        accept(tablet, kept);
+        story.cluster.machines().forEach(UndoneCallsTest::restart);
+        story.rows();
+    }
+
+    private void accept(int tablet, long kept) {
+        long end = manifestOf(tablet).position();
+        assertThat(new LostLog(story.cluster).accept(manifestOf(tablet).shard(), kept, end, end))
+                .isTrue();
+    }
+
+    private void deliver(Call<?> call, int tablet) {
+        story.pass(15);
+        story.await(story.ask(ownerOf(tablet), call));
+    }
+
+    private static void restart(Machine machine) {
+        machine.kill();
+        machine.start();
+    }
+
+    private Manifest manifestOf(int tablet) {
+        return story.cluster.auditors().history().manifestOf(ORDERS, tablet);
+    }
+
+    private Machine ownerOf(int tablet) {
+        return story.cluster.ownerOf(ORDERS, tablet).orElseThrow();
+    }
+}
