@@ -64,7 +64,7 @@ class StoredFuzzTest {
             List.of(
                     new LogRecord.Create(TABLE, new BaseTable("v0", null, null, false), 0),
                     new LogRecord.Open(TABLET, "s", "writer", 0),
-                    new LogRecord.Append(TABLET, "s", 1, 0, 1, 0, "cursor", 2, ROWS)));
+                    new LogRecord.Append(TABLET, "s", 1, 0, 1, 0, "cursor", 2, ROWS, null)));
     private final Manifest manifest = new Manifest(Snapshot.empty(SHARD));
 
     StoredFuzzTest() {

@@ -41,6 +41,14 @@ public sealed interface Call<R extends Reply> {
     /** Marks the calls that only nodes may send. */
     interface BetweenNodes {}
 
+    /**
+     * A call from one shard's owner to another's, which refuses it unless both shards are of one incarnation. An accepted
+     * loss ends every claim and begins a new one, so nothing passes between the history that it undid and the next.
+     */
+    interface BetweenShards extends BetweenNodes {
+        long incarnation();
+    }
+
     /** Creates a table under an id that the caller draws, so that a repeat is told from a rival. */
     @JsonTypeName("create_table")
     record CreateTable(TableName table, String tableId, Schema schema, int tablets, List<String> partitionBy)
@@ -201,12 +209,13 @@ public sealed interface Call<R extends Reply> {
 
     /** A home gives another tablet the table's definition, with only its schemas from {@code firstSchemaId} on. */
     @JsonTypeName("install_tablet")
-    record InstallTablet(TableName table, int tablet, TableDefinition definition, int firstSchemaId)
-            implements ToTablet<Reply.Done>, BetweenNodes {}
+    record InstallTablet(TableName table, int tablet, TableDefinition definition, int firstSchemaId, long incarnation)
+            implements ToTablet<Reply.Done>, BetweenShards {}
 
     /** A home tells another tablet that the table is dropped. */
     @JsonTypeName("remove_tablet")
-    record RemoveTablet(TableName table, String tableId, int tablet) implements ToTablet<Reply.Done>, BetweenNodes {}
+    record RemoveTablet(TableName table, String tableId, int tablet, long incarnation)
+            implements ToTablet<Reply.Done>, BetweenShards {}
 
     /**
      * A tablet offers its committed merges to the home, which answers once they are published.
@@ -218,11 +227,13 @@ public sealed interface Call<R extends Reply> {
             TableName table,
             String tableId,
             List<Merge> merges,
-            @Nullable String listKey) implements ToTablet<Reply.Done>, BetweenNodes {}
+            @Nullable String listKey,
+            long incarnation) implements ToTablet<Reply.Done>, BetweenShards {}
 
     /** Asks whether the shard that holds {@code position} still has rows in any of a split ancestor's packs. */
     @JsonTypeName("uses_packs")
-    record UsesPacks(long position, List<String> packs) implements Routed<Reply.PackUse>, BetweenNodes {}
+    record UsesPacks(long position, List<String> packs, long incarnation)
+            implements Routed<Reply.PackUse>, BetweenShards {}
 
     /** The sender has read the receiver's run from a heartbeat in its own store, and asks the receiver to do the same. */
     @JsonTypeName("introduce")

@@ -36,7 +36,8 @@ class BatchDigestTest {
     /** Logs and snapshots hold these numbers, so they must never change. */
     @Test
     void theHashesAreFixed() {
-        assertThat(digest(rows(FULL, BARE))).isEqualTo(new BatchDigest(-5758458767768480517L, -1775440053193075461L, 9203586707365036032L));
+        assertThat(digest(rows(FULL, BARE)))
+                .isEqualTo(new BatchDigest(-5758458767768480517L, -1775440053193075461L, 9203586707365036032L));
     }
 
     @Test

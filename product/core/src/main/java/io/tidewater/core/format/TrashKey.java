@@ -12,8 +12,9 @@ import java.util.regex.Pattern;
 public record TrashKey(String shard, long position) {
     private static final String PERMIT = "-permit";
     private static final String FATE = "-fate";
-    private static final Pattern KEY = Pattern.compile(
-            Keys.TRASH + "\\d+/\\d+-(?<shard>\\d{3}[ab]*)-\\d+-\\d+(?:-(?<position>\\d{1,18})(?:" + PERMIT + ")?)?(?:" + FATE + ")?");
+    private static final Pattern KEY =
+            Pattern.compile(Keys.TRASH + "\\d+/\\d+-(?<shard>\\d{3}[ab]*)-\\d+-\\d+(?:-(?<position>\\d{1,18})(?:"
+                    + PERMIT + ")?)?(?:" + FATE + ")?");
 
     public static String key(ShardId shard, long dueMillis, long epoch, long number, long position) {
         return Keys.trash(shard, dueMillis, epoch, number) + "-" + position;

@@ -4,11 +4,13 @@ import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
+import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.SavedDigest;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.port.RowDecoder;
 import java.util.List;
@@ -115,6 +117,7 @@ public final class RowChecker {
                 schemaId,
                 call.cursor(),
                 rows,
-                batch);
+                batch,
+                rows == 0 ? null : SavedDigest.of(BatchDigest.of(schema, batch)));
     }
 }

@@ -84,7 +84,12 @@ final class DefinitionPropagator {
                         1,
                         table.tablets(),
                         Math.ceilDiv(COLUMNS_AT_ONCE, columns),
-                        index -> new Call.InstallTablet(table.name(), index, news, first))
+                        index -> new Call.InstallTablet(
+                                table.name(),
+                                index,
+                                news,
+                                first,
+                                context.manifest().incarnation()))
                 .thenCompose(_ -> context.log()
                         .submit(
                                 new LogRecord.Installed(
@@ -99,7 +104,11 @@ final class DefinitionPropagator {
                         1,
                         table.tablets(),
                         table.tablets(),
-                        index -> new Call.RemoveTablet(table.name(), table.id(), index))
+                        index -> new Call.RemoveTablet(
+                                table.name(),
+                                table.id(),
+                                index,
+                                context.manifest().incarnation()))
                 .thenCompose(_ -> filesOf(home))
                 .thenCompose(files -> tombstones.commit(
                         new LogRecord.Remove(table.name(), table.id(), 0, withFolders(table, files))));

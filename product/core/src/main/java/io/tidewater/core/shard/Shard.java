@@ -143,7 +143,20 @@ public final class Shard {
 
     /** A refusal may come as a failed future, or be thrown. */
     public CompletableFuture<Reply> serve(Request request) {
+        if (request.call() instanceof Call.BetweenShards call
+                && call.incarnation() != manifest().incarnation()) {
+            return refuseOtherIncarnation();
+        }
         return reinstaller.before(request.call(), () -> dispatch(request));
+    }
+
+    /** Either side may be the one that slept through {@code accept-loss}. If this one did, its write fails and tells it so. */
+    private CompletableFuture<Reply> refuseOtherIncarnation() {
+        return log().barrier(ShardLog.Pace.GATHER)
+                .thenApply(_ -> Reply.Failure.of(
+                        ErrorCode.BAD_REQUEST,
+                        "shard " + manifest().shard() + " and its caller are on different sides of an accepted loss."
+                                + " If this lasts, stop every node and run `tidewater accept-loss` again"));
     }
 
     private CompletableFuture<Reply> dispatch(Request request) {

@@ -155,16 +155,7 @@ final class StreamCalls {
     }
 
     private CompletableFuture<Reply> log(LogRecord.Append sent, Tablet tablet) {
-        var record = new LogRecord.Append(
-                sent.tablet(),
-                sent.stream(),
-                tablet.streams().counterOf(sent.stream(), sent.token()),
-                sent.offset(),
-                sent.sequence(),
-                sent.schemaId(),
-                sent.cursor(),
-                sent.rows(),
-                sent.batch());
+        LogRecord.Append record = sent.withToken(tablet.streams().counterOf(sent.stream(), sent.token()));
         return batches.submit(record, tablet).thenApply(outcome -> {
             if (!(outcome instanceof Outcome.Done)) {
                 return Replies.of(outcome);

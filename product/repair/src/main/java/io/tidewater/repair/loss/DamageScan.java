@@ -76,7 +76,8 @@ final class DamageScan {
 
     /** Every log that an owner could still write to. */
     Stream<DamagedLog> open() {
-        return Stream.concat(unclosed.stream(), unsplit.stream()).filter(left -> !left.isBarred() || !left.plugs().isEmpty());
+        return Stream.concat(unclosed.stream(), unsplit.stream())
+                .filter(left -> !left.isBarred() || !left.plugs().isEmpty());
     }
 
     /** When the last run that was told of a restore, and was cut short, barred a log. */

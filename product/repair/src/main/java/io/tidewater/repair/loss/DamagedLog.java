@@ -1,8 +1,5 @@
 package io.tidewater.repair.loss;
 
-import java.util.stream.Collectors;
-import java.util.TreeSet;
-import java.util.Set;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
@@ -14,6 +11,9 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Reconciler;
 import java.util.List;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.stream.Collectors;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 

@@ -54,7 +54,7 @@ public final class Repair {
      * What accepting would do.
      *
      * @param closed split shards whose children are all that is left of them
-     * @param barred shards that stay shut until a run that was cut short is finished
+     * @param barred shards that stay shut, or apart from the others, until a run that was cut short is finished
      * @param unfenced the keys of old claims that are gone, which costs no row
      * @param tables those that may lose what was written last
      * @param vanished those that will not exist
@@ -143,10 +143,7 @@ public final class Repair {
         return new Plan(
                 losses,
                 remains.closings().stream().map(last -> last.shard().name()).toList(),
-                shards.stream()
-                        .filter(DamagedLog::isBarred)
-                        .map(left -> left.shard().name())
-                        .toList(),
+                unfinished(shards),
                 remains.standIns().stream().map(this::keyOf).toList(),
                 tables,
                 vanished,
@@ -181,6 +178,18 @@ public final class Repair {
         // They have been copied aside, and snapshots cover their positions.
         await(store.delete(remains.damagedSnapshots()));
         remains.replacements().forEach(claim -> await(store.upload(keyOf(claim), claim.encode())));
+    }
+
+    /** Two runs at once can each store some of the states, and so leave shards that refuse each other's calls. */
+    private static List<String> unfinished(List<DamagedLog> shards) {
+        long newest = shards.stream()
+                .mapToLong(left -> left.manifest().incarnation())
+                .max()
+                .orElseThrow();
+        return shards.stream()
+                .filter(left -> left.isBarred() || left.manifest().incarnation() != newest)
+                .map(left -> left.shard().name())
+                .toList();
     }
 
     private String keyOf(LogObject object) {
@@ -289,8 +298,9 @@ public final class Repair {
                 .map(Keys::numberIn)
                 .filter(position -> position < first.position() + Reconciler.LEAP)
                 .max(Comparator.naturalOrder())
-                .ifPresent(last ->
-                        bar(left.shard(), new LogObject(first.shard(), last + 1, first.epoch(), nowMillis, first.records())));
+                .ifPresent(last -> bar(
+                        left.shard(),
+                        new LogObject(first.shard(), last + 1, first.epoch(), nowMillis, first.records())));
     }
 
     private void requireNoMoreThan(Plan plan, List<DamagedLog> shards) {

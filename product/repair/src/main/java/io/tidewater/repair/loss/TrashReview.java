@@ -1,14 +1,13 @@
 package io.tidewater.repair.loss;
 
-import java.util.Optional;
-import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.error.ErrorCode;
-import io.tidewater.core.format.TrashFate;
 import static io.tidewater.api.time.Futures.await;
 
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashKey;
 import io.tidewater.core.format.TrashList;
 import io.tidewater.core.shard.state.ReferencedObjects;
@@ -18,6 +17,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Gatherers;
 import java.util.stream.Stream;
@@ -33,7 +33,8 @@ public final class TrashReview {
         private DeletionUnderWay(String list) {
             super(
                     ErrorCode.CORRUPT,
-                    "a node has begun to delete the objects in " + list + ", which the shortened log may need again, and a"
+                    "a node has begun to delete the objects in " + list
+                            + ", which the shortened log may need again, and a"
                             + " deletion cannot be called back. Put the log's missing objects back, or copy what is left"
                             + " to a new cluster with `tidewater restore`");
         }

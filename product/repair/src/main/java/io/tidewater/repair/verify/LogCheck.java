@@ -1,6 +1,5 @@
 package io.tidewater.repair.verify;
 
-import io.tidewater.core.format.TrashFate;
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.core.control.Trials;
@@ -9,6 +8,7 @@ import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.SavedStatus;
 import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashKey;
 import io.tidewater.core.format.TrashList;
 import io.tidewater.core.format.record.LogObject;

@@ -99,6 +99,6 @@ class MissingRowsTest {
     private static LogRecord.Append append(long offset, int rows) {
         RowBatchBuilder batch = RowBatch.builder(TABLE.schema());
         LongStream.range(0, rows).forEach(batch::addRow);
-        return new LogRecord.Append(TABLET, "job", 1, offset, 0, 0, null, rows, BatchCodec.encode(batch.build()));
+        return new LogRecord.Append(TABLET, "job", 1, offset, 0, 0, null, rows, BatchCodec.encode(batch.build()), null);
     }
 }

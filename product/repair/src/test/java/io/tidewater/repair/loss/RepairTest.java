@@ -1,21 +1,17 @@
 package io.tidewater.repair.loss;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.HashSet;
-import io.tidewater.api.schema.Type;
-import io.tidewater.core.format.TrashFate;
 import static io.tidewater.api.time.Futures.await;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
@@ -28,6 +24,7 @@ import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashKey;
 import io.tidewater.core.format.TrashList;
 import io.tidewater.core.format.record.LogObject;
@@ -43,6 +40,7 @@ import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.TreeMap;
@@ -53,8 +51,8 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A table has a tablet in each of two shards, and the one away from its home holds a row. */
 class RepairTest {
@@ -264,7 +262,8 @@ class RepairTest {
             bucket.delete(List.of(Keys.log(away.shard(), position)));
         }
 
-        assertThat(planOf(store).losses()).containsExactly(new Repair.Loss(away.shard().name(), 1, 2));
+        assertThat(planOf(store).losses())
+                .containsExactly(new Repair.Loss(away.shard().name(), 1, 2));
         accept(store);
         assertThat(rowsAway()).isZero();
         assertThat(planOf(store).losses()).isEmpty();
@@ -324,6 +323,23 @@ class RepairTest {
 
         assertThat(appended).isEqualTo(7);
         assertThat(log(away, new LogRecord.Seal(AWAY))).isFalse();
+    }
+
+    @Test
+    void shardsThatTwoRunsLeftInDifferentIncarnationsAreBroughtTogether() {
+        loseTheHomesEnd();
+        accept(store);
+        String key = bucket.objects().lowerKey(Keys.snapshotsOf(away.shard()) + "~");
+        var state = Envelope.SNAPSHOT.read(key, bucket.objects().get(key), ObjectNode.class);
+        bucket.put(key, Envelope.SNAPSHOT.write(state.put("incarnation", NOW - 1)));
+        assertThat(planOf(store).barred()).containsExactly(away.shard().name());
+
+        accept(store);
+
+        var incarnations = new HashSet<Long>();
+        new StoredCluster(store).forEachManifest(manifest -> incarnations.add(manifest.incarnation()));
+        assertThat(incarnations).containsExactly(NOW + 1);
+        assertThat(rowsAway()).isEqualTo(1);
     }
 
     @Test
@@ -495,8 +511,11 @@ class RepairTest {
         accept(store);
 
         assertThat(rowsAway()).isEqualTo(1);
-        assertThat(Envelope.isDamaged(bucket.objects().get(Repair.GIVEN_UP + NOW + "/" + last))).isTrue();
-        assertThat(LogObject.decode(away.shard(), away.position(), bucket.objects().get(last)).records())
+        assertThat(Envelope.isDamaged(bucket.objects().get(Repair.GIVEN_UP + NOW + "/" + last)))
+                .isTrue();
+        assertThat(LogObject.decode(
+                                away.shard(), away.position(), bucket.objects().get(last))
+                        .records())
                 .containsExactly(new LogRecord.Claim("accept-loss", "stand-in"));
     }
 
@@ -619,7 +638,8 @@ class RepairTest {
     private void append() {
         RowBatchBuilder batch = RowBatch.builder(TABLE.schema());
         batch.addRow((long) appended);
-        var append = new LogRecord.Append(AWAY, STREAM, 1, appended, 0, 0, null, 1, BatchCodec.encode(batch.build()));
+        var append =
+                new LogRecord.Append(AWAY, STREAM, 1, appended, 0, 0, null, 1, BatchCodec.encode(batch.build()), null);
         appended += log(away, append) ? 1 : 0;
     }
 

@@ -14,6 +14,7 @@ import io.tidewater.core.format.Cbor;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Heartbeat;
 import io.tidewater.core.format.Identity;
+import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashList;
 import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.core.format.backup.RunEntry;
@@ -64,6 +65,7 @@ class FormatDocumentTest {
                         IndexPart.class,
                         RunEntry.class,
                         Snapshot.class,
+                        TrashFate.class,
                         TrashList.class)
                 .forEach(root -> nameOf(Cbor.MAPPER.constructType(root)));
 

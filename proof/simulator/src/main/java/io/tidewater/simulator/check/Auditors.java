@@ -1,17 +1,15 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashKey;
-import java.util.stream.Collectors;
-import java.util.Set;
-import io.tidewater.api.cluster.HashSpace;
-import io.tidewater.api.table.TableName;
-import io.tidewater.api.table.TableDefinition;
-import io.tidewater.core.format.ShardId;
-import io.tidewater.repair.loss.Repair;
-import io.tidewater.api.checkpoint.Receipt;
-import io.tidewater.core.format.Keys;
 import io.tidewater.core.runtime.Settings;
+import io.tidewater.repair.loss.Repair;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
@@ -22,6 +20,8 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.stream.Collectors;
 
 /** All the checks of one run, attached to its store and network. */
 public final class Auditors {
@@ -115,7 +115,8 @@ public final class Auditors {
     }
 
     private boolean sparesAList(String key) {
-        return TrashKey.decidedBy(key).isPresent() && TrashFate.read(key, objects.get(key)).spared();
+        return TrashKey.decidedBy(key).isPresent()
+                && TrashFate.read(key, objects.get(key)).spared();
     }
 
     public Duration worstClockError() {
@@ -136,7 +137,9 @@ public final class Auditors {
         String what = "the " + kind + " of " + tableId;
         List<Marks> seen = marksSeen.computeIfAbsent(what, _ -> new ArrayList<>());
         for (Marks earlier : seen) {
-            if (earlier.step < began && !ledger.losses().touchedSince(tableId, earlier.began) && !Receipt.reaches(generations, earlier.generations)) {
+            if (earlier.step < began
+                    && !ledger.losses().touchedSince(tableId, earlier.began)
+                    && !Receipt.reaches(generations, earlier.generations)) {
                 world.fail(Promise.MarksNeverGoBack.broken(
                         what + " went from " + earlier.generations + " to " + generations));
             }

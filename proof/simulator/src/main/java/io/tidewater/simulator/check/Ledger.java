@@ -1,15 +1,14 @@
 package io.tidewater.simulator.check;
 
-import java.util.function.BiPredicate;
-import java.util.Arrays;
-import io.tidewater.api.table.TableDefinition;
 import static io.tidewater.simulator.check.Batch.MOST_ROWS;
 import static io.tidewater.simulator.check.Batch.NEVER;
 
 import io.tidewater.api.table.StreamState;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.shard.state.WriterTokens;
 import io.tidewater.simulator.world.World;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.BitSet;
 import java.util.Comparator;
 import java.util.HashMap;
@@ -17,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.BiPredicate;
 import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
@@ -67,7 +67,14 @@ public final class Ledger {
 
     public void acknowledged(Batch batch) {
         batch.acknowledgedAt = world.steps();
-        if (!batch.isLost() && !batch.isSurelyStored() && !mayBeDropped(batch.session.tableId)) {
+        if (batch.isLost() || batch.isSurelyStored()) {
+            return;
+        }
+        if (mayBeDropped(batch.session.tableId)) {
+            // Its tablet had yet to hear of the drop. Only an accepted loss can bring the table back, with or without
+            // it.
+            batch.acknowledgedAt = NEVER;
+        } else {
             world.fail(Promise.AcknowledgedRowsAppearOnce.broken(batch + " was acknowledged, but is not stored"));
         }
     }
@@ -96,7 +103,8 @@ public final class Ledger {
                 batch.lostAt = batch.acknowledgedAt >= firstLostStep ? world.steps() : batch.lostAt;
             } else if (batch.isSurelyStored() && !held.get(batch.number)) {
                 if (!mayBeDropped(tableId) && !mayGo.test(batch.session.opened.name(), batch.storedAt)) {
-                    world.fail(Promise.AcknowledgedRowsAppearOnce.broken("accept-loss gave up " + batch + " unannounced"));
+                    world.fail(
+                            Promise.AcknowledgedRowsAppearOnce.broken("accept-loss gave up " + batch + " unannounced"));
                 }
                 world.coverage().count("a batch was given up");
                 batch.lostAt = world.steps();

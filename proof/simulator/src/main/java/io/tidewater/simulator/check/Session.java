@@ -1,8 +1,8 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
-import io.tidewater.api.table.StreamState;
 import io.tidewater.core.shard.state.WriterTokens;
 import org.jspecify.annotations.Nullable;
 

@@ -1,12 +1,12 @@
 package io.tidewater.simulator.check;
 
-import io.tidewater.core.format.UploadKey;
-import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.cluster.HashSpace;
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.UploadKey;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;

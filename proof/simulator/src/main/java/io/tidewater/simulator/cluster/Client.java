@@ -112,8 +112,8 @@ public final class Client {
         };
         return new Streams(eavesdropper, host)
                 .open(table, stream, StreamOptions.defaults())
-                .thenApply(writer -> new Writer(
-                        writer, auditors.ledger().opened(writer.table(), began, opened.getLast()), began));
+                .thenApply(writer ->
+                        new Writer(writer, auditors.ledger().opened(writer.table(), began, opened.getLast()), began));
     }
 
     private static Call.Append withoutCursor(Call.Append call) {
@@ -137,7 +137,9 @@ public final class Client {
 
     public CompletableFuture<Receipt> checkpoint(TableName table, CheckpointListener listener) {
         long began = world.steps();
-        return checkpoints.checkpoint(table, listener).thenApply(receipt -> checked(receipt, began, world.steps(), began));
+        return checkpoints
+                .checkpoint(table, listener)
+                .thenApply(receipt -> checked(receipt, began, world.steps(), began));
     }
 
     public CompletableFuture<SavedTicket> seal(TableName table) {
@@ -150,7 +152,9 @@ public final class Client {
 
     public CompletableFuture<Receipt> finish(SavedTicket saved) {
         long resumed = world.steps();
-        return checkpoints.finish(saved.ticket).thenApply(receipt -> checked(receipt, saved.began, saved.sealed, resumed));
+        return checkpoints
+                .finish(saved.ticket)
+                .thenApply(receipt -> checked(receipt, saved.began, saved.sealed, resumed));
     }
 
     private Receipt checked(Receipt receipt, long began, long sealed, long asked) {

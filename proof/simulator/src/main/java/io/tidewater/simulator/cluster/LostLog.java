@@ -1,18 +1,18 @@
 package io.tidewater.simulator.cluster;
 
-import io.tidewater.repair.loss.TrashReview;
-import java.time.Duration;
 import io.tidewater.api.time.ThreadScheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.repair.loss.Repair;
+import io.tidewater.repair.loss.TrashReview;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.World;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.RetryingStore;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.LongStream;

@@ -1,14 +1,14 @@
 package io.tidewater.simulator.run;
 
-import io.tidewater.simulator.check.TrueHistory;
-import io.tidewater.simulator.cluster.LostLog;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.simulator.check.TrueHistory;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.simulator.cluster.LostLog;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.simulator.world.Dice;
 import io.tidewater.simulator.world.Fate;
@@ -182,7 +182,8 @@ final class Nemesis implements SimulatedStore.Observer {
             }
             case ADD_BUCKET -> cluster.store().addBucket();
             case SPLIT_SHARD -> split();
-            case ACCEPT_A_LOSS -> acceptALoss(dice.pick(cluster.auditors().history().manifests()).shard());
+            case ACCEPT_A_LOSS ->
+                acceptALoss(dice.pick(cluster.auditors().history().manifests()).shard());
             case ADD_MACHINE -> {
                 if (cluster.machines().size() < MOST_MACHINES) {
                     cluster.addMachine();

@@ -1,9 +1,9 @@
 package io.tidewater.simulator.run;
 
-import io.tidewater.simulator.check.Losses;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import io.tidewater.simulator.check.Losses;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Cluster;

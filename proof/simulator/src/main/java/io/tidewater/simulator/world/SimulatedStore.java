@@ -1,6 +1,5 @@
 package io.tidewater.simulator.world;
 
-import java.lang.reflect.Proxy;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.ShardStriping;
@@ -11,6 +10,7 @@ import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.StoreTime;
 import io.tidewater.store.ThrottledException;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -93,7 +93,8 @@ public final class SimulatedStore {
         return (Bucket) Proxy.newProxyInstance(
                 Bucket.class.getClassLoader(),
                 new Class<?>[] {Bucket.class},
-                (_, method, arguments) -> method.getName().equals("buckets") ? buckets : method.invoke(bucket, arguments));
+                (_, method, arguments) ->
+                        method.getName().equals("buckets") ? buckets : method.invoke(bucket, arguments));
     }
 
     public long requests() {

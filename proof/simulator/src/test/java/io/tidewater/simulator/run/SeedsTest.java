@@ -37,6 +37,10 @@ class SeedsTest {
                         Stream.of(
                                 "a claim landed in a trimmed hole",
                                 "a repeated write landed in a trimmed hole",
+                                "a loss was accepted",
+                                "a batch was given up",
+                                "streams were stopped",
+                                "a write from before an accepted loss landed after it",
                                 "torn cache file",
                                 "request repeated",
                                 "request aborted",

@@ -25,7 +25,7 @@ class LateCreationTest {
         TableDefinition table = story.await(story.client.createTable(BRIEF, 1));
         story.await(story.client.drop(BRIEF));
         story.await(Futures.all(IntStream.range(0, 10_050)
-                .mapToObj(other -> story.ask(story.owner(), new Call.RemoveTablet(BRIEF, "other-" + other, 1)))
+                .mapToObj(other -> story.ask(story.owner(), new Call.RemoveTablet(BRIEF, "other-" + other, 1, 0)))
                 .toList()));
         assertThat(story.manifest().hasTombstone(table.id())).isFalse();
         story.restartOwner();

@@ -12,6 +12,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.checkpoint.CheckpointListener;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.ShardId;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.lake.Rows;
 import java.time.Duration;
@@ -40,12 +41,30 @@ class LongLifeTest {
         assertThat(story.rows()).isEqualTo(11);
     }
 
+    @Test
+    void theLastBatchIsToldFromOtherRowsAfterATrimASplitAndATakeover() {
+        story.await(story.open("job").append(5));
+        story.cleanUp();
+        ShardId shard = story.manifest().shard();
+        story.await(story.client.router().call(new Call.SplitShard(shard.start(), shard.name())));
+        story.rows();
+        story.restartOwner();
+        story.rows();
+
+        assertThat(sendAtTheStart("job", 64)).extracting("code").isEqualTo(ErrorCode.OFFSET_OVERLAP);
+        assertThat(resendFirstBatchAs("job")).isEqualTo(new Reply.Appended(5));
+    }
+
     private Reply resendFirstBatchAs(String stream) {
+        return sendAtTheStart(stream, 0);
+    }
+
+    private Reply sendAtTheStart(String stream, long firstId) {
         StreamState job = story.tablet(0).streams().states().stream()
                 .filter(state -> state.name().equals("job"))
                 .findFirst()
                 .orElseThrow();
-        byte[] rows = BatchCodec.encode(Rows.batch(Rows.FIRST_SCHEMA, 0, 5));
+        byte[] rows = BatchCodec.encode(Rows.batch(Rows.FIRST_SCHEMA, firstId, 5));
         String tableId = story.tablet(0).definition().id();
         return story.await(story.ask(
                 story.owner(),

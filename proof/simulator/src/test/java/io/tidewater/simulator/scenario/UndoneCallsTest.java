@@ -1,6 +1,5 @@
 package io.tidewater.simulator.scenario;
 
-import io.tidewater.simulator.world.Fate;
 import static io.tidewater.simulator.scenario.Story.ORDERS;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -8,8 +7,10 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.cluster.LostLog;
 import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Fate;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
@@ -79,12 +80,17 @@ class UndoneCallsTest {
         Machine sleeper = ownerOf(0);
         sleeper.pause();
 
-        Call<?> offer = intercept(Call.Offer.class, () -> {
-            accept(0, kept);
-            story.peersOf(sleeper).forEach(UndoneCallsTest::restart);
-            retiring.lift();
-        });
-        var answer = story.ask(sleeper, offer);
+        accept(0, kept);
+        story.peersOf(sleeper).forEach(Machine::kill);
+        Tablet away = story.tablet(1);
+        var answer = story.ask(
+                sleeper,
+                new Call.Offer(
+                        ORDERS,
+                        away.definition().id(),
+                        List.copyOf(away.generations().merges()),
+                        null,
+                        manifestOf(1).incarnation()));
         story.pass(1);
         sleeper.wake();
 

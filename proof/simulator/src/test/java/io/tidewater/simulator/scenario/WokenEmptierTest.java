@@ -1,10 +1,10 @@
 package io.tidewater.simulator.scenario;
 
-import io.tidewater.core.format.TrashFate;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashKey;
 import io.tidewater.core.format.TrashList;
 import io.tidewater.simulator.cluster.Machine;

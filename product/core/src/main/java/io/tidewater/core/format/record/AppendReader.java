@@ -16,7 +16,7 @@ final class AppendReader extends JsonDeserializer<LogRecord.Append> {
         var tablet = new TabletRef(
                 TableName.parse(text(in)), optionalText(in), number(in).getIntValue());
         next(in, JsonToken.END_ARRAY);
-        var append = new LogRecord.Append(
+        return new LogRecord.Append(
                 tablet,
                 text(in),
                 number(in).getLongValue(),
@@ -25,9 +25,26 @@ final class AppendReader extends JsonDeserializer<LogRecord.Append> {
                 number(in).getIntValue(),
                 optionalText(in),
                 number(in).getIntValue(),
-                next(in, JsonToken.VALUE_EMBEDDED_OBJECT).getBinaryValue());
+                next(in, JsonToken.VALUE_EMBEDDED_OBJECT).getBinaryValue(),
+                lastDigest(in));
+    }
+
+    /** Reads to the append's end. Before format 3 the batch was its last item. */
+    private static @Nullable SavedDigest lastDigest(JsonParser in) throws IOException {
+        if (in.nextToken() == JsonToken.END_ARRAY) {
+            return null;
+        }
+        SavedDigest digest = null;
+        if (!in.hasToken(JsonToken.VALUE_NULL)) {
+            require(in, JsonToken.START_ARRAY);
+            digest = new SavedDigest(
+                    number(in).getLongValue(),
+                    number(in).getLongValue(),
+                    number(in).getLongValue());
+            next(in, JsonToken.END_ARRAY);
+        }
         next(in, JsonToken.END_ARRAY);
-        return append;
+        return digest;
     }
 
     private static JsonParser number(JsonParser in) throws IOException {

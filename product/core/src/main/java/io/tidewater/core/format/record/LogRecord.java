@@ -103,9 +103,24 @@ public sealed interface LogRecord {
 
     record Delete(TabletRef tablet, String stream, long token) implements OfTablet {}
 
-    /** One validated batch in the native encoding. Stored as an array, because nearly every record is one of these. */
+    /**
+     * One validated batch in the native encoding. Stored as an array, because nearly every record is one of these.
+     *
+     * @param digest absent if there are no rows, and before format 3
+     */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
-    @JsonPropertyOrder({"tablet", "stream", "token", "offset", "sequence", "schema_id", "cursor", "rows", "batch"})
+    @JsonPropertyOrder({
+        "tablet",
+        "stream",
+        "token",
+        "offset",
+        "sequence",
+        "schema_id",
+        "cursor",
+        "rows",
+        "batch",
+        "digest"
+    })
     @JsonDeserialize(using = AppendReader.class)
     record Append(
             TabletRef tablet,
@@ -116,10 +131,15 @@ public sealed interface LogRecord {
             int schemaId,
             @Nullable String cursor,
             int rows,
-            byte[] batch)
+            byte[] batch,
+            @Nullable SavedDigest digest)
             implements OfTablet {
+        public Append withToken(long other) {
+            return new Append(tablet, stream, other, offset, sequence, schemaId, cursor, rows, batch, digest);
+        }
+
         public Append withoutBatch() {
-            return new Append(tablet, stream, token, offset, sequence, schemaId, cursor, rows, new byte[0]);
+            return new Append(tablet, stream, token, offset, sequence, schemaId, cursor, rows, new byte[0], digest);
         }
     }
 

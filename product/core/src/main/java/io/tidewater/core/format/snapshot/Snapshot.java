@@ -16,6 +16,7 @@ import org.jspecify.annotations.Nullable;
 /**
  * Exactly a manifest's state after {@code position}.
  *
+ * @param incarnation the same in every shard, and new after each accepted loss. Calls between shards carry it
  * @param promisedUntilMillis no receipt that any owner has given lasts longer
  * @param ration see {@link LogRecord.Ration}
  * @param fences the positions of claims and of a split, which trimming must leave
@@ -25,6 +26,7 @@ public record Snapshot(
         ShardId shard,
         long position,
         long epoch,
+        long incarnation,
         LogRecord.@Nullable Claim claim,
         boolean split,
         long writtenAtMillis,
@@ -63,7 +65,7 @@ public record Snapshot(
 
     private static Snapshot bare(ShardId shard, long position, boolean split, List<Long> fences) {
         return new Snapshot(
-                shard, position, 0, null, split, 0, null, null, fences, List.of(), List.of(), List.of(), List.of(),
+                shard, position, 0, 0, null, split, 0, null, null, fences, List.of(), List.of(), List.of(), List.of(),
                 List.of(), List.of(), List.of(), List.of(), List.of());
     }
 
@@ -83,6 +85,7 @@ public record Snapshot(
                 child,
                 position,
                 epoch,
+                incarnation,
                 null,
                 false,
                 writtenAtMillis,
@@ -106,6 +109,7 @@ public record Snapshot(
                 shard,
                 position,
                 epoch,
+                incarnation,
                 claim,
                 split,
                 writtenAtMillis,

@@ -1,5 +1,8 @@
 package io.tidewater.core.format.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.tidewater.core.format.record.SavedDigest;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -7,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param writer names the open that got the token
  * @param savedAt where in the stream the cursor was saved
+ * @param lastBatch absent if the stream has no rows, or its last were logged before format 3
  */
 public record StreamEntry(
         String name,
@@ -15,7 +19,8 @@ public record StreamEntry(
         long epoch,
         long nextOffset,
         Place savedAt,
-        @Nullable String cursor) {
+        @Nullable String cursor,
+        @Nullable LastBatch lastBatch) {
     /**
      * Puts one token's cursors in the order in which they were sent. An empty batch leaves no gap, so later batches
      * can overtake it, and the order of arrival will not do.
@@ -29,7 +34,12 @@ public record StreamEntry(
         }
     }
 
+    /** The last batch that had rows. It ends at the stream's next offset. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    @JsonPropertyOrder({"rows", "schema_id", "digest"})
+    public record LastBatch(int rows, int schemaId, SavedDigest digest) {}
+
     public StreamEntry heldBy(String newWriter, long newToken, long newEpoch) {
-        return new StreamEntry(name, newWriter, newToken, newEpoch, nextOffset, savedAt, cursor);
+        return new StreamEntry(name, newWriter, newToken, newEpoch, nextOffset, savedAt, cursor, lastBatch);
     }
 }

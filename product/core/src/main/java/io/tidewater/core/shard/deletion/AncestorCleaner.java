@@ -33,7 +33,8 @@ public final class AncestorCleaner {
     /** A shard stores its first snapshot before its first claim, so any answer shows that it has one. */
     private CompletableFuture<Void> settle(InheritedPacks estate, long position) {
         if (position < estate.ancestor().end()) {
-            return context.call(new Call.UsesPacks(position, estate.packs()))
+            return context.call(new Call.UsesPacks(
+                            position, estate.packs(), context.manifest().incarnation()))
                     .thenCompose(answer -> answer.used() ? Futures.done() : settle(estate, answer.end()));
         }
         return new Trimmer(context.env(), context.counters())

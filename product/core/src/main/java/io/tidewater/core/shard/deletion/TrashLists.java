@@ -1,10 +1,9 @@
 package io.tidewater.core.shard.deletion;
 
-import java.util.stream.Stream;
-import io.tidewater.core.format.TrashFate;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashKey;
 import io.tidewater.core.format.TrashList;
 import io.tidewater.core.log.ShardLog;
@@ -19,6 +18,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 import java.util.function.Function;
+import java.util.stream.Stream;
 
 /** Stores and removes trash lists, each with its {@link TrashKey#permitFor permit} and its {@link TrashFate}. Runs on the loop. */
 final class TrashLists {
@@ -96,10 +96,13 @@ final class TrashLists {
         var leave = new Permit(context.env(), permit);
         List<String> spent = Stream.of(list, permit).distinct().toList();
         return store.find(permit)
-                .thenCompose(found -> found.isPresent() ? TrashFate.EMPTIED.settle(store, list) : Futures.completed(false))
+                .thenCompose(
+                        found -> found.isPresent() ? TrashFate.EMPTIED.settle(store, list) : Futures.completed(false))
                 .thenCompose(mayDelete -> mayDelete
                         ? deleteListed(list, leave)
-                                .thenCompose(_ -> store.delete(Stream.concat(spent.stream(), Stream.of(TrashKey.fateOf(list))).toList()))
+                                .thenCompose(_ ->
+                                        store.delete(Stream.concat(spent.stream(), Stream.of(TrashKey.fateOf(list)))
+                                                .toList()))
                         : store.delete(spent));
     }
 

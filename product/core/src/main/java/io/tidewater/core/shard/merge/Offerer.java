@@ -63,8 +63,9 @@ final class Offerer {
 
     /** A list's upload is never committed, so it is swept like any orphan once the offer has ended. */
     private CompletableFuture<Reply.Done> offer(TableDefinition table, List<Merge> merges) {
+        long incarnation = context.manifest().incarnation();
         if (StoredOffers.fitsACall(merges)) {
-            return context.call(new Call.Offer(table.name(), table.id(), merges, null));
+            return context.call(new Call.Offer(table.name(), table.id(), merges, null, incarnation));
         }
         Environment env = context.env();
         return context.uploads().withLot(lot -> {
@@ -72,7 +73,8 @@ final class Offerer {
             return context.resume(Futures.supplyAsync(
                                     () -> MergeList.encode(merges, env.level().current()), env.background())
                             .thenCompose(bytes -> env.store().upload(key, bytes)))
-                    .thenCompose(_ -> context.call(new Call.Offer(table.name(), table.id(), List.of(), key)));
+                    .thenCompose(
+                            _ -> context.call(new Call.Offer(table.name(), table.id(), List.of(), key, incarnation)));
         });
     }
 }

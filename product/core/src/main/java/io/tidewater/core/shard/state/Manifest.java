@@ -41,6 +41,7 @@ public final class Manifest implements LogState {
     private record Key(TableName table, int index) {}
 
     private final ShardId shard;
+    private final long incarnation;
     private final Map<Key, Tablet> tablets = new LinkedHashMap<>();
     private final Schemas schemas = new Schemas();
     private final LinkedHashSet<String> tombstones;
@@ -68,6 +69,7 @@ public final class Manifest implements LogState {
 
     public Manifest(Snapshot saved) {
         shard = saved.shard();
+        incarnation = saved.incarnation();
         position = saved.position();
         epoch = saved.epoch();
         writtenAtMillis = saved.writtenAtMillis();
@@ -96,6 +98,7 @@ public final class Manifest implements LogState {
                 shard,
                 position,
                 epoch,
+                incarnation,
                 claim,
                 split,
                 writtenAtMillis,
@@ -453,6 +456,11 @@ public final class Manifest implements LogState {
 
     public boolean descendsFrom(String origin) {
         return lineage.includes(origin, position);
+    }
+
+    /** See {@link Snapshot}. No record changes it. */
+    public long incarnation() {
+        return incarnation;
     }
 
     @Override

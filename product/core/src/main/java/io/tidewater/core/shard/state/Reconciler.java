@@ -72,7 +72,8 @@ public final class Reconciler {
                         Tablet away = tabletOf(holder, table, index);
                         if (lacksWhatItsHomeHas(holder, away, tablet.home(), table, index)) {
                             behind.add(holder.shard());
-                        } else if (hasWhatItsHomeLacks(away, tablet.home().published().get(index), table)) {
+                        } else if (hasWhatItsHomeLacks(
+                                away, tablet.home().published().get(index), table)) {
                             behind.add(manifest.shard());
                         }
                     }
@@ -145,6 +146,7 @@ public final class Reconciler {
                 lost ? Math.max(bar + LEAP, positionByClock(nowMillis)) : bar,
                 // Two restores of one backup must not give their uploads the same keys.
                 lastEpoch + nowMillis % LEAP,
+                nextIncarnation(),
                 null,
                 false,
                 mended.writtenAtMillis(),
@@ -170,6 +172,13 @@ public final class Reconciler {
      */
     public static long positionByClock(long nowMillis) {
         return Math.min(HIGHEST_BY_CLOCK, (nowMillis - FIRST_MILLIS) / MILLIS_PER_POSITION);
+    }
+
+    /** From the clock, since the store may have lost every trace of an earlier one. */
+    private long nextIncarnation() {
+        return manifests.stream()
+                .mapToLong(manifest -> manifest.incarnation() + 1)
+                .reduce(nowMillis, Math::max);
     }
 
     private void forgetMissingRows(Tablet tablet) {

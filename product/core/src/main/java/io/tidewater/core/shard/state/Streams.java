@@ -3,14 +3,18 @@ package io.tidewater.core.shard.state;
 import io.tidewater.api.Limits;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.rows.BatchDigest;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.SavedDigest;
 import io.tidewater.core.format.snapshot.SavedTablet;
 import io.tidewater.core.format.snapshot.StreamEntry;
+import io.tidewater.core.format.snapshot.StreamEntry.LastBatch;
 import io.tidewater.core.format.snapshot.StreamEntry.Place;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
@@ -18,6 +22,7 @@ import org.jspecify.annotations.Nullable;
 
 /** One tablet's streams, and the checks that make each batch count once (rule R2). */
 public final class Streams {
+    /** Part of the format, since it decides which logged opens the ration refuses. */
     private static final int ENTRY_BYTES = 200;
 
     /** Cursors are counted in steps, so that one that gains a digit is hardly ever refused for it. */
@@ -27,6 +32,8 @@ public final class Streams {
     private static final String STOPPER = "accept-loss";
 
     private static final String STAND_IN = "lost-streams-";
+
+    private record Range(long offset, int rows) {}
 
     /** What a batch turned out to be. */
     sealed interface Verdict {}
@@ -104,7 +111,7 @@ public final class Streams {
                 .findFirst()
                 .orElseThrow();
         entries().forEach(this::stop);
-        stop(entries.getOrDefault(standIn, new StreamEntry(standIn, STOPPER, 0, 0, 0, new Place(0, 0), null)));
+        stop(entries.getOrDefault(standIn, new StreamEntry(standIn, STOPPER, 0, 0, 0, new Place(0, 0), null, null)));
     }
 
     private void stop(StreamEntry entry) {
@@ -184,7 +191,8 @@ public final class Streams {
                 open.epoch(),
                 nextOffset,
                 new Place(nextOffset, 0),
-                old == null ? null : old.cursor());
+                old == null ? null : old.cursor(),
+                old == null ? null : old.lastBatch());
         put(entry);
         return new Outcome.Opened(stateOf(entry));
     }
@@ -222,7 +230,9 @@ public final class Streams {
             return misplaced(ErrorCode.OFFSET_GAP, append, entry);
         }
         if (append.rows() > 0 && append.offset() < entry.nextOffset()) {
-            return end <= entry.nextOffset() ? new Duplicate() : misplaced(ErrorCode.OFFSET_OVERLAP, append, entry);
+            return end <= entry.nextOffset()
+                    ? repeated(append, entry)
+                    : misplaced(ErrorCode.OFFSET_OVERLAP, append, entry);
         }
         var place = new Place(end, append.rows() == 0 ? append.sequence() : 0);
         if (append.rows() == 0 && place.isBefore(entry.savedAt())) {
@@ -239,8 +249,51 @@ public final class Streams {
                 entry.epoch(),
                 Math.max(end, entry.nextOffset()),
                 saves ? place : entry.savedAt(),
-                saves ? append.cursor() : entry.cursor()));
+                saves ? append.cursor() : entry.cursor(),
+                append.rows() == 0 ? entry.lastBatch() : lastBatchOf(append)));
         return new Fresh();
+    }
+
+    private static @Nullable LastBatch lastBatchOf(LogRecord.Append append) {
+        SavedDigest digest = append.digest();
+        return digest == null ? null : new LastBatch(append.rows(), append.schemaId(), digest);
+    }
+
+    /** A batch that lies wholly below the next offset is a repeat, unless its rows are proven to be others. */
+    private static Verdict repeated(LogRecord.Append append, StreamEntry entry) {
+        if (!contradicts(append, entry)) {
+            return new Duplicate();
+        }
+        return new Refused(refuse(
+                ErrorCode.OFFSET_OVERLAP,
+                append,
+                entry.name(),
+                "already has other rows where this batch would go, from offset " + append.offset()
+                        + ", so it was not stored. Send new rows at offset " + entry.nextOffset()
+                        + ", and each later batch at the next_offset of the reply before it"));
+    }
+
+    /** A repeat may be cut or joined differently, so only hashes that cover the very same offsets are compared. */
+    private static boolean contradicts(LogRecord.Append append, StreamEntry entry) {
+        LastBatch last = entry.lastBatch();
+        SavedDigest sent = append.digest();
+        if (last == null || sent == null) {
+            return false;
+        }
+        boolean sameSchema = last.schemaId() == append.schemaId();
+        Map<Range, Long> stored = hashesOf(last.digest(), entry.nextOffset() - last.rows(), last.rows());
+        return hashesOf(sent, append.offset(), append.rows()).entrySet().stream()
+                .anyMatch(hash -> BatchDigest.differ(
+                        hash.getValue(), stored.getOrDefault(hash.getKey(), hash.getValue()), sameSchema));
+    }
+
+    private static Map<Range, Long> hashesOf(SavedDigest digest, long offset, int rows) {
+        return rows == 1
+                ? Map.of(new Range(offset, 1), digest.all())
+                : Map.of(
+                        new Range(offset, rows), digest.all(),
+                        new Range(offset, 1), digest.firstRow(),
+                        new Range(offset + rows - 1, 1), digest.lastRow());
     }
 
     private void put(StreamEntry entry) {

@@ -64,9 +64,9 @@ class ManifestTest {
 
     @Test
     void aLateRepeatOfAnEmptyBatchDoesNotMoveTheCursorBack() {
-        var first = new LogRecord.Append(CLICKS, "s", 1, 0, 1, 0, "first", 0, new byte[0]);
+        var first = new LogRecord.Append(CLICKS, "s", 1, 0, 1, 0, "first", 0, new byte[0], null);
         log(first);
-        log(new LogRecord.Append(CLICKS, "s", 1, 0, 2, 0, "second", 0, new byte[0]));
+        log(new LogRecord.Append(CLICKS, "s", 1, 0, 2, 0, "second", 0, new byte[0], null));
         log(first);
         assertThat(manifest.find(CLICKS).streams().states())
                 .extracting(StreamState::cursor)
@@ -75,13 +75,13 @@ class ManifestTest {
 
     @Test
     void anOvertakenEmptyBatchStillSavesItsCursorUnlessALaterOneIsSaved() {
-        var overtaken = new LogRecord.Append(CLICKS, "s", 1, 0, 1, 0, "overtaken", 0, new byte[0]);
+        var overtaken = new LogRecord.Append(CLICKS, "s", 1, 0, 1, 0, "overtaken", 0, new byte[0], null);
         log(append(1, 0, 2));
         assertThat(log(overtaken)).isEqualTo(Outcome.DONE);
         assertThat(manifest.find(CLICKS).streams().states())
                 .containsExactly(new StreamState("s", 1, 2, "overtaken", 0));
 
-        log(new LogRecord.Append(CLICKS, "s", 1, 2, 0, 0, "later", 1, new byte[1]));
+        log(new LogRecord.Append(CLICKS, "s", 1, 2, 0, 0, "later", 1, new byte[1], null));
         log(overtaken);
         assertThat(manifest.find(CLICKS).streams().states()).containsExactly(new StreamState("s", 1, 3, "later", 0));
     }
@@ -95,7 +95,7 @@ class ManifestTest {
         for (int offset = 0; offset < 40; offset++) {
             byte[] batch = new byte[offset % 10 == 9 ? 1_100_000 : 300_000 + offset];
             random.nextBytes(batch);
-            records.add(new LogRecord.Append(CLICKS, "s", 1, offset, 0, 0, null, 1, batch));
+            records.add(new LogRecord.Append(CLICKS, "s", 1, offset, 0, 0, null, 1, batch, null));
             batches.add(ByteBuffer.wrap(batch));
         }
         manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, manifest.epoch(), 0, records));
@@ -126,16 +126,16 @@ class ManifestTest {
 
     @Test
     void aRationStopsGrowthButNotRowsRepeatsOrReopening() {
-        var longCursor = new LogRecord.Append(CLICKS, "s", 1, 0, 0, 0, "c".repeat(2000), 1, new byte[1]);
+        var longCursor = new LogRecord.Append(CLICKS, "s", 1, 0, 0, 0, "c".repeat(2000), 1, new byte[1], null);
         log(longCursor);
         log(new LogRecord.Ration(1024L));
 
         assertRefused(new LogRecord.Open(CLICKS, "new", "writer", 0), ErrorCode.LIMIT_EXCEEDED);
         assertRefused(
-                new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "c".repeat(4000), 1, new byte[1]),
+                new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "c".repeat(4000), 1, new byte[1], null),
                 ErrorCode.LIMIT_EXCEEDED);
         assertThat(log(longCursor)).isEqualTo(Outcome.DONE);
-        assertThat(log(new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "d".repeat(2001), 1, new byte[1])))
+        assertThat(log(new LogRecord.Append(CLICKS, "s", 1, 1, 0, 0, "d".repeat(2001), 1, new byte[1], null)))
                 .isEqualTo(Outcome.DONE);
         assertThat(log(new LogRecord.Open(CLICKS, "s", "writer-2", 0))).isInstanceOf(Outcome.Opened.class);
 
@@ -274,7 +274,7 @@ class ManifestTest {
     }
 
     private static LogRecord.Append append(long token, long offset, int rows) {
-        return new LogRecord.Append(CLICKS, "s", token, offset, 0, 0, null, rows, new byte[rows]);
+        return new LogRecord.Append(CLICKS, "s", token, offset, 0, 0, null, rows, new byte[rows], null);
     }
 
     private static LogRecord.Merged merged(long rows, long upload) {

@@ -121,7 +121,7 @@ class ReconcilerTest {
 
     private void appendAway() {
         log(away, new LogRecord.Open(AWAY, STREAM, "writer", 0));
-        log(away, new LogRecord.Append(AWAY, STREAM, 1, 0, 1, 0, null, 1, new byte[1]));
+        log(away, new LogRecord.Append(AWAY, STREAM, 1, 0, 1, 0, null, 1, new byte[1], null));
     }
 
     private static Manifest shardOf(TabletRef tablet) {

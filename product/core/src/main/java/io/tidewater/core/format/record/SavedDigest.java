@@ -1,0 +1,14 @@
+package io.tidewater.core.format.record;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.tidewater.api.rows.BatchDigest;
+
+/** A {@link BatchDigest} as it is stored. */
+@JsonFormat(shape = JsonFormat.Shape.ARRAY)
+@JsonPropertyOrder({"all", "first_row", "last_row"})
+public record SavedDigest(long all, long firstRow, long lastRow) {
+    public static SavedDigest of(BatchDigest digest) {
+        return new SavedDigest(digest.all(), digest.firstRow(), digest.lastRow());
+    }
+}

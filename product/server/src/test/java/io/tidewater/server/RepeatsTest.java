@@ -1,0 +1,127 @@
+package io.tidewater.server;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import io.tidewater.api.schema.Type;
+import io.tidewater.client.Tidewater;
+import java.net.http.HttpResponse;
+import java.util.Base64;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.extension.ExtendWith;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+/** Rows come at offsets that a stream has used, through a node that is not their owner. */
+@ExtendWith(SharedCluster.Resolver.class)
+class RepeatsTest {
+    private static int tables;
+
+    private final Http http;
+    private final String table;
+    private String handle;
+
+    RepeatsTest(SharedCluster shared) {
+        http = shared.first;
+        table = shared.nameOnSecond("repeats" + tables++);
+        http.post(
+                        "/v1/tables",
+                        Http.quoted("{'table': '" + table + "', 'columns': 'id long, url string, ratio float'}"))
+                .ok();
+        handle = open();
+    }
+
+    /** The stream's last batch has rows 2 to 5. The same numbers are offsets and ids, unless the ids are shifted. */
+    @ParameterizedTest
+    @CsvSource({"2, 6", "2, 4", "2, 3", "4, 6", "5, 6", "0, 6", "0, 3"})
+    void otherRowsAreRefusedAndTheSameAreNotHoweverTheyAreCut(int from, int to) {
+        append(0, Http.rows(0, 2)).ok();
+        append(2, Http.rows(2, 6)).ok();
+
+        Http.Response other = append(from, Http.rows(from + 100, to + 100));
+
+        assertThat(other.code()).isEqualTo("offset_overlap");
+        assertThat(other.text()).contains("already has other rows", "Send new rows at offset 6");
+        assertThat(append(from, Http.rows(from, to)).ok().path("next_offset").asInt())
+                .isEqualTo(to);
+        assertThat(http.count(table)).isEqualTo(6);
+    }
+
+    @Test
+    void oneChangedRowInALargeBatchIsRefused() {
+        String rows = Http.rows(0, 80_000);
+        append(0, rows).ok();
+
+        assertThat(append(0, rows.replace("/page/40000", "/page/other")).code()).isEqualTo("offset_overlap");
+        append(0, rows).ok();
+    }
+
+    @Test
+    void theBatchIsKnownAfterACursorAloneAndToTheNextWriter() {
+        append(0, Http.rows(0, 1)).ok();
+        http.post(path() + "/append?offset=1&sequence=1&cursor=c&handle=" + handle, "")
+                .ok();
+        handle = open();
+
+        assertThat(append(0, Http.rows(1, 2)).code()).isEqualTo("offset_overlap");
+        append(0, Http.rows(0, 1)).ok();
+    }
+
+    @Test
+    void aRepeatMayComeInAnotherFormatAndAfterTheSchemaHasChanged() {
+        String row = Http.quoted("{'id': 1, 'ratio': 0.1}");
+        append(0, row).ok();
+        assertThat(append(0, row.replace("0.1", "0.2")).code()).isEqualTo("offset_overlap");
+        byte[] arrow = http.send(
+                        "POST",
+                        "/v1/tables/" + table + "/scan",
+                        Http.quoted("{'format': 'arrow'}").getBytes(UTF_8),
+                        HttpResponse.BodyHandlers.ofByteArray())
+                .body();
+        assertThat(call("arrow", arrow).path("result").asText()).isEqualTo("appended");
+
+        try (var client = Tidewater.connect(http.address())) {
+            client.widenColumn(table, "ratio", Type.parse("double"));
+            client.addColumn(table, "more", Type.parse("string"));
+        }
+
+        append(0, Http.quoted("{'ratio': 0.1, 'more': null, 'id': 1}")).ok();
+        assertThat(call("arrow", arrow).path("result").asText()).isEqualTo("appended");
+        assertThat(append(0, row.replace("1,", "2,")).code()).isEqualTo("offset_overlap");
+        assertThat(http.count(table)).isEqualTo(1);
+    }
+
+    @Test
+    void aCallIsJudgedAsTheRouteIs() {
+        append(0, Http.rows(0, 3)).ok();
+
+        assertThat(call("jsonl", Http.rows(3, 6).getBytes(UTF_8)).path("code").asText())
+                .isEqualTo("offset_overlap");
+    }
+
+    private JsonNode call(String format, byte[] rows) {
+        String[] idAndToken = handle.split("\\.", 2);
+        return http.calls("""
+                        {'op': 'append', 'table': '%s', 'table_id': '%s', 'tablet': 0, 'stream': 'hook', 'token': %s,
+                         'offset': 0, 'sequence': 0, 'schema_id': 0, 'format': '%s', 'rows': '%s'}""".formatted(
+                                table,
+                                idAndToken[0],
+                                idAndToken[1],
+                                format,
+                                Base64.getEncoder().encodeToString(rows)))
+                .getFirst();
+    }
+
+    private Http.Response append(long offset, String rows) {
+        return http.post(path() + "/append?offset=" + offset + "&handle=" + handle, rows);
+    }
+
+    private String open() {
+        return http.post(path() + "/open", "").ok().path("handle").asText();
+    }
+
+    private String path() {
+        return "/v1/tables/" + table + "/streams/hook";
+    }
+}
