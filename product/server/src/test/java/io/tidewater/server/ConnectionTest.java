@@ -70,7 +70,10 @@ class ConnectionTest {
             assertThat(job.next()).isEqualTo(new Frame.Answer(7, new Reply.Appended(3)));
 
             job.send(new Frame.Append(10, 0, 0, 2, null, Http.rows(3, 6).getBytes(UTF_8)));
-            assertThat(job.failure().message()).contains("already has other rows");
+            assertThat(((Frame.Answer) job.next()).reply())
+                    .isInstanceOfSatisfying(
+                            Reply.Failure.class,
+                            failure -> assertThat(failure.message()).contains("already has other rows"));
 
             job.sendRaw(3, 8, "short");
             assertThat(job.ended).succeedsWithin(Duration.ofMinutes(1));

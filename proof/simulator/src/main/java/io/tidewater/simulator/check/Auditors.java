@@ -75,6 +75,7 @@ public final class Auditors {
         List<TableDefinition> after = history.tables();
         Set<String> left = after.stream().map(TableDefinition::id).collect(Collectors.toSet());
 
+        plan.tables().forEach(ledger.losses()::touch);
         for (TableDefinition table : before) {
             if (!left.contains(table.id())) {
                 if (!plan.vanished().contains(table.name()) && !shard.contains(HashSpace.positionOf(table.name(), 0))) {

@@ -16,8 +16,12 @@ public final class Losses {
         this.world = world;
     }
 
-    void touch(TableName table, String tableId) {
+    void touch(TableName table) {
         lastStepByName.put(table, world.steps());
+    }
+
+    void touch(TableName table, String tableId) {
+        touch(table);
         lastStepById.put(tableId, world.steps());
     }
 

@@ -58,6 +58,10 @@ public final class Reconciler {
                 .filter(tablet -> tablet.isHome() && !tablet.isDropped())
                 .toList()
                 .forEach(this::level);
+        manifests.stream()
+                .filter(manifest -> woundBack.contains(manifest.shard()))
+                .flatMap(manifest -> manifest.tablets().stream())
+                .forEach(tablet -> tablet.streams().replaceTokens(LEAP));
     }
 
     /** The shards of a whole cluster that lack something which another's tablet shows that they had logged. Changes nothing. */
@@ -227,16 +231,14 @@ public final class Reconciler {
             level(tablet, home.home().published().get(index));
             tablets.add(tablet);
         }
-        List<Tablet> lost = tablets.stream()
-                .filter(tablet ->
-                        woundBack.contains(holderOf(table, tablet.index()).shard()))
-                .toList();
-        lost.forEach(tablet -> tablet.streams().replaceTokens(LEAP));
+        boolean lost = tablets.stream()
+                .anyMatch(tablet ->
+                        woundBack.contains(holderOf(table, tablet.index()).shard()));
         GenerationNumbering latest = tablets.stream()
                 .map(Tablet::numbering)
                 .max(Comparator.comparingLong(GenerationNumbering::base))
                 .orElseThrow();
-        tablets.forEach(tablet -> tablet.renumber(lost.isEmpty() ? latest : latest.next(nowMillis)));
+        tablets.forEach(tablet -> tablet.renumber(lost ? latest.next(nowMillis) : latest));
     }
 
     /** A tablet that numbered new rows as generations that are published already would see them retired unmerged. */
