@@ -262,6 +262,8 @@ final class Workload {
         return switch (code) {
             // What it names may have been given up: a ticket's seal, a stream or a schema.
             case BAD_TICKET, NO_SUCH_STREAM, BAD_REQUEST -> undone;
+            // It read one tablet before the loss and another after, and saw that they do not fit.
+            case INTERNAL -> undone && action == Action.SCAN;
             case NO_SUCH_TABLE -> {
                 Created known = created.get(table);
                 yield known == null
