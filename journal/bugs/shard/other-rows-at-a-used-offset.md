@@ -1,0 +1,30 @@
+# Different rows at an offset that was just used were acknowledged and dropped
+
+**Found by** an independent model-run test, which posted ten different rows to one fixed append URL, as a webhook would. All ten were acknowledged, and one was stored.
+
+**Cause.** A batch was known only by its token and offset, and anything below the next offset counted as a repeat.
+
+**Fix.** Each `append` record carries three hashes of its values: of the batch, its first row and its last. A stream keeps those of its last batch. A later batch is refused with
+`offset_overlap` if a hash that covers exactly the same offsets differs. The hashes are made where the rows are validated, off the loop, and a replay only copies them.
+
+| option | why not |
+| --- | --- |
+| A checksum of the encoded bytes | The same values have several encodings: a null bitmap that is all zeros, padding bits, long varints, NaNs, the order of a map. A repeat after `add-column` is decoded to other bytes too |
+| That, compared only under one schema | After one schema change a fixed URL would drop every row again, since the stream's last batch never changes |
+| One hash, of the whole batch | A hook that posts three rows and then two would not be caught. The shorter batch looks like a repeat that was cut |
+| A hash for each row | It proves every case, but a stream's state would grow with its batches |
+| Sums weighted by the row's index | Rows a, b, b, a and b, a, a, b collide. The index is mixed into each value instead |
+| A new error code | Released clients do not know it |
+
+Floating-point values have a half of each hash to themselves. The text `0.1` is one number in a `float` column and another once it is a `double`, and narrowing both does not
+make them agree, because rounding twice can differ from rounding once. That half is compared only under one schema.
+
+The hashes outlive a new open. A hook that opens the stream each time and posts at offset 0 is the same mistake.
+
+**Cost.** On rows of 200 bytes in ten columns, hashing took 53 to 78 ns a row in batches of 1,000, and 70 to 100 ns in batches of 13, on a busy machine. Validating the same
+rows takes 9 to 31 ns. At 400,000 rows a second that is 0.02 to 0.04 of a core, by arithmetic. A record grows by 28 bytes. A stream's stated size stays 200 bytes, since
+the ration decides by it which logged opens count, and old logs must replay alike.
+
+**Left.** Offsets inside the last batch, and older ones, prove nothing, and are taken for repeats.
+
+**Tests.** `RepeatsTest` and `ConnectionTest` for the three ways in, `BatchDigestTest` for what may and may not differ, and `LongLifeTest` across a trim, a split and a takeover.
