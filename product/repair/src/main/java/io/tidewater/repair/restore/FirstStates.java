@@ -105,6 +105,7 @@ final class FirstStates {
                 id,
                 position,
                 0,
+                0,
                 null,
                 false,
                 nowMillis,

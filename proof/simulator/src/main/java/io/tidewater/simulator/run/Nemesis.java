@@ -65,12 +65,15 @@ final class Nemesis implements SimulatedStore.Observer {
     private final double ambushRate;
     private boolean stopped;
 
-    Nemesis(Cluster cluster, Supplier<List<String>> clients) {
+    /** @param losesLogs false if the run has checks that know nothing of accepted losses */
+    Nemesis(Cluster cluster, Supplier<List<String>> clients, boolean losesLogs) {
         this.cluster = cluster;
         this.world = cluster.world();
         this.dice = world.dice();
         this.clients = clients;
-        this.faults = someOf(Arrays.asList(Fault.values()));
+        this.faults = someOf(Arrays.stream(Fault.values())
+                .filter(fault -> losesLogs || fault != Fault.ACCEPT_A_LOSS)
+                .toList());
         this.meanGapMillis = dice.pick(List.of(500, 1500, 4000));
         this.ambushRate = dice.pick(List.of(0.0, 0.002, 0.01));
     }

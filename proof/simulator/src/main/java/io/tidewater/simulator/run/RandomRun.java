@@ -65,7 +65,7 @@ public final class RandomRun {
             cluster.addMachine();
         }
         var workload = new Workload(cluster);
-        var nemesis = new Nemesis(cluster, workload::clientNames);
+        var nemesis = new Nemesis(cluster, workload::clientNames, !backedUp);
         workload.start();
         nemesis.start();
         Optional<Backups> backups = Optional.of(cluster).filter(_ -> backedUp).map(Backups::start);
