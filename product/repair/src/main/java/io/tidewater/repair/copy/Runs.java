@@ -46,32 +46,26 @@ public final class Runs {
     }
 
     public CompletableFuture<Optional<Run>> lastFinished() {
-        return lastNumber().thenCompose(this::finishedThrough);
+        return lastNumber().thenCompose(last -> finishedThrough(last, last));
     }
 
     /** Entries are deleted only below one that finishes a run, so a gap means that there is a newer one. */
-    private CompletableFuture<Optional<Run>> finishedThrough(long number) {
+    private CompletableFuture<Optional<Run>> finishedThrough(long number, long last) {
         if (number == 0) {
             return Futures.completed(Optional.empty());
         }
         return read(number).thenCompose(found -> {
             if (found.isEmpty()) {
-                return lastNumber().thenCompose(last -> finishedAfter(number, last));
+                return lastNumber().thenCompose(newest -> {
+                    if (newest <= last) {
+                        throw new TidewaterException(
+                                ErrorCode.CORRUPT, "the object " + store.locationOf(keyOf(number)) + " is missing");
+                    }
+                    return finishedThrough(newest, newest);
+                });
             }
-            return found.get().entry.result() != null ? Futures.completed(found) : finishedThrough(number - 1);
+            return found.get().entry.result() != null ? Futures.completed(found) : finishedThrough(number - 1, last);
         });
-    }
-
-    private CompletableFuture<Optional<Run>> finishedAfter(long gap, long last) {
-        if (last <= gap) {
-            throw new TidewaterException(
-                    ErrorCode.CORRUPT, "the object " + store.locationOf(keyOf(gap)) + " is missing");
-        }
-        return read(last)
-                .thenCompose(
-                        found -> found.filter(run -> run.entry.result() != null).isPresent()
-                                ? Futures.completed(found)
-                                : finishedAfter(gap, last - 1));
     }
 
     public CompletableFuture<Optional<Run>> read(long number) {
