@@ -20,6 +20,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.stream.Collectors;
 
@@ -117,7 +118,7 @@ public final class Auditors {
 
     private boolean sparesAList(String key) {
         return TrashKey.decidedBy(key).isPresent()
-                && TrashFate.read(key, objects.get(key)).spared();
+                && TrashFate.read(key, Objects.requireNonNull(objects.get(key))).spared();
     }
 
     public Duration worstClockError() {
