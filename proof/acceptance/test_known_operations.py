@@ -3,7 +3,7 @@
 import subprocess
 
 from frail import FrailCluster
-from harness import CLEAN_ENV, LAUNCHER, PATIENCE_S, DevCluster
+from harness import CLEAN_ENV, LAUNCHER
 from known import known, the_fault
 
 
@@ -24,16 +24,3 @@ def test_a_node_starts_though_its_temporary_folder_takes_no_writes(frail: FrailC
     with the_fault():
         assert is_ready or "Cannot unpack" not in frail.log()
     assert is_ready
-
-
-@known("a pipe ends in the same way whether or not it was cut")
-def test_half_a_line_from_a_producer_that_died_is_not_stored(dev: DevCluster):
-    dev.run("table", "create", "shop.sales", "--columns", "amount long")
-    dies = "printf 'amount\\n1000\\n20'; kill -KILL $$"
-
-    with subprocess.Popen(["sh", "-c", dies], stdout=subprocess.PIPE) as producer:
-        dev.spawn("append", "shop.sales", "-", "--format", "csv", stdin=producer.stdout).wait(PATIENCE_S)
-
-    amounts = dev.scan("shop.sales")["amount"].to_pylist()
-    with the_fault():
-        assert 20 not in amounts

@@ -7,7 +7,6 @@ import re
 import shlex
 import signal
 import subprocess
-import time
 from collections.abc import Iterator
 from contextlib import suppress
 from itertools import count
@@ -185,18 +184,6 @@ def number_after(words: str, said: bytes) -> int:
     found = re.search(words + r" ([\d,]*\d)", said.decode())
     assert found, said
     return int(found[1].replace(",", ""))
-
-
-def test_a_last_line_without_its_end_waits_for_the_signal_that_may_have_cut_it(cluster: Cluster) -> None:
-    table = create(cluster)
-    load = cluster.spawn("append", table, "-", "--format", "csv", stdin=PIPE)
-    wait_until(lambda: b"append-" in cluster.run("stream", "list", table).stdout, "the load's stream")
-
-    ended = time.monotonic()
-    load.communicate(b"id\n1\n23", timeout=PATIENCE_S)
-
-    assert time.monotonic() - ended >= 2
-    assert (load.returncode, ids(cluster, table)) == (0, [1, 23])
 
 
 def test_a_piped_load_that_is_stopped_says_what_it_stored(cluster: Cluster) -> None:

@@ -5,6 +5,8 @@ import io.tidewater.formats.arrow.ArrowReader;
 import io.tidewater.formats.arrow.ArrowWriter;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.BatchWriter;
+import io.tidewater.formats.batch.Reading;
+import io.tidewater.formats.batch.UnnamedIndex;
 import io.tidewater.formats.csv.CsvBatchReader;
 import io.tidewater.formats.csv.CsvBatchWriter;
 import io.tidewater.formats.csv.CsvInference;
@@ -45,14 +47,15 @@ public enum FileFormat {
 
     /** Reads the input as batches of a table's schema, matching columns by name. */
     public BatchReader reader(InputStream in, Schema target) throws IOException {
-        return reader(in, target, CsvOptions.DEFAULTS);
+        return reader(in, target, CsvOptions.DEFAULTS, Reading.PLAIN);
     }
 
-    public BatchReader reader(InputStream in, Schema target, CsvOptions csv) throws IOException {
+    public BatchReader reader(InputStream in, Schema target, CsvOptions csv, Reading reading) throws IOException {
         return switch (this) {
-            case CSV -> new CsvBatchReader(Gunzip.ifGzipped(in), target, csv);
-            case JSONL -> new JsonLinesReader(Gunzip.ifGzipped(in), target);
-            case ARROW -> BatchReader.converting(new ArrowReader(Gunzip.ifGzipped(in)).withPandasIndex(), target);
+            case CSV -> new CsvBatchReader(Gunzip.ifGzipped(in), target, csv, reading);
+            case JSONL -> new JsonLinesReader(Gunzip.ifGzipped(in), target, reading);
+            case ARROW ->
+                BatchReader.converting(new ArrowReader(Gunzip.ifGzipped(in)).withPandasIndex(), target, reading);
         };
     }
 
@@ -63,12 +66,10 @@ public enum FileFormat {
     public Schema inferSchema(InputStream in, CsvOptions csv, Consumer<String> notes) throws IOException {
         return switch (this) {
             case CSV -> CsvInference.infer(Gunzip.ifGzipped(in), csv, notes);
-            case JSONL -> JsonInference.infer(Gunzip.ifGzipped(in));
+            case JSONL -> JsonInference.infer(Gunzip.ifGzipped(in), notes);
             case ARROW ->
-                Schema.of(new ArrowReader(Gunzip.ifGzipped(in))
-                        .withPandasIndex()
-                        .schema()
-                        .fields());
+                UnnamedIndex.without(
+                        new ArrowReader(Gunzip.ifGzipped(in)).withPandasIndex().schema(), notes);
         };
     }
 

@@ -7,7 +7,9 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.Conversion;
+import io.tidewater.formats.batch.Reading;
 import java.io.IOException;
+import java.util.ArrayDeque;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -53,7 +55,8 @@ class ConversionTest {
         Schema source = Schema.parse("v long");
         RowBatch good = RowBatch.builder(source).addRow(1).addRow(2).build();
         RowBatch bad = RowBatch.builder(source).addRow(3).addRow(1L << 40).build();
-        BatchReader reader = BatchReader.converting(List.of(good, bad).iterator(), Schema.parse("v int"));
+        BatchReader reader = BatchReader.converting(
+                new ArrayDeque<>(List.of(good, bad))::poll, Schema.parse("v int"), Reading.PLAIN);
 
         assertThatThrownBy(() -> Inputs.drain(reader)).hasMessageStartingWith("row 4, column \"v\"");
     }

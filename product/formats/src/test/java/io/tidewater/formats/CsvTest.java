@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.csv.Notation;
 import io.tidewater.formats.csv.Notation.DateOrder;
@@ -35,6 +36,8 @@ class CsvTest {
                 "sep=;\nid;name;day\n1;Ann;2024-01-31\n2;Bo;\n",
                 "day\tname\tid\n2024-01-31\tAnn\t1.0\n\tBo\t2\n",
                 "id, name, day\n1, \"Ann\", 2024-01-31\n2, Bo, \n",
+                ",id,name,day\n0,1,Ann,2024-01-31\n7,2,Bo,\n",
+                "\"\",\"id\",\"name\",\"day\"\n\"1\",1,\"Ann\",2024-01-31\n\"2\",2,\"Bo\",NA\n",
                 "id,name,day\n1,Ann,31 Jan 2024\n2,Bo,\n",
                 "\nid,name,day,\n1,Ann,2024-01-31,\n  \n,,,\n2,Bo,,\n,,,\n\n"
             })
@@ -53,7 +56,7 @@ class CsvTest {
             name/a                       | line 1, column "id": the table requires this column
             id,ID/1,2                    | the name appears twice
             Sales report//id,name/1,a    | --skip-lines
-            ,id/0,1                      | index=False
+            ,id/2024-01-31,1             | index=False
             id,day/1,31.01.2024          | --date-order
             id,name/1,Smith, Ann         | line 2: value 3, " Ann", has no column name above it
             id,name/1                    | line 2: the row has 1 values, and the header 2 columns
@@ -131,7 +134,7 @@ class CsvTest {
     }
 
     private static Object read(byte[] file, Schema schema, CsvOptions options) throws IOException {
-        return RowBatch.concat(Inputs.drain(CSV.reader(new ByteArrayInputStream(file), schema, options)))
+        return RowBatch.concat(Inputs.drain(CSV.reader(new ByteArrayInputStream(file), schema, options, Reading.PLAIN)))
                 .rows();
     }
 
@@ -156,6 +159,41 @@ class CsvTest {
         }
     }
 
+    @ParameterizedTest
+    @CsvSource(delimiter = '|', textBlock = """
+            id,name/1,a/2,b/  | 2 | []
+            id,name/1,a/2,b   | 1 | [3 [id,name, 2,b]]
+            id;name/1;a/2;b,c | 1 | [3 [id,name, 2,"b,c"]]
+            id,name/1,a/2     | 1 | [3 []]
+            id,name/1,a/2,"b  | 1 | [3 []]
+            id,name/1,a/2,"b/c | 1 | [3 []]
+            """)
+    void aLastLineWithoutItsBreakIsHandedBack(String lines, int rows, String heard) throws IOException {
+        var unended = new ArrayList<String>();
+        CsvOptions plain = CsvOptions.DEFAULTS;
+        var options = new CsvOptions(
+                ISO_8859_1,
+                0,
+                plain.notation(),
+                null,
+                null,
+                plain.emptyRows(),
+                last -> unended.add(last.line() + " " + last.asInput()));
+
+        for (String lineBreak : List.of("\n", "\r\n", "\r")) {
+            unended.clear();
+            assertThat((List<?>) read(lines.replace("/", lineBreak).getBytes(ISO_8859_1), SCHEMA, options))
+                    .hasSize(rows);
+            assertThat(unended).hasToString(heard);
+        }
+    }
+
+    @Test
+    void aTimeWithNanosecondsIsRefusedForThem() {
+        assertThatThrownBy(() -> Inputs.read(CSV, "v\n2024-01-31 10:00:00.123456789", Schema.parse("v timestamp")))
+                .hasMessageContaining("it has nanoseconds");
+    }
+
     @Test
     void textIsKeptExactly() throws IOException {
         RowBatch rows = Inputs.read(CSV, "id,name\n1,NA\n2, a \n3,\"\"\n4,\n", SCHEMA);
@@ -173,6 +211,10 @@ class CsvTest {
             9007199254740993/0.5                  | decimal(38,1)
             89014103211118510720                  | decimal(38,0)
             0.12345678901234567891                | decimal(38,20)
+            0.10000000000000001/2.9999999999999999e-22 | double
+            1.000000000000000056e-01/2.500000000000000000e+00 | double
+            12345678901234568/2.9999999999999999e-22 | double
+            12345678901234567/2.9999999999999999e-22 | string
             999999999999999/0.1                   | double
             -0.5/00.5                             | string
             1./2                                  | string

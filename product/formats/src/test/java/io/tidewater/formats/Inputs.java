@@ -2,6 +2,7 @@ package io.tidewater.formats;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.batch.BatchReader;
@@ -40,6 +41,7 @@ final class Inputs {
     static List<RowBatch> drain(BatchReader reader) throws IOException {
         List<RowBatch> batches = new ArrayList<>();
         for (RowBatch batch = reader.next(); batch != null; batch = reader.next()) {
+            BatchCodec.checkValues(batch);
             batches.add(batch);
         }
         return batches;

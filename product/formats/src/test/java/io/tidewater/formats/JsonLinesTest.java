@@ -9,8 +9,11 @@ import com.sun.management.ThreadMXBean;
 import io.tidewater.api.Limits;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
+import io.tidewater.formats.csv.CsvOptions;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
+import java.util.ArrayList;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -62,7 +65,7 @@ class JsonLinesTest {
             {"name": "a"}                        | line 2, column "id": a value is required
             {"id": 1, "colour": "red"}           | line 2, column "colour": the table has no such column
             {"id": 1, "id": 2}                   | the name appears twice
-            {"id": 1, "name": ["a"]}             | expected string, found an array
+            {"id": ["a"]}                        | expected long, found an array
             {"id": 1, "name": "\\ud800"}         | line 2
             {"id": 1, "seen": {"1": 1, "01": 2}} | line 2, column "seen": the key "1" appears twice
             {"id": 1,}                           | line 2: not valid JSON
@@ -97,8 +100,30 @@ class JsonLinesTest {
     }
 
     @Test
-    void inferenceNamesAColumnThatHasNoOneShape() {
-        assertThatThrownBy(() -> Inputs.infer(JSONL, "{\"a\": 1}\n{\"a\": [1]}"))
-                .hasMessageStartingWith("line 2, column \"a\": no one type holds");
+    void inferenceMakesAColumnOfMixedShapeTextAndSaysSo() throws IOException {
+        String text = "{\"a\": 1, \"b\": {\"c\": [1]}}\n{\"a\": [1], \"b\": {\"c\": {\"d\": 1}}}\n{\"a\": {\"e\": 2}}";
+        var notes = new ArrayList<String>();
+
+        Schema schema =
+                JSONL.inferSchema(new ByteArrayInputStream(text.getBytes(UTF_8)), CsvOptions.DEFAULTS, notes::add);
+
+        assertThat(schema).hasToString("a string, b struct<c string>");
+        assertThat(notes)
+                .hasSize(2)
+                .allMatch(note -> note.contains("as on line 2"))
+                .last()
+                .asString()
+                .contains("\"b.c\"");
+        assertThat(Inputs.read(JSONL, text, schema).rows())
+                .hasToString("[{a=1, b={c=[1]}}, {a=[1], b={c={\"d\":1}}}, {a={\"e\":2}, b=null}]");
+    }
+
+    @Test
+    void anObjectInAStringColumnKeepsItsNumbersAsTheyAreSpelt() throws IOException {
+        String value = "{\"a\":[1.10,1e400,12345678901234567890,null,true],\"b\":\"é\\n\\\"\",\"a\":{}}";
+
+        assertThat(Inputs.read(JSONL, "{\"id\": 1, \"name\": " + value.replace(",", " , ") + "}", SCHEMA)
+                        .get(0, "name"))
+                .isEqualTo(value);
     }
 }

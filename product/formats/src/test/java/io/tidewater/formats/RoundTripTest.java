@@ -8,11 +8,13 @@ import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.wire.RowFormat;
 import io.tidewater.formats.batch.BatchReader;
+import io.tidewater.formats.batch.SendableBatches;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.ArrayDeque;
 import java.util.List;
 import java.util.stream.IntStream;
 import java.util.zip.GZIPOutputStream;
@@ -65,19 +67,27 @@ class RoundTripTest {
             zipped.write(Inputs.write(format, rows));
         }
 
-        List<RowBatch> batches = Inputs.drain(format.reader(new ByteArrayInputStream(file.toByteArray()), SCHEMA)
-                .skipping(12_345));
+        var rest = new SendableBatches(format.reader(new ByteArrayInputStream(file.toByteArray()), SCHEMA), 12_345);
+        List<RowBatch> batches = Inputs.drain(() -> {
+            SendableBatches.Encoded batch = rest.next();
+            return batch == null ? null : decode(batch);
+        });
 
         assertThat(batches).hasSizeGreaterThan(1).allMatch(batch -> batch.sizeBytes() <= BatchReader.TARGET_BYTES);
         assertThat(RowBatch.concat(batches)).isEqualTo(rows.slice(12_345, 30_000));
     }
 
+    private static RowBatch decode(SendableBatches.Encoded batch) {
+        return batch.schema().equals(SCHEMA)
+                ? batch.decode()
+                : BatchCodec.decodeUnrounded(SCHEMA, batch.bytes(), SCHEMA, Integer.MAX_VALUE);
+    }
+
     @Test
     void resumingPastTheEndIsAnError() {
-        BatchReader reader =
-                BatchReader.converting(List.of(new RandomRows(4).batch(3)).iterator(), SCHEMA);
+        BatchReader reader = new ArrayDeque<>(List.of(new RandomRows(4).batch(3)))::poll;
 
-        assertThatThrownBy(reader.skipping(5)::next).hasMessageContaining("ends 2 rows before");
+        assertThatThrownBy(new SendableBatches(reader, 5)::next).hasMessageContaining("ends 2 rows before");
     }
 
     @Test

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.csv.CsvOptions.Quoting;
 import java.io.ByteArrayInputStream;
@@ -75,8 +76,8 @@ class TwoReadingsTest {
 
     private static RowBatch read(String text, Quoting quoting) throws IOException {
         CsvOptions plain = CsvOptions.DEFAULTS;
-        var options = new CsvOptions(UTF_8, 0, plain.notation(), quoting, null, plain.emptyRows());
-        return RowBatch.concat(
-                Inputs.drain(CSV.reader(new ByteArrayInputStream(text.getBytes(UTF_8)), TITLES, options)));
+        var options = new CsvOptions(UTF_8, 0, plain.notation(), quoting, null, plain.emptyRows(), null);
+        return RowBatch.concat(Inputs.drain(
+                CSV.reader(new ByteArrayInputStream(text.getBytes(UTF_8)), TITLES, options, Reading.PLAIN)));
     }
 }

@@ -9,8 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.wire.RowFormat;
-import io.tidewater.formats.batch.BatchReader;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.context.FolderValues;
+import io.tidewater.formats.csv.CsvOptions;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.charset.Charset;
@@ -70,7 +71,9 @@ class UnusualTextTest {
     private static RowBatch under(String folder, String type) throws IOException {
         Schema table = Schema.parse("n long, k " + type);
         var values = new FolderValues(List.of(Path.of("/", folder, "rows.csv")));
-        BatchReader own = CSV.reader(new ByteArrayInputStream("n\n1\n".getBytes(ISO_8859_1)), values.toRead(table));
-        return Inputs.drain(values.filling(own, table)).getFirst();
+        var reading = new Reading(values.defaultsFor(table), null, _ -> {});
+        var file = new ByteArrayInputStream("n\n1\n".getBytes(ISO_8859_1));
+        return Inputs.drain(CSV.reader(file, table, CsvOptions.DEFAULTS, reading))
+                .getFirst();
     }
 }

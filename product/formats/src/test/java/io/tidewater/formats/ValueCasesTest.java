@@ -70,7 +70,7 @@ class ValueCasesTest {
     }
 
     static Stream<Case> javaCases() throws IOException {
-        return cases().filter(each -> !each.isOnly("text", "not java"));
+        return cases().filter(each -> !each.isOnly("text", "not java", "columns"));
     }
 
     static Stream<Case> jsonCases() throws IOException {
@@ -83,7 +83,7 @@ class ValueCasesTest {
 
     /** A batch holds neither nanoseconds nor a list of mixed classes, so Python's test has those. */
     static Stream<Case> arrowCases() throws IOException {
-        return cases().filter(each -> each.isOnly("", "typed", "not csv") && typeOf(each.given()) != null);
+        return cases().filter(each -> each.isOnly("", "typed", "not csv", "columns") && typeOf(each.given()) != null);
     }
 
     @ParameterizedTest

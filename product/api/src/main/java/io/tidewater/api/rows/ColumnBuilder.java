@@ -129,6 +129,23 @@ public final class ColumnBuilder {
         appendBytes(value.getBytes(StandardCharsets.UTF_8));
     }
 
+    /** Appends the characters {@code from} up to {@code to} if they are all ASCII, and says whether they were. */
+    boolean appendAscii(char[] text, int from, int to) {
+        int at = offsets[size] - from;
+        if ((long) at + to > data.length) {
+            data = Arrays.copyOf(data, grown(data.length, (long) at + to));
+        }
+        byte[] bytes = data;
+        for (int i = from; i < to; i++) {
+            if (text[i] > Byte.MAX_VALUE) {
+                return false;
+            }
+            bytes[at + i] = (byte) text[i];
+        }
+        appendLength(to - from);
+        return true;
+    }
+
     public void appendBytes(byte[] value) {
         appendBytes(value, 0, value.length);
     }

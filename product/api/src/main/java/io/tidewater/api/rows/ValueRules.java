@@ -62,6 +62,9 @@ public final class ValueRules {
             // Where no number belongs, it can only be the mark that pandas leaves for a missing value.
             return null;
         }
+        if (to == Kind.STRING && (from == Kind.LIST || from == Kind.MAP)) {
+            return JsonText.of(value);
+        }
         if (from == null || !takes(to, from)) {
             throw new BadRowException("expected " + type + ", found " + describe(value));
         }

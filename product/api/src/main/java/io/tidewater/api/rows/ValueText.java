@@ -4,6 +4,7 @@ import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Type;
 import java.math.BigDecimal;
 import java.time.DateTimeException;
+import java.time.Instant;
 import java.time.LocalDate;
 import java.time.LocalDateTime;
 import java.time.LocalTime;
@@ -16,7 +17,6 @@ import java.util.Locale;
 import java.util.UUID;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
-import org.jspecify.annotations.Nullable;
 
 /** Primitive values as text, the same in filters, JSON and CSV: ISO 8601 for times, and Base64 for bytes. */
 public final class ValueText {
@@ -30,8 +30,7 @@ public final class ValueText {
                     + "(?:[T ](\\d\\d?):(\\d\\d)(?::(\\d\\d)(?:[.,](\\d{1,6})0{0,3})?)? ?(Z|UTC|[-+]\\d\\d(?::?\\d\\d)?)?)?",
             Pattern.CASE_INSENSITIVE);
 
-    private static final String PLAIN_TIME = "0000-00-00T00:00:00.000000";
-    private static final int FRACTION_AT = PLAIN_TIME.indexOf('.') + 1;
+    private static final Pattern NANOSECONDS = Pattern.compile(":\\d\\d[.,]\\d{6}0*+[1-9]");
 
     /** Unlike 01/02/2024, these cannot be misread. */
     private static final DateTimeFormatter MONTH_BY_NAME = new DateTimeFormatterBuilder()
@@ -69,11 +68,15 @@ public final class ValueText {
                 case LIST, MAP, STRUCT -> throw new IllegalArgumentException();
             };
         } catch (IllegalArgumentException | DateTimeException e) {
-            throw new BadRowException(Lexer.show(text) + " is not a valid " + type + hint(type));
+            throw new BadRowException(Lexer.show(text) + " is not a valid " + type + hint(type, text));
         }
     }
 
-    private static String hint(Type type) {
+    private static String hint(Type type, String text) {
+        if ((type.kind() == Type.Kind.TIMESTAMP || type.kind() == Type.Kind.TIMESTAMPTZ)
+                && NANOSECONDS.matcher(text).find()) {
+            return " (it has nanoseconds: round it to microseconds)";
+        }
         return switch (type.kind()) {
             case BOOLEAN -> " (write true or false)";
             case INT, LONG -> " (write digits without separators)";
@@ -128,10 +131,13 @@ public final class ValueText {
 
     /** A date alone means midnight, and a timestamptz without a zone is in UTC. */
     private static Object parseTime(Type type, String text) {
-        LocalDateTime plain = type.kind() == Type.Kind.DATE ? null : parsePlainTime(text, type);
-        if (plain != null) {
-            return type.kind() == Type.Kind.TIMESTAMPTZ ? plain.toInstant(ZoneOffset.UTC) : plain;
+        boolean zoned = type.kind() == Type.Kind.TIMESTAMPTZ;
+        long plain = PlainText.micros(text.toCharArray(), 0, text.length(), zoned);
+        if (plain != PlainText.NOT_PLAIN && type.kind() != Type.Kind.DATE) {
+            Instant instant = Times.instant(plain);
+            return zoned ? instant : LocalDateTime.ofInstant(instant, ZoneOffset.UTC);
         }
+
         Matcher parts = DATE_TIME.matcher(text);
         if (!parts.matches()) {
             parts = match(DATE_TIME, LocalDate.parse(text, MONTH_BY_NAME).toString());
@@ -149,32 +155,6 @@ public final class ValueText {
             throw new IllegalArgumentException();
         }
         return type.kind() == Type.Kind.DATE ? date : date.atTime(time);
-    }
-
-    /** The spelling that programs write, without the cost of a regular expression. Null for any other. */
-    private static @Nullable LocalDateTime parsePlainTime(String text, Type type) {
-        int end = text.length() - (type.kind() == Type.Kind.TIMESTAMPTZ && text.endsWith("Z") ? 1 : 0);
-        if (end < FRACTION_AT - 1 || end == FRACTION_AT || end > PLAIN_TIME.length()) {
-            return null;
-        }
-        for (int i = 0; i < end; i++) {
-            char c = text.charAt(i);
-            char wanted = PLAIN_TIME.charAt(i);
-            if (wanted == '0' ? c < '0' || c > '9' : c != wanted && !(wanted == 'T' && c == ' ')) {
-                return null;
-            }
-        }
-        int nanos = 0;
-        for (int i = FRACTION_AT; i < FRACTION_AT + 9; i++) {
-            nanos = 10 * nanos + (i < end ? text.charAt(i) - '0' : 0);
-        }
-        int year = 100 * twoDigits(text, 0) + twoDigits(text, 2);
-        return LocalDate.of(year, twoDigits(text, 5), twoDigits(text, 8))
-                .atTime(twoDigits(text, 11), twoDigits(text, 14), twoDigits(text, 17), nanos);
-    }
-
-    private static int twoDigits(String text, int at) {
-        return 10 * (text.charAt(at) - '0') + text.charAt(at + 1) - '0';
     }
 
     private static int part(Matcher parts, int group) {

@@ -1,5 +1,6 @@
 package io.tidewater.api.rows;
 
+import java.time.LocalDate;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -31,8 +32,8 @@ class RowBatchTest {
     void aRefusedRowIsNamedAndLeavesNoTrace() {
         RowBatchBuilder builder = RowBatch.builder(SCHEMA).addRow(1, List.of("a", "b"), -1.5);
 
-        assertThatThrownBy(() -> builder.addRow(9, Arrays.asList(null, "x", List.of(5)), 1))
-                .hasMessage("row 2, column \"tags.element\": expected string, found a list");
+        assertThatThrownBy(() -> builder.addRow(9, Arrays.asList(null, "x", LocalDate.EPOCH), 1))
+                .hasMessage("row 2, column \"tags.element\": expected string, found the date \"1970-01-01\"");
         assertThatThrownBy(() -> builder.addRow(9, null, 0.001))
                 .hasMessage("row 2, column \"price\": \"0.001\" does not fit in decimal(9,2)");
         assertThatThrownBy(() -> builder.addRow(Map.of("id", 9, "prize", 1))).hasMessageContaining("\"prize\"");

@@ -69,7 +69,8 @@ public final class ClusterFlags {
         }
     }
 
-    private static String quote(String word) {
+    /** The word as a shell must be given it. */
+    public static String quote(String word) {
         return word.matches("[\\w.,:/=@+-]+") ? word : "'" + word.replace("'", "'\\''") + "'";
     }
 

@@ -2,11 +2,11 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
 import io.tidewater.cli.command.ClientAction;
+import io.tidewater.cli.command.ClusterFlags;
 import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.terminal.ProgressBar;
@@ -14,6 +14,8 @@ import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.Units;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
+import io.tidewater.formats.batch.SendableBatches.Encoded;
+import io.tidewater.formats.csv.CsvOptions.UnendedLine;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -23,6 +25,7 @@ import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
+import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -42,6 +45,8 @@ import picocli.CommandLine.Parameters;
 public final class AppendCommand extends ClientAction {
     /** How long a load that is stopped waits to hear of the batches that it has sent. */
     private static final Duration LAST_WAIT = Duration.ofSeconds(3);
+
+    private static final int LONGEST_SHOWN = 64 << 10;
 
     private record Result(TableName table, long rows, long rowsAlreadyStored) {}
 
@@ -68,23 +73,25 @@ public final class AppendCommand extends ClientAction {
     @Override
     protected Exit run(Session session, Terminal terminal) throws IOException {
         String name = stream != null ? stream : "append-" + UUID.randomUUID();
-        try (var lastWord = new LastWord(terminal, "Stopped before any row was sent.")) {
+        try (var lastWord = new LastWord(terminal, "Stopped before any row was sent.");
+                var kept = new KeptBatches(KeptBatches.roomHere())) {
             var inputs = new ArrayList<Input>();
-            for (Path file : FileList.expand(files, note -> terminal.note("note: " + note))) {
-                inputs.add(new Input(file.toString(), inputFlags, terminal));
+            var notes = new Notes(terminal);
+            List<Path> found = FileList.expand(files, notes);
+            for (Path file : found) {
+                inputs.add(new Input(
+                        file.toString(), found.size() > 1 || !found.equals(files), inputFlags, terminal, notes));
             }
+
             TableDefinition definition =
                     session.await(table, session.tables().describe(table)).definition();
-            inputs.stream()
-                    .flatMap(input -> input.folders().unusedBy(definition.schema()).stream())
-                    .distinct()
-                    .forEach(key -> terminal.note(
-                            "note: folders named " + key + "=... are ignored: the table has no such column"));
+            notes.ofIdleFolders(inputs, definition.schema());
+
             var run = new Run(definition, name, session, terminal, lastWord);
             Result result =
                     stream == null && inputs.size() == 1 && inputs.getFirst().isPipe()
                             ? run.appendPipe(inputs.getFirst())
-                            : run.appendFiles(inputs);
+                            : run.appendFiles(inputs, kept, notes);
             // The stream is all that knows what is stored, so it stays until that has been said.
             report(terminal, result, describe(result, inputs.size()));
             lastWord.set(() -> allStored(result.rows() + result.rowsAlreadyStored()));
@@ -123,8 +130,9 @@ public final class AppendCommand extends ClientAction {
             this.lastWord = lastWord;
         }
 
-        Result appendFiles(List<Input> inputs) throws IOException {
-            var load = new Load(inputs, inputFlags.csvWords(), definition.schema(), terminal);
+        Result appendFiles(List<Input> inputs, KeptBatches kept, Notes notes) throws IOException {
+            var load = new Load(inputs, inputFlags.rowWords(), definition.schema(), kept, terminal);
+            notes.ofValuesGiven(inputs);
             if (stream == null && load.hasSeveralBatches()) {
                 terminal.note("If this is killed, add --stream " + name + " to resume.");
             }
@@ -133,7 +141,7 @@ public final class AppendCommand extends ClientAction {
             acknowledged.set(stored);
             lastWord.set(() -> "Stored: " + (settles(writer) ? "" : "at least ") + Units.number(acknowledged.get())
                     + " of " + Words.counted(load.rowCount(), "row") + ".\nTo resume: " + resumeCommand(name));
-            load.read(writer.schema(), stored, sender(writer, load.fingerprint(), load.rowCount()));
+            load.read(stored, sender(writer, load.fingerprint(), load.rowCount()));
             long end = session.await(writer.close());
             if (end != load.rowCount()) {
                 throw new TidewaterException(
@@ -153,9 +161,29 @@ public final class AppendCommand extends ClientAction {
                 session.await(writer.close().exceptionally(_ -> null));
             }
             long end = session.await(writer.close());
-            lastWord.set(() -> allStored(end));
             input.noteSkippedRows();
+            input.unendedLine().ifPresent(last -> {
+                lastWord.set(() -> withoutLastLine(end, last));
+                throw new TidewaterException(ErrorCode.BAD_ROWS, input.describe(last));
+            });
+            lastWord.set(() -> allStored(end));
             return new Result(table, end, 0);
+        }
+
+        private String withoutLastLine(long stored, UnendedLine last) {
+            Session.endsWithin(session.streams().delete(table, name), LAST_WAIT);
+            String said = "Stored: " + Words.counted(stored, "row") + ", which is every row before that line.\n";
+            if (last.asInput().isEmpty()) {
+                return said + "The line is not a whole row. To finish, send the header and the rows from it on.";
+            }
+            var words = new ArrayList<Object>(List.of("append", table, "-", "--format", "csv"));
+            words.addAll(inputFlags.valueWords());
+            String lines = last.asInput().stream().map(ClusterFlags::quote).collect(Collectors.joining(" "));
+            return said + "If it is whole, send only it: "
+                    + (lines.length() > LONGEST_SHOWN ? "(print the header and that line)" : "printf '%s\\n' " + lines)
+                    + " | " + cluster.commandLine(words.toArray())
+                    + "\nIf this producer never ends its last line, give "
+                    + InputFlags.UNENDED_FLAG + " next time.";
         }
 
         /** The rows are stored, so a failure here must not look like the load's. */
@@ -173,11 +201,12 @@ public final class AppendCommand extends ClientAction {
             return session.await(session.streams().open(definition, name, StreamOptions.defaults()));
         }
 
-        private Consumer<RowBatch> sender(StreamWriter writer, @Nullable String cursor, long total) {
+        private Consumer<Encoded> sender(StreamWriter writer, @Nullable String cursor, long total) {
             var bar = new ProgressBar(terminal, "Appending", total);
             return batch -> {
                 session.await(writer.whenReady());
-                writer.append(batch, cursor).thenAccept(end -> bar.show(acknowledged.accumulateAndGet(end, Math::max)));
+                writer.appendEncoded(batch.schema(), batch.bytes(), cursor)
+                        .thenAccept(end -> bar.show(acknowledged.accumulateAndGet(end, Math::max)));
             };
         }
 

@@ -9,11 +9,18 @@ import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.Gunzip;
 import io.tidewater.formats.batch.BatchReader;
+import io.tidewater.formats.batch.EmptyInputException;
+import io.tidewater.formats.batch.EpochUnit;
+import io.tidewater.formats.batch.Reading;
+import io.tidewater.formats.batch.SendableBatches;
+import io.tidewater.formats.batch.SendableBatches.Encoded;
+import io.tidewater.formats.batch.UnnamedIndex;
 import io.tidewater.formats.context.FolderValues;
 import io.tidewater.formats.context.FooterTypes;
 import io.tidewater.formats.context.PandasIndex;
 import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.csv.CsvOptions.EmptyRows;
+import io.tidewater.formats.csv.CsvOptions.UnendedLine;
 import io.tidewater.formats.file.JoinedFiles;
 import io.tidewater.formats.file.Spool;
 import io.tidewater.lake.parquet.LocalParquetFile;
@@ -25,10 +32,12 @@ import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
 import org.jspecify.annotations.Nullable;
 
 /** A file of rows named on the command line. A pipe is copied to disk only if it must be read twice or out of order. */
@@ -40,26 +49,46 @@ public final class Input {
     private final CsvOptions csv;
     private final Terminal terminal;
     private final FolderValues folders;
+    private final Notes notes;
+    private final @Nullable EpochUnit epochUnit;
+    private final boolean isPart;
+    private final boolean hasNothing;
     private @Nullable Path file;
     private @Nullable PinnedFile pinned;
+    private @Nullable UnendedLine unendedLine;
     private boolean hasRowsOfSpaces;
     private long skippedRows;
     private long firstSkippedLine;
 
-    public Input(String name, InputFlags flags, Terminal terminal) throws IOException {
+    /** @param isPart whether it is one of several files, or was found in a folder, so that it may well be empty */
+    public Input(String name, boolean isPart, InputFlags flags, Terminal terminal, Notes notes) throws IOException {
         if (Files.isDirectory(Path.of(name))) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, name + " is a directory: name one file");
         }
         this.name = name;
         this.terminal = terminal;
+        this.notes = notes;
+        this.epochUnit = flags.epochUnit();
         this.file = !name.equals(STDIN) && Files.isRegularFile(Path.of(name)) ? Path.of(name) : null;
         if (file != null && name.matches("(?is).*\\.gz") && Files.size(file) == 0) {
             throw new TidewaterException(
                     ErrorCode.BAD_ROWS, name + ": the gzipped input is cut short: it has no bytes");
         }
-        this.folders = new FolderValues(file == null ? List.of() : Links.waysTo(file));
-        this.streamed = flags.streamedFormatOf(name, file);
-        this.csv = flags.csvOptions(name, new EmptyRows.Skipped(this::skipped, () -> hasRowsOfSpaces = true));
+        this.folders = file == null ? new FolderValues(List.of()) : Links.valuesOf(file);
+        this.isPart = isPart && file != null;
+        this.hasNothing = isPart && file != null && hasNothing(file);
+        this.streamed = hasNothing ? Optional.empty() : flags.streamedFormatOf(name, file);
+        boolean mayBeCut = file == null && !(name.equals(STDIN) && terminal.inIsAFile());
+        this.csv = flags.csvOptions(
+                name,
+                new EmptyRows.Skipped(this::skipped, () -> hasRowsOfSpaces = true),
+                mayBeCut ? line -> unendedLine = line : null);
+    }
+
+    /** Hive leaves files of no bytes, in any format. pandas saves an empty frame as JSON in two, without a line break. */
+    private static boolean hasNothing(Path file) throws IOException {
+        long size = Files.size(file);
+        return size == 0 || (size == 2 && Arrays.equals(Files.readAllBytes(file), new byte[] {'{', '}'}));
     }
 
     String name() {
@@ -70,6 +99,17 @@ public final class Input {
         return folders;
     }
 
+    /** The folders around it that would give a value to the table, had its path been spelt with them. */
+    List<String> unnamedFolders(Schema table) {
+if (file == null) {
+return List.of();
+}
+        Schema unfilled = new Schema(table.fields().stream()
+                .filter(Predicate.not(folders.defaultsFor(table)::cover))
+                .toList());
+        return new FolderValues(List.of(file.toAbsolutePath())).usedBy(unfilled);
+    }
+
     public Schema inferSchema() throws IOException {
         return folders.addTo(ownSchema());
     }
@@ -77,11 +117,11 @@ public final class Input {
     private Schema ownSchema() throws IOException {
         if (streamed.isPresent()) {
             try (InputStream in = open()) {
-                return streamed.get().inferSchema(in, csv, note -> terminal.note("note: " + note));
+                return streamed.get().inferSchema(in, csv.ofWholeInput(), notes);
             }
         }
         try (LocalParquetFile parquet = openParquet()) {
-            return rowsOf(parquet).schema();
+            return UnnamedIndex.without(rowsOf(parquet).schema(), notes);
         }
     }
 
@@ -99,21 +139,56 @@ public final class Input {
     }
 
     /** Passes on the rows after the first {@code skip}, as batches that a stream of the table will take. */
-    void read(Schema table, long skip, Consumer<RowBatch> sink) throws IOException {
+    void read(Schema table, long skip, Consumer<Encoded> sink) throws IOException {
         skippedRows = 0;
-        Schema own = folders.toRead(table);
+        try {
+            if (hasNothing) {
+                throw new EmptyInputException("a column's name");
+            }
+            read(table, new Reading(folders.defaultsFor(table), epochUnit, notes), skip, sink);
+        } catch (EmptyInputException e) {
+            if (isPart) {
+                notes.accept(name + " is empty");
+            } else if (unendedLine == null) {
+                throw e;
+            }
+        }
+    }
+
+    private void read(Schema table, Reading reading, long skip, Consumer<Encoded> sink) throws IOException {
         if (streamed.isPresent()) {
             try (InputStream in = open()) {
-                drain(streamed.get().reader(in, own, csv), table, skip, sink);
+                drain(streamed.get().reader(in, table, csv, reading), skip, sink);
             }
         } else {
             try (LocalParquetFile parquet = openParquet()) {
                 try (InputStream bytes = new BufferedInputStream(Gunzip.ifGzipped(open()))) {
                     JoinedFiles.refuse(bytes::read, "PAR1", parquet.unlistedBytes());
                 }
-                drain(BatchReader.converting(rowsOf(parquet), own), table, skip, sink);
+                drain(BatchReader.converting(rowsOf(parquet), table, reading), skip, sink);
             }
         }
+    }
+
+    /** The last line of a pipe, if the last read left it out for having no line break. */
+    Optional<UnendedLine> unendedLine() {
+        return Optional.ofNullable(unendedLine);
+    }
+
+    /** For a load that stores all of its rows or none. */
+    void refuseUnendedLine() {
+        if (unendedLine != null) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_ROWS,
+                    describe(unendedLine)
+                            + ". No rows were stored by this run. If the line is whole, run it again with "
+                            + InputFlags.UNENDED_FLAG + ".");
+        }
+    }
+
+    String describe(UnendedLine last) {
+        return "line " + last.line() + ", the last of " + (name.equals(STDIN) ? "the input" : name)
+                + ", has no line break, so it may be half a row from a producer that died";
     }
 
     boolean hasRowsOfSpaces() {
@@ -123,7 +198,7 @@ public final class Input {
     /** Says which rows the last read left out, if any. */
     void noteSkippedRows() {
         if (skippedRows > 0) {
-            terminal.note("note: " + name + ": skipped " + Words.counted(skippedRows, "row")
+            notes.accept(name + ": skipped " + Words.counted(skippedRows, "row")
                     + " of empty cells, the first on line " + firstSkippedLine
                     + ". --keep-empty-rows stores such rows as nulls.");
         }
@@ -144,9 +219,9 @@ public final class Input {
                 parquet.properties().get("pandas"));
     }
 
-    private void drain(BatchReader own, Schema table, long skip, Consumer<RowBatch> sink) throws IOException {
-        BatchReader reader = folders.filling(own, table).sendable().skipping(skip);
-        for (RowBatch batch = reader.next(); batch != null; batch = reader.next()) {
+    private static void drain(BatchReader rows, long skip, Consumer<Encoded> sink) throws IOException {
+        var batches = new SendableBatches(rows, skip);
+        for (Encoded batch = batches.next(); batch != null; batch = batches.next()) {
             sink.accept(batch);
         }
     }
@@ -155,9 +230,7 @@ public final class Input {
         if (file != null) {
             return Channels.newInputStream(openOnDisk());
         }
-        InputStream pipe = name.equals(STDIN) ? terminal.in() : Files.newInputStream(Path.of(name));
-        // The other formats show by themselves that they were cut short.
-        return streamed.equals(Optional.of(FileFormat.CSV)) ? new PipedLines(pipe) : pipe;
+        return name.equals(STDIN) ? terminal.in() : Files.newInputStream(Path.of(name));
     }
 
     private LocalParquetFile openParquet() throws IOException {

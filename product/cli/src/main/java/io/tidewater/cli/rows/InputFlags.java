@@ -3,9 +3,11 @@ package io.tidewater.cli.rows;
 import static java.util.Objects.requireNonNullElse;
 
 import io.tidewater.formats.FileFormat;
+import io.tidewater.formats.batch.EpochUnit;
 import io.tidewater.formats.csv.CsvOptions;
 import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.formats.csv.CsvOptions.Quoting;
+import io.tidewater.formats.csv.CsvOptions.UnendedLine;
 import io.tidewater.formats.csv.Notation;
 import io.tidewater.formats.csv.Notation.DateOrder;
 import io.tidewater.formats.csv.Notation.DecimalMark;
@@ -18,6 +20,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Locale;
 import java.util.Optional;
+import java.util.function.Consumer;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import picocli.CommandLine.Model.CommandSpec;
@@ -38,6 +41,8 @@ public final class InputFlags {
             return name().toLowerCase(Locale.ROOT);
         }
     }
+
+    static final String UNENDED_FLAG = "--allow-unended-line";
 
     @Spec(Spec.Target.MIXEE)
     private CommandSpec command;
@@ -75,16 +80,37 @@ public final class InputFlags {
     @Option(names = "--keep-empty-rows", description = "CSV: store a row of empty cells as nulls. Default: skip it.")
     private boolean keepEmptyRows;
 
+    @Option(
+            names = "--epoch-unit",
+            paramLabel = "UNIT",
+            description = "CSV and JSON: s, ms, us or ns, for times that are written as numbers and count from 1970.")
+    private @Nullable EpochUnit epochUnit;
+
+    @Option(
+            names = UNENDED_FLAG,
+            description = "CSV from a pipe: take a last line that has no line break for a whole row. Default: fail.")
+    private boolean allowUnendedLine;
+
+    @Nullable
+    EpochUnit epochUnit() {
+        return epochUnit;
+    }
+
     /** Nothing for Parquet, which is read from its end and so cannot be streamed. */
     Optional<FileFormat> streamedFormatOf(String fileName, @Nullable Path file) throws IOException {
         Optional<FileFormat> chosen = choose(fileName, file);
         if (!csvWords().isEmpty() && !chosen.equals(Optional.of(FileFormat.CSV))) {
             throw badUsage(csvWords().getFirst() + " is only for CSV");
         }
+        if (epochUnit != null
+                && chosen.filter(format -> format != FileFormat.ARROW).isEmpty()) {
+            throw badUsage("--epoch-unit is only for CSV and JSON");
+        }
         return chosen;
     }
 
-    CsvOptions csvOptions(String fileName, EmptyRows.Skipped byDefault) {
+    /** @param unendedLine null unless the input may have been cut inside a line */
+    CsvOptions csvOptions(String fileName, EmptyRows.Skipped byDefault, @Nullable Consumer<UnendedLine> unendedLine) {
         if (skipLines != null && skipLines < 0) {
             throw badUsage("--skip-lines cannot be negative");
         }
@@ -94,23 +120,43 @@ public final class InputFlags {
                 new Notation(dateOrder, decimalMark),
                 quoting,
                 CsvOptions.separatorNamedBy(fileName),
-                keepEmptyRows ? new EmptyRows.Kept() : byDefault);
+                keepEmptyRows ? new EmptyRows.Kept() : byDefault,
+                allowUnendedLine ? null : unendedLine);
     }
 
     /** The flags that were given, as they would be typed again. */
     List<String> asWords() {
-        return Stream.concat(wordsOf("--format", format), csvWords().stream()).toList();
+        return Stream.of(wordsOf("--format", format), rowWords().stream(), flag(UNENDED_FLAG, allowUnendedLine))
+                .flatMap(words -> words)
+                .toList();
     }
 
     /** Those of them that change which rows a file stands for. */
-    List<String> csvWords() {
+    List<String> rowWords() {
+        return Stream.concat(csvWords().stream(), wordsOf("--epoch-unit", epochUnit))
+                .toList();
+    }
+
+    /** Those that say how values are spelt, and nothing of the file around them. */
+    List<String> valueWords() {
+        return Stream.of(
+                        wordsOf("--date-order", dateOrder),
+                        wordsOf("--decimal-mark", decimalMark),
+                        wordsOf("--epoch-unit", epochUnit),
+                        flag("--keep-empty-rows", keepEmptyRows))
+                .flatMap(words -> words)
+                .toList();
+    }
+
+    private List<String> csvWords() {
+
         return Stream.of(
                         wordsOf("--skip-lines", skipLines),
                         wordsOf("--encoding", encoding),
                         wordsOf("--date-order", dateOrder),
                         wordsOf("--decimal-mark", decimalMark),
                         wordsOf("--quoting", quoting),
-                        keepEmptyRows ? Stream.of("--keep-empty-rows") : Stream.<String>of())
+                        flag("--keep-empty-rows", keepEmptyRows))
                 .flatMap(words -> words)
                 .toList();
     }
@@ -136,6 +182,10 @@ public final class InputFlags {
 
     private ParameterException badUsage(String message) {
         return new ParameterException(command.commandLine(), message);
+    }
+
+    private static Stream<String> flag(String flag, boolean given) {
+        return given ? Stream.of(flag) : Stream.of();
     }
 
     private static Stream<String> wordsOf(String flag, @Nullable Object value) {

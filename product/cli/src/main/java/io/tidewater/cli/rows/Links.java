@@ -24,31 +24,52 @@ final class Links {
                 return new Name(file, file, file, new FolderValues(List.of()));
             }
             Path entry = file.toAbsolutePath().resolveSibling(".").toRealPath().resolve(file.getFileName());
-            return new Name(file, entry, file.toRealPath(), new FolderValues(waysTo(file)));
+            return new Name(file, entry, file.toRealPath(), valuesOf(file));
         }
     }
+
+    /**
+     * @param whole the file's path once a link in it is followed
+     * @param fromLink the folders that this link leads through, and then a file's name
+     */
+    private record Hop(Path whole, Path fromLink) {}
 
     private Links() {}
 
     /** The file's path as it was spelled, and then as each link in it is followed, outermost first. */
     static List<Path> waysTo(Path file) throws IOException {
         var ways = new ArrayList<>(List.of(file.toAbsolutePath()));
-        Path rest = ways.getLast();
+        hopsTo(file).forEach(hop -> ways.add(hop.whole()));
+        return ways;
+    }
+
+    /** Only folders that the path or a link spells out give values: not those above the working folder, or above a link. */
+    static FolderValues valuesOf(Path file) throws IOException {
+        var named = new ArrayList<>(List.of(file));
+        hopsTo(file).forEach(hop -> named.add(hop.fromLink()));
+        return new FolderValues(named);
+    }
+
+    private static List<Hop> hopsTo(Path file) throws IOException {
+        var hops = new ArrayList<Hop>();
+        Path rest = file.toAbsolutePath();
         Path done = rest.getRoot();
-        for (int i = 0; i < rest.getNameCount() && ways.size() <= MOST_LINKS; i++) {
+        for (int i = 0; i < rest.getNameCount() && hops.size() < MOST_LINKS; i++) {
             done = done.resolve(rest.getName(i));
             if (Files.isSymbolicLink(done)) {
                 Path target = done.resolveSibling(Files.readSymbolicLink(done));
-                rest = i + 1 == rest.getNameCount() ? target : target.resolve(rest.subpath(i + 1, rest.getNameCount()));
-                ways.add(rest);
+                Path fromLink = done.resolveSibling(".").normalize().relativize(target.normalize());
+                Path below = i + 1 == rest.getNameCount() ? Path.of("") : rest.subpath(i + 1, rest.getNameCount());
+                hops.add(new Hop(target.resolve(below), i + 1 == rest.getNameCount() ? fromLink : fromLink.resolve(rest.getFileName())));
+                rest = target.resolve(below);
                 done = rest.getRoot();
                 i = -1;
             }
         }
-        return ways;
+        return hops;
     }
 
-    /** Two names of one file stand for the same rows, unless their folders give those rows different values. */
+/** Two names of one file stand for the same rows, unless their folders give those rows different values. */
     static List<Path> withoutAliases(List<Path> files) throws IOException {
         var names = new ArrayList<Name>();
         for (Path file : files) {

@@ -2,12 +2,12 @@ package io.tidewater.cli.rows;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.text.Words;
 import io.tidewater.cli.terminal.ProgressBar;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.client.stream.StreamWriter;
+import io.tidewater.formats.batch.SendableBatches.Encoded;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -20,14 +20,18 @@ import java.util.function.Consumer;
 final class Load {
     private final List<Input> inputs;
     private final long[] rowCounts;
+    private final Schema table;
+    private final KeptBatches kept;
     private final String fingerprint;
     private final String fingerprintOfBytes;
     private long total;
     private long batches;
 
     /** @param flags those that change which rows a file stands for */
-    Load(List<Input> inputs, List<String> flags, Schema table, Terminal terminal) throws IOException {
+    Load(List<Input> inputs, List<String> flags, Schema table, KeptBatches kept, Terminal terminal) throws IOException {
         this.inputs = inputs;
+        this.table = table;
+        this.kept = kept;
         this.rowCounts = new long[inputs.size()];
         var bar = new ProgressBar(terminal, "Checking", 0);
         var ofBytes = new ArrayList<String>();
@@ -38,11 +42,13 @@ final class Load {
             withFolders.add(ofBytes.getLast());
             withFolders.addAll(input.folders().usedBy(table));
             long before = total;
-            read(input, table, 0, batch -> {
+            read(input, 0, batch -> {
+                kept.offer(batch);
                 batches++;
                 total += batch.rowCount();
                 bar.show(total);
             });
+            input.refuseUnendedLine();
             rowCounts[i] = total - before;
             input.noteSkippedRows();
             if (input.hasRowsOfSpaces()) {
@@ -50,9 +56,9 @@ final class Load {
                 List.of(ofBytes, withFolders).forEach(parts -> parts.add("rows of spaces"));
             }
         }
-        // Checking many files takes long, and a change that is found now costs nothing.
+        // A file that has changed is probably still being written, and finding that out now costs no row.
         for (Input input : inputs) {
-            input.pin().checkSize();
+            input.pin().checkContents();
         }
         this.fingerprint = (Fingerprint.of(withFolders) + " " + String.join(" ", flags)).strip();
         this.fingerprintOfBytes = (Fingerprint.of(ofBytes) + " " + String.join(" ", flags)).strip();
@@ -80,7 +86,8 @@ final class Load {
         if (unused
                 || fingerprint.equals(cursor)
                 || (sameBytes
-                        && inputs.stream().noneMatch(input -> input.folders().gaveValues()))) {
+                        && inputs.stream()
+                                .allMatch(input -> input.folders().given().isEmpty()))) {
             return writer.nextOffset();
         }
         String what = sameBytes
@@ -93,17 +100,18 @@ final class Load {
     }
 
     /** Passes on the rows after the first {@code skip}. */
-    void read(Schema table, long skip, Consumer<RowBatch> sink) throws IOException {
-        long left = skip;
+    void read(long skip, Consumer<Encoded> sink) throws IOException {
+        kept.read(skip, sink);
+        long left = Math.max(skip, kept.rowCount());
         for (int i = 0; i < rowCounts.length; i++) {
             if (left < rowCounts[i]) {
-                read(inputs.get(i), table, left, sink);
+                read(inputs.get(i), left, sink);
             }
             left = Math.max(0, left - rowCounts[i]);
         }
     }
 
-    private void read(Input input, Schema table, long skip, Consumer<RowBatch> sink) throws IOException {
+    private void read(Input input, long skip, Consumer<Encoded> sink) throws IOException {
         try {
             input.read(table, skip, sink);
         } catch (TidewaterException e) {

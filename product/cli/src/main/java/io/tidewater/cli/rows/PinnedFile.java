@@ -45,13 +45,25 @@ final class PinnedFile {
         return fingerprint;
     }
 
-    /** Finds most changes without reading the file. */
-    void checkSize() throws IOException {
-        checkSize(Files.size(path));
+    /** Finds any change, at the cost of reading the file. */
+    void checkContents() throws IOException {
+        try (FileChannel file = FileChannel.open(path)) {
+            checkSize(file.size());
+            ByteBuffer block = newBlock();
+            for (int i = 0; i < checksums.length; i++) {
+                checkBlock(file, i, block);
+            }
+        }
+    }
+
+    private void checkBlock(FileChannel file, int index, ByteBuffer block) throws IOException {
+        if (readBlock(file, index, block) != checksums[index]) {
+            throw changed("it has other contents");
+        }
     }
 
     SeekableByteChannel open() throws IOException {
-        checkSize();
+        checkSize(Files.size(path));
         return new Reader(FileChannel.open(path));
     }
 
@@ -105,9 +117,7 @@ final class PinnedFile {
             int index = (int) (position / BLOCK_BYTES);
             if (index != checkedBlock) {
                 checkedBlock = -1;
-                if (readBlock(file, index, block) != checksums[index]) {
-                    throw changed("it has other contents");
-                }
+                checkBlock(file, index, block);
                 checkedBlock = index;
             }
             int from = (int) (position % BLOCK_BYTES);

@@ -7,6 +7,7 @@ import io.tidewater.cli.command.Exit;
 import io.tidewater.cli.command.Session;
 import io.tidewater.cli.rows.Input;
 import io.tidewater.cli.rows.InputFlags;
+import io.tidewater.cli.rows.Notes;
 import io.tidewater.cli.terminal.Terminal;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -70,7 +71,7 @@ final class CreateCommand extends ClientAction {
             return Schema.parse(columns);
         }
         if (like != null && columns == null) {
-            return new Input(like.toString(), inputFlags, terminal).inferSchema();
+            return new Input(like.toString(), false, inputFlags, terminal, new Notes(terminal)).inferSchema();
         }
         throw badUsage("give either --columns or --like");
     }

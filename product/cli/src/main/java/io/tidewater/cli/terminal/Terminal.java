@@ -13,6 +13,8 @@ import java.io.InputStreamReader;
 import java.io.OutputStream;
 import java.io.PrintStream;
 import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Clock;
 import java.util.Map;
 import java.util.Optional;
@@ -75,6 +77,12 @@ public final class Terminal {
 
     public InputStream in() {
         return in;
+    }
+
+    /** Whether a shell has put a file there, as for {@code < rows.csv}, so that no producer can have died. */
+    @SuppressWarnings("ReferenceEquality")
+    public boolean inIsAFile() {
+        return in == System.in && Files.isRegularFile(Path.of("/dev/stdin"));
     }
 
     /** For a command whose whole work is its output. Unbuffered. A write throws {@link Closed} once nobody reads. */

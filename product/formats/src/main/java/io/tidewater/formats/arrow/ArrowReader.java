@@ -10,6 +10,7 @@ import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.Budget;
 import io.tidewater.formats.batch.Conversion;
 import io.tidewater.formats.batch.Rejections;
+import io.tidewater.formats.batch.UnnamedIndex;
 import io.tidewater.formats.context.PandasIndex;
 import java.io.IOException;
 import java.io.InputStream;
@@ -111,7 +112,10 @@ public final class ArrowReader implements BatchReader {
 
     /** Rows with as many columns as the table lack none, or are refused for a name. */
     private void refuseNotedColumns(Schema target) throws IOException {
-        if (schema().size() < target.size() && checked(pandasMetadata).isPresent()) {
+        long named = schema().fields().stream()
+                .filter(field -> !UnnamedIndex.isIndex(field))
+                .count();
+        if (named < target.size() && checked(pandasMetadata).isPresent()) {
             withPandasIndex().refuseIfNotedIn(target);
         }
     }

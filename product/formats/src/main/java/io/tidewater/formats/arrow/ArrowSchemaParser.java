@@ -10,6 +10,7 @@ import io.tidewater.api.rows.Layout;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.arrow.ArrowField.Storage;
+import io.tidewater.formats.batch.Extensions;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,8 +30,9 @@ import org.apache.arrow.flatbuf.Timestamp;
 final class ArrowSchemaParser {
     static final String UUID_EXTENSION = "arrow.uuid";
 
-    private static final ByteBuffer UUID_EXTENSION_BYTES = UTF_8.encode(UUID_EXTENSION);
-    private static final ByteBuffer PERIOD_EXTENSION_BYTES = UTF_8.encode("pandas.period");
+    private static final ByteBuffer EXTENSION_KEY = UTF_8.encode(Extensions.KEY);
+    private static final int LONGEST_EXTENSION_NAME = 64;
+
     private static final long[] NANOS_BY_TIME_UNIT = {1_000_000_000, 1_000_000, 1_000, 1};
     private static final long NANOS_PER_DAY = 86_400_000_000_000L;
 
@@ -63,6 +65,9 @@ final class ArrowSchemaParser {
         }
         String name = nameBytes == null ? "" : source.name();
         try {
+            Extensions.misleading(extensionOf(source)).ifPresent(_ -> {
+                throw unsupported(extensionOf(source));
+            });
             List<ArrowField> children = new ArrayList<>();
             for (int i = 0; i < source.childrenLength(); i++) {
                 children.add(field(source.children(i), depth + 1));
@@ -86,10 +91,7 @@ final class ArrowSchemaParser {
     }
 
     private static ArrowField primitive(String name, org.apache.arrow.flatbuf.Field source) {
-        if (isMarked(source, PERIOD_EXTENSION_BYTES)) {
-            // Its storage counts periods since 1970, which no one means by the value.
-            throw unsupported("pandas.period");
-        }
+
         return switch (typeName(source)) {
             case "Null" -> leaf(name, Type.STRING, Storage.NULL, 0);
             case "Bool" -> leaf(name, Type.BOOLEAN, Storage.BITS, 0);
@@ -117,7 +119,7 @@ final class ArrowSchemaParser {
             case "BinaryView" -> leaf(name, Type.BINARY, Storage.VIEW, 16);
             case "FixedSizeBinary" -> {
                 int width = ((FixedSizeBinary) source.type(new FixedSizeBinary())).byteWidth();
-                boolean uuid = width == Layout.WIDE_BYTES && isMarked(source, UUID_EXTENSION_BYTES);
+                boolean uuid = width == Layout.WIDE_BYTES && UUID_EXTENSION.equals(extensionOf(source));
                 yield leaf(name, uuid ? Type.UUID : Type.BINARY, Storage.FIXED_BYTES, width);
             }
             default -> throw unsupported(typeName(source));
@@ -172,13 +174,17 @@ final class ArrowSchemaParser {
         return leaf(name, Type.decimal(precision, source.scale()), Storage.DECIMAL, bytesOf(source.bitWidth(), 32));
     }
 
-    private static boolean isMarked(org.apache.arrow.flatbuf.Field source, ByteBuffer extension) {
+    /** Empty if it has none, or one with a name too long to be known. */
+    private static String extensionOf(org.apache.arrow.flatbuf.Field source) {
         for (int i = 0; i < Math.min(source.customMetadataLength(), ArrowMessages.METADATA_ENTRIES_READ); i++) {
-            if (extension.equals(source.customMetadata(i).valueAsByteBuffer())) {
-                return true;
+            ByteBuffer name = source.customMetadata(i).valueAsByteBuffer();
+            if (EXTENSION_KEY.equals(source.customMetadata(i).keyAsByteBuffer())
+                    && name != null
+                    && name.remaining() <= LONGEST_EXTENSION_NAME) {
+                return UTF_8.decode(name).toString();
             }
         }
-        return false;
+        return "";
     }
 
     private static int bytesOf(int bits, int mostBytes) {

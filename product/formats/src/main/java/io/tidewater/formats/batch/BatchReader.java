@@ -3,7 +3,6 @@ package io.tidewater.formats.batch;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import java.io.IOException;
-import java.util.Iterator;
 import org.jspecify.annotations.Nullable;
 
 /** A file's rows, a batch at a time and always in the same order, so that a load can resume by skipping some. */
@@ -15,22 +14,8 @@ public interface BatchReader {
     @Nullable
     RowBatch next() throws IOException;
 
-    /** The same rows without the first {@code count}. It fails if there are fewer. */
-    default BatchReader skipping(long count) {
-        return new SkippingReader(this, count);
-    }
-
-    /** The same rows in batches that a stream will take. It fails at a row that is too large for any. */
-    default BatchReader sendable() {
-        return new SendableReader(this);
-    }
-
-    /** Fits batches of any schema and size to a table, as {@link Conversion} does. */
-    static BatchReader converting(BatchReader source, Schema target) {
-        return new ConvertingReader(source, target);
-    }
-
-    static BatchReader converting(Iterator<RowBatch> source, Schema target) {
-        return converting(() -> source.hasNext() ? source.next() : null, target);
+    /** Fits batches of any schema and size to a table, as {@link Conversion} does. {@link SendableBatches} checks the values that keep their type. */
+    static BatchReader converting(BatchReader source, Schema target, Reading reading) {
+        return new ConvertingReader(source, target, reading);
     }
 }

@@ -49,6 +49,11 @@ public final class Budget {
         spendBytes(slots * SLOT_BYTES);
     }
 
+    /** Pays for a slot, and for the bytes of its text. */
+    public void spendValue(int bytes) {
+        spendBytes((long) SLOT_BYTES + bytes);
+    }
+
     /** Pays for nulls and appends them. A null struct takes a slot in each of its fields too. */
     public void appendNulls(ColumnBuilder column, int count) {
         spendSlots(count * slotsPerNull(column.field().type()));

@@ -9,11 +9,13 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.ValueRules;
 import io.tidewater.api.rows.Values;
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.schema.Type.Kind;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -21,10 +23,14 @@ import org.jspecify.annotations.Nullable;
  * {@link ValueRules} converts each value.
  */
 public final class Conversion {
-    private final Budget budget;
+    private static final Pattern LEADING_ZERO = Pattern.compile("[-+]?0\\d");
 
-    private Conversion(Budget budget) {
+    private final Budget budget;
+    private final boolean ofFile;
+
+    private Conversion(Budget budget, boolean ofFile) {
         this.budget = budget;
+        this.ofFile = ofFile;
     }
 
     /** A valid batch of the target schema, or a failure that names row, column and reason. */
@@ -40,9 +46,19 @@ public final class Conversion {
     }
 
     /** The same for a caller that validates the batch itself, since values that keep their type are not looked at. */
-    public static RowBatch unchecked(RowBatch batch, Schema target, Budget budget) {
-        List<Column> columns = new Conversion(budget)
-                .byName(batch.schema().fields(), batch.columns(), target.fields(), batch.rowCount(), null);
+    public static RowBatch unchecked(RowBatch given, Schema target, Budget budget) {
+        return new Conversion(budget, false).fit(given, target);
+    }
+
+    /** The same for rows of a file, whose text is not taken for a number if that would lose its leading zeros. */
+    static RowBatch ofFile(RowBatch given, Schema target) {
+        return new Conversion(new Budget(), true).fit(given, target);
+    }
+
+    private RowBatch fit(RowBatch given, Schema target) {
+        RowBatch batch = UnnamedIndex.without(given, target);
+        List<Column> columns =
+                byName(batch.schema().fields(), batch.columns(), target.fields(), batch.rowCount(), null);
         return new RowBatch(target, batch.rowCount(), columns);
     }
 
@@ -117,13 +133,24 @@ public final class Conversion {
                 if (column.isNull(i)) {
                     out.appendNull();
                 } else {
-                    out.append(Values.getPresent(from, column, i));
+                    out.append(unlessACode(Values.getPresent(from, column, i), to));
                 }
             } catch (BadRowException e) {
                 throw taken ? e.atRow(i) : mismatch(from, to);
             }
         }
         return out.build();
+    }
+
+    private Object unlessACode(Object value, Type to) {
+        if (ofFile
+                && value instanceof String text
+                && ValueRules.isNumber(to.kind())
+                && LEADING_ZERO.matcher(text).lookingAt()) {
+            throw new BadRowException("the file declares " + Lexer.show(text) + " to be text, and as a " + to
+                    + " it would lose its leading zeros: give the table a string column, or cast the file's");
+        }
+        return value;
     }
 
     private static long slotsIn(Column column) {

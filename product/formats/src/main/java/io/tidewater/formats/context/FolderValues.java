@@ -6,27 +6,30 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.ColumnBuilder;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.ValueText;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
-import io.tidewater.formats.batch.BatchReader;
+import io.tidewater.formats.batch.Defaults;
 import io.tidewater.formats.text.TypeGuess;
 import java.net.URLDecoder;
 import java.net.URLEncoder;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.function.Supplier;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
 /**
  * The values that a file's rows have by lying in folders such as {@code dt=2026-09-01}, as Hive, Spark and pyarrow write
- * them. A row that has a value of its own keeps it.
+ * them. They fill only what a row lacks: its own value, or its own null, stays.
  */
 public final class FolderValues {
     private static final String NULL = "__HIVE_DEFAULT_PARTITION__";
@@ -34,16 +37,16 @@ public final class FolderValues {
 
     private final Map<String, Value> values = new LinkedHashMap<>();
 
-    private boolean gaveValues;
+    private final Set<String> given = new LinkedHashSet<>();
 
-    /** Takes the ways to one file, as when links are followed one by one. The first to give a value decides. */
+    /** Takes the ways to one file as they were spelt, by its user and then by each link. The first to give a value decides. */
     public FolderValues(List<Path> paths) {
         paths.forEach(path -> valuesIn(path).forEach(values::putIfAbsent));
     }
 
     private static Map<String, Value> valuesIn(Path file) {
         var values = new LinkedHashMap<String, Value>();
-        Path whole = file.toAbsolutePath().normalize();
+        Path whole = file.normalize();
         for (int i = 0; i < whole.getNameCount() - 1; i++) {
             String[] parts = whole.getName(i).toString().split("=", 2);
             if (parts.length == 2 && !parts[0].isEmpty()) {
@@ -58,9 +61,9 @@ public final class FolderValues {
         return values.entrySet().containsAll(others.values.entrySet());
     }
 
-    /** Whether any row so far has lacked a value of its own. */
-    public boolean gaveValues() {
-        return gaveValues;
+    /** The folders, as {@code name=value}, whose values have gone into some row so far. */
+    public Set<String> given() {
+        return given;
     }
 
     /** A file's own columns, followed by those that only its folders give. */
@@ -89,54 +92,26 @@ public final class FolderValues {
         return values.keySet().stream().filter(name -> table.indexOf(name) < 0).toList();
     }
 
-    /** The schema to read the file in: the table's, but the columns that folders give may be missing. */
-    public Schema toRead(Schema table) {
-        var fields = new ArrayList<>(table.fields());
-        for (String name : values.keySet()) {
+    public Defaults defaultsFor(Schema table) {
+        var sources = new HashMap<String, Supplier<Column>>();
+        values.forEach((name, value) -> {
             int at = table.indexOf(name);
             if (at >= 0) {
-                Field field = fields.get(at);
-                fields.set(at, new Field(field.id(), field.name(), field.type(), false));
+                sources.put(table.field(at).name(), () -> give(table.field(at), name, value));
             }
-        }
-        return new Schema(fields);
+        });
+        return new Defaults(sources);
     }
 
-    /** Turns batches of {@link #toRead} into the table's. */
-    public BatchReader filling(BatchReader source, Schema table) {
-        return () -> {
-            RowBatch batch = source.next();
-            if (batch == null) {
-                return null;
-            }
-            var columns = new ArrayList<>(batch.columns());
-            for (var folder : values.entrySet()) {
-                int at = table.indexOf(folder.getKey());
-                if (at >= 0 && columns.get(at).nulls() != null) {
-                    gaveValues = true;
-                    columns.set(at, fill(table.field(at), columns.get(at), folder.getKey(), folder.getValue()));
-                }
-            }
-            return new RowBatch(table, batch.rowCount(), columns);
-        };
-    }
-
-    private static Column fill(Field field, Column own, String name, Value given) {
-        var filled = new ColumnBuilder(field);
+    private Column give(Field field, String name, Value value) {
+        var column = new ColumnBuilder(field);
         try {
-            filled.append(parse(field.type(), given));
+            column.append(parse(field.type(), value));
         } catch (BadRowException e) {
-            throw e.withHint("from the folder " + name + "=" + given).within(field.name());
+            throw e.withHint("from the folder " + name + "=" + value);
         }
-        Column value = filled.build();
-        for (int row = 0; row < own.size(); row++) {
-            if (own.isNull(row)) {
-                filled.appendRange(value, 0, 1);
-            } else {
-                filled.appendRange(own, row, row + 1);
-            }
-        }
-        return filled.build();
+        given.add(name + "=" + value);
+        return column.build();
     }
 
     private static @Nullable Object parse(Type type, Value value) {

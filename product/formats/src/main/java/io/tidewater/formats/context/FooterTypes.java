@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.wire.Wire;
+import io.tidewater.formats.batch.Extensions;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -61,10 +62,13 @@ public final class FooterTypes {
                 throw refuse("an integer of " + type.bitWidth() + " bits");
             }
             for (int i = 0; i < field.customMetadataLength(); i++) {
-                if ("pandas.period".equals(field.customMetadata(i).value())) {
-                    throw refuse("a pandas period");
+                if (Extensions.KEY.equals(field.customMetadata(i).key())) {
+                    Extensions.misleading(field.customMetadata(i).value()).ifPresent(what -> {
+                        throw refuse(what);
+                    });
                 }
             }
+
             for (int i = 0; i < field.childrenLength(); i++) {
                 checkArrow(field.children(i), depth + 1);
             }
@@ -78,6 +82,9 @@ public final class FooterTypes {
         try {
             if (node.asText().startsWith("interval")) {
                 throw refuse("a duration");
+            }
+            if (node.asText().equals("variant")) {
+                throw refuse("a variant");
             }
             node.path("fields").forEach(FooterTypes::checkJson);
             for (String part : new String[] {"type", "elementType", "keyType", "valueType"}) {

@@ -3,12 +3,14 @@ package io.tidewater.formats.csv;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.rows.ColumnNames;
-import io.tidewater.api.rows.ValueText;
+import io.tidewater.api.rows.ValueRules;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.Budget;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.json.JsonColumns;
 import io.tidewater.formats.text.TextBatchReader;
+import io.tidewater.formats.text.TextValues;
 import java.io.IOException;
 import java.io.InputStream;
 import org.jspecify.annotations.Nullable;
@@ -17,24 +19,39 @@ import org.jspecify.annotations.Nullable;
 public final class CsvBatchReader extends TextBatchReader {
     private final CsvInput input;
     private final Notation notation;
-    private final JsonColumns json = new JsonColumns(budget);
+    private final Reading reading;
+    private final JsonColumns json;
+    private final ColumnBuilder[] columns;
 
-    /** For each of the table's columns, which of the input's it is, or -1. */
+    /** For each of the table's columns, which of a row's cells it is, or -1. */
     private final int[] sources;
 
-    public CsvBatchReader(InputStream in, Schema target, CsvOptions options) throws IOException {
+    /** For each, whether a plain spelling means what it does without the file's notation. */
+    private final boolean[] plain;
+
+    public CsvBatchReader(InputStream in, Schema target, CsvOptions options, Reading reading) throws IOException {
         super(target, new Budget());
-        input = new CsvInput(in, options);
+        this.reading = reading;
+        input = new CsvInput(in, options, reading.notes());
         notation = options.notation();
+        json = new JsonColumns(budget, reading.epochUnit());
         try {
-            sources = new ColumnNames(target.fields()).positionsIn(input.names());
+            sources = new ColumnNames(reading.defaults().relax(target).fields()).positionsIn(input.names());
         } catch (BadRowException e) {
             boolean headerMissing = input.names().stream().allMatch(name -> target.indexOf(name) < 0);
             throw (headerMissing ? CsvInput.inHeader(e) : e).atLine(input.line());
         }
+        columns = new ColumnBuilder[sources.length];
+        plain = new boolean[sources.length];
         for (int i = 0; i < sources.length; i++) {
-            if (sources[i] >= 0 && target.field(i).type().equals(Type.STRING)) {
-                input.holdsText(sources[i]);
+            Type type = target.field(i).type();
+            columns[i] = rows.column(i);
+            plain[i] = notation.decimalMark() != Notation.DecimalMark.COMMA || !ValueRules.isNumber(type.kind());
+            if (sources[i] >= 0) {
+                if (type.equals(Type.STRING)) {
+                    input.holdsText(sources[i]);
+                }
+                sources[i] = input.cellOf(sources[i]);
             }
         }
     }
@@ -44,11 +61,24 @@ public final class CsvBatchReader extends TextBatchReader {
         if (!input.nextRow()) {
             return false;
         }
+        Cells cells = input.cells();
         for (int i = 0; i < sources.length; i++) {
+            int cell = sources[i];
+            ColumnBuilder out = columns[i];
+            if (cell >= 0
+                    && plain[i]
+                    && !cells.isNull(cell)
+                    && TextValues.appendPlain(cells.text(), cells.from(cell), cells.to(cell), out, budget)) {
+                continue;
+            }
             try {
-                append(sources[i] < 0 ? null : input.cell(sources[i]), rows.column(i));
+                if (cell < 0 && reading.defaults().cover(out.field())) {
+                    reading.defaults().appendTo(out, budget);
+                } else {
+                    append(cell < 0 ? null : cells.value(cell), out);
+                }
             } catch (BadRowException e) {
-                throw e.within(rows.column(i).field().name());
+                throw e.within(out.field().name());
             }
         }
         return true;
@@ -79,7 +109,7 @@ public final class CsvBatchReader extends TextBatchReader {
 
     private Object parse(String text, Type type) {
         try {
-            return ValueText.parse(type, notation.toPlain(text, type));
+            return TextValues.parse(type, notation.toPlain(text, type), reading.epochUnit());
         } catch (BadRowException e) {
             String hint = notation.hintFor(text);
             throw hint == null ? e : e.withHint(hint);

@@ -27,7 +27,7 @@ public final class CsvInference {
     }
 
     public static Schema infer(InputStream in, CsvOptions options, Consumer<String> notes) throws IOException {
-        return new CsvInference(new CsvInput(in, options), options.notation()).infer(notes);
+        return new CsvInference(new CsvInput(in, options, notes), options.notation()).infer(notes);
     }
 
     private Schema infer(Consumer<String> notes) throws IOException {
@@ -58,7 +58,7 @@ public final class CsvInference {
     private void seeRow() {
         rows++;
         for (int i = 0; i < guesses.size(); i++) {
-            String cell = input.cell(i);
+            String cell = input.cells().value(input.cellOf(i));
             if (cell != null && !CsvInput.isMissing(cell.strip())) {
                 guesses.get(i).see(cell.strip(), input.line());
                 rowsWithSeparators += guesses.size() == 1 && Dialect.holdsOtherSeparator(cell) ? 1 : 0;

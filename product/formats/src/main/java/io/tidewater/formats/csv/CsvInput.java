@@ -1,14 +1,16 @@
 package io.tidewater.formats.csv;
 
-import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
 import de.siegmar.fastcsv.reader.CsvParseException;
 import de.siegmar.fastcsv.reader.CsvReader;
 import de.siegmar.fastcsv.reader.FieldMismatchStrategy;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Lexer;
+import io.tidewater.formats.batch.EmptyInputException;
+import io.tidewater.formats.batch.UnnamedIndex;
 import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.formats.csv.CsvOptions.Quoting;
+import io.tidewater.formats.csv.CsvOptions.UnendedLine;
 import io.tidewater.formats.text.Encodings;
 import java.io.BufferedInputStream;
 import java.io.BufferedReader;
@@ -22,18 +24,18 @@ import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.Iterator;
 import java.util.List;
-import java.util.Objects;
 import java.util.Set;
+import java.util.function.Consumer;
 import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 
-/** The header and rows of a CSV input. Columns without a name or a value are passed over. */
+/** The header and rows of a CSV input. Columns without a name are passed over if they are empty, or come first and number the rows. */
 final class CsvInput {
     private static final String HEADER_HINT =
             "the first line must name the columns, so pass over any title with --skip-lines";
 
-    private static final String INDEX_HINT = "name that column, or in pandas save with index=False";
+    private static final String INDEX_HINT = "name that column, or " + UnnamedIndex.HINT;
 
     private static final String QUOTING_HINT = "if quotes in this file are plain text, give --quoting none";
 
@@ -48,7 +50,10 @@ final class CsvInput {
     private final Dialect dialect;
     private final boolean quotingInDoubt;
     private final EmptyRows emptyRows;
-    private final Cells cells = new Cells();
+    private final @Nullable Consumer<UnendedLine> unendedLine;
+    private final Consumer<String> notes;
+    private final LineEnds lineEnds;
+    private final Cells cells;
     private final Iterator<Cells> records;
     private final List<String> names = new ArrayList<>();
 
@@ -59,8 +64,11 @@ final class CsvInput {
     private final boolean[] named;
 
     private final BitSet textPositions = new BitSet();
+    private String header = "";
+    private boolean droppedIndex;
 
-    CsvInput(InputStream in, CsvOptions options) throws IOException {
+    CsvInput(InputStream in, CsvOptions options, Consumer<String> notes) throws IOException {
+        this.notes = notes;
         var bytes = new BufferedInputStream(in);
         encoding = Encodings.markedIn(bytes).orElse(options.encoding());
         skippedLines = options.skipLines();
@@ -75,6 +83,9 @@ final class CsvInput {
         }
         quotingInDoubt = options.quoting() == null && dialect.mayBeUnquoted();
         emptyRows = options.emptyRows();
+        unendedLine = options.unendedLine();
+        lineEnds = new LineEnds(text);
+        cells = new Cells(dialect.spaced());
         records = CsvReader.builder()
                 .quoteCharacter(options.quoting() == Quoting.NONE ? NO_QUOTE : '"')
                 .skipEmptyLines(false)
@@ -84,19 +95,26 @@ final class CsvInput {
                 .missingFieldStrategy(FieldMismatchStrategy.IGNORE)
                 .allowUnclosedQuote(false)
                 .maxBufferSize(Limits.MAX_BATCH_BYTES)
-                .build(cells, text)
+                .build(cells, lineEnds)
                 .iterator();
         if (!nextWithContent() || (dialect.declared() && !nextWithContent())) {
-            throw new BadRowException("the input is empty: it has not even a header line");
+            throw new EmptyInputException("a header line");
         }
-        named = new boolean[cells.values.size()];
+        named = new boolean[cells.count()];
         for (int i = 0; i < named.length; i++) {
-            named[i] = !isBlank(cells.values.get(i));
+            named[i] = !cells.isBlank(i);
             if (named[i]) {
-                names.add(String.valueOf(cells.values.get(i)).strip());
+                names.add(cells.textOf(i).strip());
             }
         }
         positions = IntStream.range(0, named.length).filter(i -> named[i]).toArray();
+        header = unendedLine == null ? "" : cells.asPlainCsv();
+        // pandas saves a frame without columns as one empty name.
+        if (names.isEmpty()) {
+            throw nextWithContent()
+                    ? inHeader(new BadRowException("the first line names no column"))
+                    : new EmptyInputException("a column's name");
+        }
     }
 
     /** Whether a cell, without its surrounding spaces, stands for null in a column that is not text. */
@@ -127,43 +145,61 @@ final class CsvInput {
             if (!nextRecord()) {
                 return false;
             }
-        } while (!cells.hasContent && passesOverEmptyRecord());
-        if (quotingInDoubt && cells.spansLines && linesLookLikeRows()) {
+        } while (!cells.hasContent() && passesOverEmptyRecord());
+        if (quotingInDoubt && cells.spansLines() && linesLookLikeRows()) {
             throw new BadRowException("a quote on this line takes in later lines that look like rows of their own: give"
                     + " --quoting none if quotes in this file are plain text, or --quoting csv if they enclose values");
         }
-        int count = cells.values.size();
-        if (count <= positions[positions.length - 1]) {
-            throw new BadRowException("the row has " + count + " values, and the header " + names.size() + " columns");
+        if (cells.count() != positions.length || named.length != positions.length) {
+            checkUnnamedCells();
         }
-        if (separatorMayBeText() && isBlank(cells.values.get(1))) {
+        return true;
+    }
+
+    private void checkUnnamedCells() {
+        int count = cells.count();
+        if (count <= positions[positions.length - 1]) {
+            throw new BadRowException("the row has " + count + " values, and the header " + named.length + " columns");
+        }
+        if (separatorMayBeText() && cells.isBlank(1)) {
             throw new BadRowException(
                     "the row has a \"" + dialect.separator() + "\", which may be part of its one value: quote"
                             + " the value, or end the header with that separator too");
         }
         for (int i = 0; i < count; i++) {
-            if ((i >= named.length || !named[i]) && !isBlank(cells.values.get(i))) {
-                throw new BadRowException("value " + (i + 1) + ", " + Lexer.show(String.valueOf(cells.values.get(i)))
+            if ((i < named.length && named[i]) || cells.isBlank(i)) {
+                continue;
+            }
+            boolean index = i < positions[0];
+            if (!index || !UnnamedIndex.isRowNumber(cells.text(), cells.from(i), cells.to(i))) {
+                throw new BadRowException("value " + (i + 1) + ", " + Lexer.show(cells.textOf(i))
                         + ", has no column name above it: "
-                        + (i == 0 ? INDEX_HINT : "quote values that hold the separator") + "; " + HEADER_HINT);
+                        + (index ? INDEX_HINT : "quote values that hold the separator") + "; " + HEADER_HINT);
+            }
+            if (!droppedIndex) {
+                droppedIndex = true;
+                notes.accept(UnnamedIndex.NOTE);
             }
         }
-        return true;
     }
 
-    /** The row's value under the nth name. An empty cell is null, unless it is quoted. */
-    @Nullable
-    String cell(int column) {
-        return cells.values.get(positions[column]);
+    /** The current row, which {@link #nextRow} changes. */
+    Cells cells() {
+        return cells;
+    }
+
+    /** Which of a row's cells is under the nth name. */
+    int cellOf(int column) {
+        return positions[column];
     }
 
     /** A blank line is a row only where there is a single column. */
     private boolean passesOverEmptyRecord() {
-        if (cells.values.size() <= positions[positions.length - 1]) {
+        if (cells.count() <= positions[positions.length - 1]) {
             return true;
         }
         if (emptyRows instanceof EmptyRows.Skipped skipped && !separatorMayBeText()) {
-            if (textPositions.stream().anyMatch(i -> cells.values.get(i) != null)) {
+            if (textPositions.stream().anyMatch(i -> !cells.isNull(i))) {
                 skipped.rowOfSpaces().run();
                 return false;
             }
@@ -175,13 +211,13 @@ final class CsvInput {
 
     /** A header of one name does not show which separator the file has. */
     private boolean separatorMayBeText() {
-        return named.length == 1 && cells.values.size() > 1 && textPositions.get(0);
+        return named.length == 1 && cells.count() > 1 && textPositions.get(0);
     }
 
     /** Whether the record would be several rows if its quotes were text. */
     private boolean linesLookLikeRows() {
-        String text = cells.values.stream()
-                .map(value -> Objects.toString(value, ""))
+        String text = IntStream.range(0, cells.count())
+                .mapToObj(cells::textOf)
                 .collect(Collectors.joining(String.valueOf(dialect.separator()), "\"", "\""));
         return text.lines()
                         .filter(line -> dialect.separatorsIn(line) >= positions[positions.length - 1])
@@ -191,7 +227,7 @@ final class CsvInput {
 
     private boolean nextWithContent() throws IOException {
         while (nextRecord()) {
-            if (cells.hasContent) {
+            if (cells.hasContent()) {
                 return true;
             }
         }
@@ -204,6 +240,12 @@ final class CsvInput {
                 return false;
             }
             records.next();
+            // The parser reads no further than it must, so a record that has met the end is the last.
+            if (unendedLine != null && lineEnds.endedInsideALine()) {
+                boolean whole = !header.isEmpty() && cells.count() > positions[positions.length - 1];
+                unendedLine.accept(new UnendedLine(line(), whole ? List.of(header, cells.asPlainCsv()) : List.of()));
+                return false;
+            }
             return true;
         } catch (UncheckedIOException e) {
             if (e.getCause() instanceof CharacterCodingException) {
@@ -211,62 +253,18 @@ final class CsvInput {
             }
             throw e.getCause();
         } catch (CsvParseException e) {
+            if (unendedLine != null && lineEnds.endedInsideALine() && !quotingInDoubt) {
+                unendedLine.accept(new UnendedLine(line(), List.of()));
+                return false;
+            }
             Throwable cause = e.getCause() == null ? e : e.getCause();
             var invalid = new BadRowException("not valid CSV: " + cause.getMessage());
             throw quotingInDoubt ? invalid.withHint(QUOTING_HINT) : invalid;
         }
     }
 
-    private static boolean isBlank(@Nullable String cell) {
-        return cell == null || cell.isBlank();
-    }
-
     private BadRowException wronglyEncoded() {
         return new BadRowException("the text here, or soon after, is not " + encoding
                 + ": name the file's encoding, as in --encoding windows-1252");
-    }
-
-    /** The current record. */
-    private final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
-        private final List<@Nullable String> values = new ArrayList<>();
-        private boolean hasContent;
-        private boolean spansLines;
-        private long characters;
-
-        long line() {
-            return Math.max(1, getStartingLineNumber());
-        }
-
-        @Override
-        protected void handleBegin(long startingLineNumber) {
-            values.clear();
-            hasContent = false;
-            spansLines = false;
-            characters = 0;
-        }
-
-        @Override
-        protected void handleField(int index, char[] buffer, int offset, int length, boolean quoted) {
-            characters += length;
-            if (index > Limits.MAX_COLUMNS || characters > Limits.MAX_BATCH_BYTES) {
-                throw new BadRowException("a row may have at most " + Limits.MAX_COLUMNS + " values and "
-                        + (Limits.MAX_BATCH_BYTES >> 20) + " MiB");
-            }
-            String value = new String(buffer, offset, length);
-            value = dialect.spaced() && !quoted ? value.stripLeading() : value;
-            spansLines |= quotingInDoubt && quoted && (value.contains("\n") || value.contains("\r"));
-            hasContent |= quoted || !value.isBlank();
-            values.add(value.isEmpty() && !quoted ? null : value);
-        }
-
-        @Override
-        protected void handleEmpty() {
-            values.add(null);
-        }
-
-        @Override
-        protected Cells buildRecord() {
-            return this;
-        }
     }
 }

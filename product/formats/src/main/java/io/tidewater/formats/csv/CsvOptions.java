@@ -2,7 +2,9 @@ package io.tidewater.formats.csv;
 
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
+import java.util.List;
 import java.util.Locale;
+import java.util.function.Consumer;
 import java.util.function.LongConsumer;
 import org.jspecify.annotations.Nullable;
 
@@ -13,6 +15,8 @@ import org.jspecify.annotations.Nullable;
  * @param skipLines how many lines stand above the header
  * @param quoting null if nobody has said
  * @param namedSeparator the separator that the file's name stands for, if any
+ * @param unendedLine null if the input is known to be whole. Otherwise it hears of a last line that has no line break,
+ *     which is not read, since it may be half a row
  */
 public record CsvOptions(
         Charset encoding,
@@ -20,7 +24,8 @@ public record CsvOptions(
         Notation notation,
         @Nullable Quoting quoting,
         @Nullable Character namedSeparator,
-        EmptyRows emptyRows) {
+        EmptyRows emptyRows,
+        @Nullable Consumer<UnendedLine> unendedLine) {
     public static final CsvOptions DEFAULTS = new CsvOptions(StandardCharsets.UTF_8, 0, new Notation(null, null));
 
     /** Whether double quotes enclose a value, or are text like any other. */
@@ -37,8 +42,16 @@ public record CsvOptions(
         record Skipped(LongConsumer lines, Runnable rowOfSpaces) implements EmptyRows {}
     }
 
+    /** @param asInput the header and that line as CSV with commas, or nothing if the line cannot be a whole row */
+    public record UnendedLine(long line, List<String> asInput) {}
+
     public CsvOptions(Charset encoding, int skipLines, Notation notation) {
-        this(encoding, skipLines, notation, null, null, new EmptyRows.Skipped(_ -> {}, () -> {}));
+        this(encoding, skipLines, notation, null, null, new EmptyRows.Skipped(_ -> {}, () -> {}), null);
+    }
+
+    /** The same, but the last line needs no line break. */
+    public CsvOptions ofWholeInput() {
+        return new CsvOptions(encoding, skipLines, notation, quoting, namedSeparator, emptyRows, null);
     }
 
     /** The separator that a name such as {@code titles.tsv.gz} stands for. A {@code .csv} may have any. */

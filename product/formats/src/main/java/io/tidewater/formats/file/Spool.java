@@ -11,13 +11,19 @@ import java.nio.file.StandardOpenOption;
 public final class Spool {
     private Spool() {}
 
-    /** A temporary copy that only its owner can read, and that is gone once it is closed. */
-    public static FileChannel of(InputStream in) throws IOException {
-        FileChannel copy = FileChannel.open(
+    /** A temporary file that only its owner can read, and that is gone once it is closed. */
+    public static FileChannel empty() throws IOException {
+        return FileChannel.open(
                 Files.createTempFile("tidewater-", ""),
                 StandardOpenOption.READ,
                 StandardOpenOption.WRITE,
                 StandardOpenOption.DELETE_ON_CLOSE);
+    }
+
+    /** Such a file, with a copy of the stream. */
+    public static FileChannel of(InputStream in) throws IOException {
+        FileChannel copy = empty();
+
         try {
             in.transferTo(Channels.newOutputStream(copy));
             return copy;

@@ -1,27 +1,36 @@
 package io.tidewater.formats.json;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.SerializedString;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.ColumnBuilder;
 import io.tidewater.api.rows.ColumnNames;
 import io.tidewater.api.rows.ValueRules;
-import io.tidewater.api.rows.ValueText;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.Budget;
+import io.tidewater.formats.batch.Defaults;
+import io.tidewater.formats.batch.EpochUnit;
+import io.tidewater.formats.text.TextValues;
 import java.io.IOException;
+import java.io.StringWriter;
+import java.util.Arrays;
 import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 
-/** Appends JSON values to columns. Any primitive may also be a string that spells it. */
+/** Appends JSON values to columns. Any primitive may also be a string that spells it, and a string column takes any value, as its JSON text. */
 public final class JsonColumns {
     private final Budget budget;
-    private final IdentityHashMap<List<Field>, ColumnNames> names = new IdentityHashMap<>();
+    private final @Nullable EpochUnit epochUnit;
+    private final IdentityHashMap<ColumnBuilder, Members> nested = new IdentityHashMap<>();
 
-    public JsonColumns(Budget budget) {
+    public JsonColumns(Budget budget, @Nullable EpochUnit epochUnit) {
         this.budget = budget;
+        this.epochUnit = epochUnit;
     }
 
     /** Appends the one value that the text holds. */
@@ -37,26 +46,79 @@ public final class JsonColumns {
         }
     }
 
-    /** Appends the object that the parser has just entered, to columns that are all of one length. */
-    void appendObject(JsonParser parser, List<Field> fields, IntFunction<ColumnBuilder> columns) throws IOException {
-        ColumnNames known = names.computeIfAbsent(fields, ColumnNames::new);
-        int slot = columns.apply(0).size();
-        for (String name = parser.nextFieldName(); name != null; name = parser.nextFieldName()) {
-            ColumnBuilder column = columns.apply(known.indexOf(name));
-            if (column.size() > slot) {
-                throw ColumnNames.repeated(name);
-            }
-            parser.nextToken();
-            appendNamed(parser, column);
+    /** The columns of a row or a struct, which are all of one length. */
+    final class Members {
+        private final ColumnNames known;
+        private final ColumnBuilder[] columns;
+        private final SerializedString[] names;
+        private final Defaults defaults;
+
+        /** The member that followed each one last time, and at the end the one that came first. Checking a guess is quick. */
+        private final int[] successors;
+
+        Members(List<Field> fields, IntFunction<ColumnBuilder> builders, Defaults defaults) {
+            this.defaults = defaults;
+            known = new ColumnNames(fields);
+            columns = new ColumnBuilder[fields.size()];
+            names = new SerializedString[fields.size()];
+            successors = new int[fields.size() + 1];
+            Arrays.setAll(columns, builders);
+            Arrays.setAll(names, i -> new SerializedString(fields.get(i).name()));
         }
-        for (int i = 0; i < fields.size(); i++) {
-            if (columns.apply(i).size() == slot) {
-                if (fields.get(i).required()) {
-                    throw BadRowException.nullInRequired().within(fields.get(i).name());
+
+        /** Appends the object that the parser has just entered. */
+        void append(JsonParser parser) throws IOException {
+            int slot = columns[0].size();
+            int given = 0;
+            for (int member = next(parser, columns.length); member >= 0; member = next(parser, member), given++) {
+                if (columns[member].size() > slot) {
+                    throw ColumnNames.repeated(parser.currentName());
                 }
-                budget.appendNulls(columns.apply(i), 1);
+                parser.nextToken();
+                appendNamed(parser, columns[member]);
+            }
+            for (int i = 0; given < columns.length && i < columns.length; i++) {
+                if (columns[i].size() == slot) {
+                    appendMissing(columns[i]);
+                }
             }
         }
+
+        /** Moves to the next member's name, and gives its column, or -1 at the object's end. */
+        private int next(JsonParser parser, int previous) throws IOException {
+            if (!parser.nextFieldName(names[successors[previous]])) {
+                if (parser.currentToken() != JsonToken.FIELD_NAME) {
+                    return -1;
+                }
+                successors[previous] = known.indexOf(parser.currentName());
+            }
+            return successors[previous];
+        }
+
+        private void appendMissing(ColumnBuilder out) {
+            try {
+                if (defaults.cover(out.field())) {
+                    defaults.appendTo(out, budget);
+                } else {
+                    appendNull(out);
+                }
+            } catch (BadRowException e) {
+                throw e.within(out.field().name());
+            }
+        }
+    }
+
+    /** Appends to the fields of a struct, or to the key and the value of a map. */
+    private void appendMembers(JsonParser parser, ColumnBuilder out) throws IOException {
+        nested.computeIfAbsent(out, _ -> new Members(out.field().type().children(), out::child, Defaults.NONE))
+                .append(parser);
+    }
+
+    private void appendNull(ColumnBuilder out) {
+        if (out.field().required()) {
+            throw BadRowException.nullInRequired();
+        }
+        budget.appendNulls(out, 1);
     }
 
     private void appendNamed(JsonParser parser, ColumnBuilder out) throws IOException {
@@ -69,14 +131,30 @@ public final class JsonColumns {
 
     private void appendValue(JsonParser parser, ColumnBuilder out) throws IOException {
         JsonToken token = parser.currentToken();
-        Type type = out.field().type();
         if (token == JsonToken.VALUE_NULL) {
-            if (out.field().required()) {
-                throw BadRowException.nullInRequired();
-            }
-            budget.appendNulls(out, 1);
+            appendNull(out);
+        } else if (!token.isScalarValue() || !appendPlain(parser, out)) {
+            appendOther(parser, out);
+        }
+    }
+
+    private boolean appendPlain(JsonParser parser, ColumnBuilder out) throws IOException {
+        char[] text = parser.getTextCharacters();
+        int from = parser.getTextOffset();
+        // The number NaN is a null, where the word would be text.
+        return (parser.currentToken() != JsonToken.VALUE_NUMBER_FLOAT || text[from] != 'N')
+                && TextValues.appendPlain(text, from, from + parser.getTextLength(), out, budget);
+    }
+
+    private void appendOther(JsonParser parser, ColumnBuilder out) throws IOException {
+        JsonToken token = parser.currentToken();
+        Type type = out.field().type();
+        if (token.isStructStart() && type.kind() == Type.Kind.STRING) {
+            budget.spendSlots(1);
+            out.appendString(textOfNested(parser));
             return;
         }
+
         if (token == JsonToken.VALUE_NUMBER_FLOAT && parser.getTextCharacters()[parser.getTextOffset()] == 'N') {
             budget.spendSlots(Budget.slotsPerNull(type));
             out.append(Double.NaN);
@@ -91,7 +169,7 @@ public final class JsonColumns {
         budget.spendSlots(1);
         switch (type) {
             case Type.Primitive _ -> appendScalar(parser, out);
-            case Type.Struct struct -> appendObject(parser, struct.fields(), out::child);
+            case Type.Struct _ -> appendMembers(parser, out);
             case Type.ListOf _ -> {
                 while (parser.nextToken() != JsonToken.END_ARRAY) {
                     appendNamed(parser, out.child(0));
@@ -117,6 +195,25 @@ public final class JsonColumns {
         }
     }
 
+    /** An object or an array without its spaces. Numbers keep their spelling. */
+    private String textOfNested(JsonParser parser) throws IOException {
+        var text = new StringWriter();
+        try (JsonGenerator out = JsonInput.FACTORY.createGenerator(text)) {
+            int depth = 0;
+            do {
+                JsonToken token = parser.currentToken();
+                budget.spendBytes(parser.getTextLength() + 1L);
+                if (token.isNumeric()) {
+                    out.writeNumber(parser.getText());
+                } else {
+                    out.copyCurrentEvent(parser);
+                }
+                depth += token.isStructStart() ? 1 : token.isStructEnd() ? -1 : 0;
+            } while (depth > 0 && parser.nextToken() != null);
+        }
+        return text.toString();
+    }
+
     private static boolean fits(JsonToken token, Type type) {
         return switch (type) {
             case Type.Primitive _ -> token.isScalarValue();
@@ -129,7 +226,7 @@ public final class JsonColumns {
     /** An entry as Polars writes it, with a key and a value by name, or as pandas does, in a pair. */
     private void appendEntry(JsonParser parser, ColumnBuilder map) throws IOException {
         if (parser.currentToken() == JsonToken.START_OBJECT) {
-            appendObject(parser, map.field().type().children(), map::child);
+            appendMembers(parser, map);
             return;
         }
         boolean pair = parser.currentToken() == JsonToken.START_ARRAY;
@@ -148,7 +245,10 @@ public final class JsonColumns {
         Type.Kind kind = out.field().type().kind();
         if (token.isBoolean()) {
             out.append(parser.getBooleanValue());
-        } else if (token.isNumeric() && !ValueRules.isNumber(kind) && kind != Type.Kind.STRING) {
+        } else if (token.isNumeric()
+                && !ValueRules.isNumber(kind)
+                && kind != Type.Kind.STRING
+                && !TextValues.isTime(out.field().type())) {
             out.append(parser.isNaN() ? (Object) parser.getDoubleValue() : parser.getDecimalValue());
         } else {
             appendText(parser.getText(), out);
@@ -157,6 +257,6 @@ public final class JsonColumns {
 
     private void appendText(String text, ColumnBuilder out) {
         budget.spendBytes(text.length());
-        out.append(ValueText.parse(out.field().type(), text));
+        out.append(TextValues.parse(out.field().type(), text, epochUnit));
     }
 }

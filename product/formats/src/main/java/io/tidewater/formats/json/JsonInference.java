@@ -5,6 +5,7 @@ import com.fasterxml.jackson.core.JsonToken;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.formats.text.TypeGuess;
@@ -14,17 +15,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
-/** Finds the schema of JSON rows. Objects become structs, with fields in order of first appearance. */
+/** Finds the schema of JSON rows. Objects become structs, with fields in order of first appearance. Values of mixed shape become text. */
 public final class JsonInference {
     private int shapes;
 
     private JsonInference() {}
 
-    public static Schema infer(InputStream in) throws IOException {
+    public static Schema infer(InputStream in, Consumer<String> notes) throws IOException {
         Shape row = new JsonInference().new Shape("");
-        JsonInput input = new JsonInput(JsonInput.parserOf(in));
+        JsonInput input = new JsonInput(JsonInput.parserOf(in, null, JsonInput.MOST_FRAME_BYTES, notes));
         try {
             boolean more = true;
             while (more) {
@@ -36,6 +38,7 @@ public final class JsonInference {
         if (row.members.isEmpty()) {
             throw new BadRowException("the input has no values to take columns from");
         }
+        row.members.forEach(member -> member.explain(member.name, notes));
         return Schema.of(row.type().children());
     }
 
@@ -47,6 +50,10 @@ public final class JsonInference {
         private final Map<String, Shape> byName = new TreeMap<>(String.CASE_INSENSITIVE_ORDER);
         private @Nullable Shape element;
         private boolean object;
+        private boolean quoted;
+
+        /** Why values that were not written as text must be held as text. */
+        private @Nullable String cause;
 
         Shape(String name) {
             this.name = name;
@@ -57,6 +64,12 @@ public final class JsonInference {
         }
 
         void see(JsonParser parser) throws IOException {
+            if (cause != null) {
+                parser.skipChildren();
+                return;
+            }
+            boolean wasText = scalar.isText();
+            quoted |= parser.currentToken() == JsonToken.VALUE_STRING;
             switch (parser.currentToken()) {
                 case VALUE_NULL -> {}
                 case VALUE_STRING -> scalar.seeQuoted(parser.getText());
@@ -71,8 +84,21 @@ public final class JsonInference {
                 default -> scalar.see(parser.getText());
             }
             if ((object ? 1 : 0) + (element == null ? 0 : 1) + (scalar.isEmpty() ? 0 : 1) > 1) {
-                throw new BadRowException("no one type holds both this value and the earlier ones: "
-                        + "they mix objects, arrays and single values");
+                cause = "its values mix objects, arrays and single values, as on line "
+                        + parser.currentLocation().getLineNr() + ". Objects and arrays are stored as JSON";
+            } else if (!wasText && scalar.isText() && !quoted) {
+                cause = "no other type keeps " + Lexer.show(parser.getText()) + ", on line "
+                        + parser.currentLocation().getLineNr() + ", and the values before it";
+            }
+        }
+
+        void explain(String path, Consumer<String> notes) {
+            if (cause != null) {
+                notes.accept("column " + Lexer.show(path) + " is text: " + cause);
+            } else if (element != null) {
+                element.explain(path + ".element", notes);
+            } else {
+                members.forEach(member -> member.explain(path + "." + member.name, notes));
             }
         }
 
@@ -95,6 +121,9 @@ public final class JsonInference {
         }
 
         Type type() {
+            if (cause != null) {
+                return Type.STRING;
+            }
             if (element != null) {
                 return Type.list(element.type());
             }

@@ -12,6 +12,7 @@ import com.fasterxml.jackson.core.json.JsonReadFeature;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.text.Encodings;
 import java.io.BufferedInputStream;
 import java.io.IOException;
@@ -21,6 +22,8 @@ import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.nio.charset.StandardCharsets;
 import java.util.Optional;
+import java.util.function.Consumer;
+import org.jspecify.annotations.Nullable;
 
 /** The rows of a JSON input: objects one after another, or in one array. */
 final class JsonInput {
@@ -37,6 +40,9 @@ final class JsonInput {
             .rootValueSeparator("")
             .build();
 
+    /** The memory that a file's text may take where it is one frame. Its characters take two bytes each. */
+    static final int MOST_FRAME_BYTES = 512 << 20;
+
     private final JsonParser parser;
 
     /** Zero between rows. */
@@ -52,14 +58,16 @@ final class JsonInput {
     }
 
     /** Jackson's own decoding would turn some bytes that are not UTF-8 into other characters. */
-    static JsonParser parserOf(InputStream in) throws IOException {
+    static JsonParser parserOf(InputStream in, @Nullable Schema target, int frameBytes, Consumer<String> notes)
+            throws IOException {
         var bytes = new BufferedInputStream(in, Encodings.LONGEST_MARK);
         Optional<Charset> marked = Encodings.markedIn(bytes);
         if (marked.equals(Optional.of(StandardCharsets.UTF_8))) {
             bytes.skipNBytes(Encodings.LONGEST_MARK);
         }
         Charset encoding = marked.orElse(StandardCharsets.UTF_8);
-        return FACTORY.createParser(new InputStreamReader(bytes, encoding.newDecoder()));
+        return FACTORY.createParser(
+                new RowText(new InputStreamReader(bytes, encoding.newDecoder()), target, frameBytes, notes));
     }
 
     /** Shows the next row to the visitor, and says whether there was one. */
@@ -77,7 +85,10 @@ final class JsonInput {
             }
             rowLine = parser.currentTokenLocation().getLineNr();
             if (token != JsonToken.START_OBJECT) {
-                throw new BadRowException("each row must be a JSON object, such as {\"id\": 1}");
+                throw new BadRowException("each row must be a JSON object, such as {\"id\": 1}"
+                        + (token == JsonToken.START_ARRAY
+                                ? "; an array does not name its values (" + PandasFrame.HINT + ")"
+                                : ""));
             }
             visitor.visit(parser);
             return true;

@@ -5,6 +5,7 @@ import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.formats.batch.Budget;
+import io.tidewater.formats.batch.Reading;
 import io.tidewater.formats.text.TextBatchReader;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
@@ -13,25 +14,36 @@ import java.io.InputStream;
 /** Reads one JSON object a line as rows of a table. */
 public final class JsonLinesReader extends TextBatchReader {
     private final JsonInput input;
-    private final JsonColumns columns = new JsonColumns(budget);
+    private final JsonInput.RowVisitor appendRow;
 
-    public JsonLinesReader(InputStream in, Schema target) throws IOException {
-        this(JsonInput.parserOf(in), target, new Budget());
+    public JsonLinesReader(InputStream in, Schema target, Reading reading) throws IOException {
+        this(
+                JsonInput.parserOf(in, target, JsonInput.MOST_FRAME_BYTES, reading.notes()),
+                target,
+                new Budget(),
+                reading);
     }
 
-    private JsonLinesReader(JsonParser parser, Schema target, Budget budget) {
+    private JsonLinesReader(JsonParser parser, Schema target, Budget budget, Reading reading) {
         super(target, budget);
         input = new JsonInput(parser);
+        appendRow = new JsonColumns(budget, reading.epochUnit())
+        .new Members(target.fields(), rows::column, reading.defaults())::append;
     }
 
     /** All the lines as one valid batch. */
     public static RowBatch decode(byte[] bytes, Schema target, int limitBytes) {
-        try (JsonParser parser = JsonInput.parserOf(new ByteArrayInputStream(bytes))) {
+        try (JsonParser parser = parserOf(bytes, target, limitBytes)) {
             refuseTooManyRows(bytes, target, limitBytes);
-            return new JsonLinesReader(parser, target, new Budget(limitBytes)).readUpTo(Long.MAX_VALUE);
+            return new JsonLinesReader(parser, target, new Budget(limitBytes), Reading.PLAIN).readUpTo(Long.MAX_VALUE);
         } catch (IOException e) {
             throw JsonInput.invalid(e);
         }
+    }
+
+    private static JsonParser parserOf(byte[] bytes, Schema target, int limitBytes) throws IOException {
+        int frameBytes = Math.max(limitBytes, Character.BYTES * bytes.length);
+        return JsonInput.parserOf(new ByteArrayInputStream(bytes), target, frameBytes, _ -> {});
     }
 
     /** Even an empty row takes a slot in every column, so a count can show what building the rows would take long to. */
@@ -47,7 +59,7 @@ public final class JsonLinesReader extends TextBatchReader {
         if (least.hasSlots(braces * slotsPerRow)) {
             return;
         }
-        try (JsonParser parser = JsonInput.parserOf(new ByteArrayInputStream(bytes))) {
+        try (JsonParser parser = parserOf(bytes, target, limitBytes)) {
             var input = new JsonInput(parser);
             while (input.nextRow(JsonParser::skipChildren)) {
                 least.spendSlots(slotsPerRow);
@@ -59,8 +71,7 @@ public final class JsonLinesReader extends TextBatchReader {
 
     @Override
     protected boolean readRow() throws IOException {
-        return input.nextRow(
-                parser -> columns.appendObject(parser, rows.schema().fields(), rows::column));
+        return input.nextRow(appendRow);
     }
 
     @Override

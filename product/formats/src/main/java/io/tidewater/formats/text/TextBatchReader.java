@@ -4,11 +4,14 @@ import io.tidewater.api.rows.BadRowException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.schema.Type;
 import io.tidewater.formats.batch.BatchReader;
 import io.tidewater.formats.batch.Budget;
 import java.io.IOException;
 import java.util.Arrays;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** Gathers a text format's rows into batches, and places every failure by its line. */
@@ -18,11 +21,21 @@ public abstract class TextBatchReader implements BatchReader {
 
     protected final RowBatchBuilder rows;
 
+    /** A key that a map has twice is the one fault that appending a value does not find. */
+    private final boolean hasMaps;
+
     private long[] lines = new long[16];
 
     protected TextBatchReader(Schema target, Budget budget) {
         this.budget = budget;
         rows = RowBatch.builder(target);
+        hasMaps = hasMaps(target.fields());
+    }
+
+    private static boolean hasMaps(List<Field> fields) {
+        return fields.stream()
+                .map(Field::type)
+                .anyMatch(type -> type.kind() == Type.Kind.MAP || hasMaps(type.children()));
     }
 
     /** Appends the next row to {@link #rows}, and says whether there was one. */
@@ -41,14 +54,18 @@ public abstract class TextBatchReader implements BatchReader {
         budget.reset();
         try {
             for (int row = 0; budget.spent() < bytes && readRow(); row++) {
-                lines = row < lines.length ? lines : Arrays.copyOf(lines, 2 * row);
-                lines[row] = line();
+                if (hasMaps) {
+                    lines = row < lines.length ? lines : Arrays.copyOf(lines, 2 * row);
+                    lines[row] = line();
+                }
             }
             RowBatch batch = rows.build();
-            BatchCodec.checkValues(batch);
+            if (hasMaps) {
+                BatchCodec.checkValues(batch);
+            }
             return batch;
         } catch (BadRowException e) {
-            throw e.atLine(e.row() < 0 ? line() : lines[(int) e.row()]);
+            throw e.atLine(e.row() < 0 || !hasMaps ? line() : lines[(int) e.row()]);
         }
     }
 }

@@ -31,20 +31,30 @@ public final class TypeGuess {
             EnumSet.of(Kind.BOOLEAN, Kind.LONG, Kind.DOUBLE, Kind.DECIMAL, Kind.DATE, Kind.TIMESTAMP, Kind.TIMESTAMPTZ);
 
     private boolean empty = true;
+    /** Whether every value is a double as some program prints it, which for long whole numbers is a last resort. */
+    private boolean printedDoubles = true;
+
     private int wholeDigits;
     private int scale;
 
     /** Takes in a value whose spelling is all there is to go by. */
     public void see(String text) {
         empty = false;
-        if (!possible.isEmpty()) {
-            possible.retainAll(kindsOf(text));
+        if (!isText()) {
+            Set<Kind> kinds = kindsOf(text);
+            possible.retainAll(kinds);
+            printedDoubles &= kinds.contains(Kind.DOUBLE)
+                    || (kinds.contains(Kind.DECIMAL) && isPrintedDouble(new BigDecimal(text)));
+            if (wholeDigits + scale > Type.Decimal.MAX_PRECISION) {
+                possible.remove(Kind.DECIMAL);
+            }
         }
     }
 
     /** Takes in a value that was written as text on purpose, so that it is no number or boolean. */
     public void seeQuoted(String text) {
         possible.removeAll(EnumSet.range(Kind.BOOLEAN, Kind.DECIMAL));
+        printedDoubles = false;
         see(text);
     }
 
@@ -59,19 +69,15 @@ public final class TypeGuess {
 
     /** Whether no later value can make it anything else. */
     public boolean isText() {
-        return possible.isEmpty();
+        return possible.isEmpty() && !printedDoubles;
     }
 
     public Type type() {
-        for (Kind kind : possible) {
-            if (!empty && kind != Kind.DECIMAL) {
-                return new Type.Simple(kind);
-            }
-            if (!empty && wholeDigits + scale <= Type.Decimal.MAX_PRECISION) {
-                return Type.decimal(Type.Decimal.MAX_PRECISION, scale);
-            }
+        if (empty || isText()) {
+            return Type.STRING;
         }
-        return Type.STRING;
+        Kind kind = possible.isEmpty() ? Kind.DOUBLE : possible.iterator().next();
+        return kind == Kind.DECIMAL ? Type.decimal(Type.Decimal.MAX_PRECISION, scale) : new Type.Simple(kind);
     }
 
     private Set<Kind> kindsOf(String text) {
@@ -129,15 +135,28 @@ public final class TypeGuess {
         if (integer && number.unscaledValue().bitLength() < Long.SIZE) {
             kinds.add(Kind.LONG);
         }
-        double rounded = number.doubleValue();
+
         // A long id that a double happens to hold would still be printed, and compared, as a rounded amount.
         boolean longInteger = integer && number.unscaledValue().bitLength() > 53;
-        if (!longInteger
-                && Double.isFinite(rounded)
-                && BigDecimal.valueOf(rounded).compareTo(number) == 0) {
+        if (!longInteger && isPrintedDouble(number)) {
             kinds.add(Kind.DOUBLE);
         }
         return kinds;
+    }
+
+    /** Whether it is a double's shortest digits, or that double rounded to as many digits as it has, as by {@code %.17g}. */
+    private static boolean isPrintedDouble(BigDecimal number) {
+        double nearest = number.doubleValue();
+        if (!Double.isFinite(nearest)) {
+            return false;
+        }
+        return BigDecimal.valueOf(nearest).compareTo(number) == 0
+                || new BigDecimal(nearest)
+                                .subtract(number)
+                                .abs()
+                                .multiply(BigDecimal.TWO)
+                                .compareTo(number.ulp())
+                        <= 0;
     }
 
     private static boolean isTime(String text) {

@@ -162,7 +162,7 @@ public final class ParquetReader {
 
     /** The file's own columns, numbered afresh. */
     Schema inferSchema() {
-        return Schema.of(fieldsOf(fields));
+        return fields.isEmpty() && rowCount() == 0 ? new Schema(List.of()) : Schema.of(fieldsOf(fields));
     }
 
     /** The row groups with all their columns, under the names and ids of {@link #inferSchema}. */

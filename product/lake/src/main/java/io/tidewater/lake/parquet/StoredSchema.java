@@ -53,6 +53,10 @@ final class StoredSchema {
             return new StoredField.Primitive(
                     field(element, stored.type(), required), levels, nextColumn++, element, stored.conversion());
         }
+        if (element.logicalType != null && (element.logicalType.isSetVARIANT() || !element.logicalType.isSet())) {
+            throw new IOException("column " + element.name
+                    + " is a variant, or of a type that is newer than this reader;" + " save it as JSON text");
+        }
         SchemaElement inner = elements.get(next);
         boolean wraps = element.num_children == 1 && inner.repetition_type == FieldRepetitionType.REPEATED;
         if (wraps && isMap(element) && inner.num_children == 2) {

@@ -69,6 +69,14 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
             throw new IOException("column " + element.name + " is a duration, which tables cannot hold;"
                     + " save it as a string or a number");
         }
+        if (element.logicalType != null && !isKnown(logical)) {
+            throw new IOException("column " + element.name + " has a type that is newer than this reader;"
+                    + " save it as a string or a number");
+        }
+        // Its writer saw only nulls, so what it is stored as says nothing. Text would keep any value that comes later.
+        if (logical.isSetUNKNOWN()) {
+            return new StoredType(Type.STRING, values -> requireNone(element, values));
+        }
         if (logical.isSetDECIMAL()) {
             return decimal(element, Type.decimal(logical.getDECIMAL().precision, logical.getDECIMAL().scale));
         }
@@ -78,7 +86,12 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
         boolean unsigned = logical.isSetINTEGER()
                 ? !logical.getINTEGER().isSigned && logical.getINTEGER().bitWidth >= Integer.SIZE
                 : legacy == UINT_32 || legacy == UINT_64;
-        boolean text = logical.isSetSTRING() || legacy == UTF8 || legacy == ENUM || legacy == JSON;
+        boolean text = logical.isSetSTRING()
+                || logical.isSetENUM()
+                || logical.isSetJSON()
+                || legacy == UTF8
+                || legacy == ENUM
+                || legacy == JSON;
         return switch (element.type) {
             case BOOLEAN -> new StoredType(Type.BOOLEAN);
             case FLOAT -> new StoredType(Type.FLOAT);
@@ -103,6 +116,19 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
                         ? new StoredType(Type.FLOAT, toNumbers(StoredType::halfToFloatBits))
                         : new StoredType(logical.isSetUUID() ? Type.UUID : Type.BINARY);
         };
+    }
+
+    private static boolean isKnown(LogicalType logical) {
+        return logical.isSet()
+                && (!logical.isSetTIMESTAMP() || logical.getTIMESTAMP().unit.isSet());
+    }
+
+    private static DenseValues requireNone(SchemaElement element, DenseValues values) {
+        if (values.size() > 0) {
+            throw new IllegalArgumentException(
+                    "column " + element.name + " is declared to hold only nulls, but has values");
+        }
+        return new DenseValues();
     }
 
     private static StoredType int64(SchemaElement element, LogicalType logical) {

@@ -1,0 +1,40 @@
+package io.tidewater.formats.batch;
+
+import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.rows.Times;
+import io.tidewater.api.schema.Lexer;
+import java.math.BigDecimal;
+import java.time.LocalDateTime;
+import java.time.ZoneOffset;
+import java.util.regex.Pattern;
+
+/** What a number counts, from the start of 1970 in UTC, where it stands for a time. Nothing in a text file says so. */
+public enum EpochUnit {
+    S(6),
+    MS(3),
+    US(0),
+    NS(-3);
+
+    private static final Pattern COUNT = Pattern.compile("-?\\d{1,19}(?:\\.\\d{1,9})?");
+
+    private final int digitsToMicros;
+
+    EpochUnit(int digitsToMicros) {
+        this.digitsToMicros = digitsToMicros;
+    }
+
+    public static boolean isCount(String text) {
+        return COUNT.matcher(text).matches();
+    }
+
+    public LocalDateTime timeOf(String count) {
+        BigDecimal micros = new BigDecimal(count).movePointRight(digitsToMicros);
+        if (micros.stripTrailingZeros().scale() > 0) {
+            throw new BadRowException(Lexer.show(count) + " has nanoseconds: round it to microseconds");
+        }
+        if (micros.toBigInteger().bitLength() >= Long.SIZE) {
+            throw Times.outOfRange();
+        }
+        return LocalDateTime.ofInstant(Times.instant(micros.longValue()), ZoneOffset.UTC);
+    }
+}

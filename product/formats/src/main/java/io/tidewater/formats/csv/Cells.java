@@ -1,0 +1,140 @@
+package io.tidewater.formats.csv;
+
+import de.siegmar.fastcsv.reader.AbstractBaseCsvCallbackHandler;
+import io.tidewater.api.Limits;
+import io.tidewater.api.rows.BadRowException;
+import java.util.Arrays;
+import java.util.stream.Collectors;
+import java.util.stream.IntStream;
+import org.jspecify.annotations.Nullable;
+
+/** The record that the parser read last. Its values lie end to end in one array, so that none needs a string. */
+final class Cells extends AbstractBaseCsvCallbackHandler<Cells> {
+    private final boolean spaced;
+    private char[] text = new char[256];
+    private int[] offsets = new int[17];
+    private boolean[] quoted = new boolean[16];
+    private int count;
+
+    /** @param spaced whether the spaces before a value are no part of it */
+    Cells(boolean spaced) {
+        this.spaced = spaced;
+    }
+
+    long line() {
+        return Math.max(1, getStartingLineNumber());
+    }
+
+    int count() {
+        return count;
+    }
+
+    char[] text() {
+        return text;
+    }
+
+    int from(int cell) {
+        return offsets[cell];
+    }
+
+    int to(int cell) {
+        return offsets[cell + 1];
+    }
+
+    /** An empty cell is null, unless it is quoted. */
+    boolean isNull(int cell) {
+        return from(cell) == to(cell) && !quoted[cell];
+    }
+
+    @Nullable
+    String value(int cell) {
+        return isNull(cell) ? null : textOf(cell);
+    }
+
+    String textOf(int cell) {
+        return new String(text, from(cell), to(cell) - from(cell));
+    }
+
+    boolean isBlank(int cell) {
+        return endOfSpaces(text, from(cell), to(cell)) == to(cell);
+    }
+
+    boolean hasContent() {
+        for (int cell = 0; cell < count; cell++) {
+            if (quoted[cell] || !isBlank(cell)) {
+                return true;
+            }
+        }
+        return false;
+    }
+
+    boolean spansLines() {
+        for (int cell = 0; cell < count; cell++) {
+            for (int at = from(cell); quoted[cell] && at < to(cell); at++) {
+                if (text[at] == '\n' || text[at] == '\r') {
+                    return true;
+                }
+            }
+        }
+        return false;
+    }
+
+    /** The record with commas between its values, which reads the same without any flag for its layout. */
+    String asPlainCsv() {
+        return IntStream.range(0, count)
+                .mapToObj(cell -> isNull(cell) || textOf(cell).matches("[\\w.:/+-]+")
+                        ? textOf(cell)
+                        : '"' + textOf(cell).replace("\"", "\"\"") + '"')
+                .collect(Collectors.joining(","));
+    }
+
+    @Override
+    protected void handleBegin(long startingLineNumber) {
+        count = 0;
+    }
+
+    @Override
+    protected void handleField(int index, char[] buffer, int offset, int length, boolean isQuoted) {
+        int from = spaced && !isQuoted ? endOfSpaces(buffer, offset, offset + length) : offset;
+        int at = offsets[count];
+        int end = at + offset + length - from;
+        if (end > text.length || count == quoted.length) {
+            grow(end);
+        }
+        System.arraycopy(buffer, from, text, at, end - at);
+        quoted[count] = isQuoted;
+        offsets[++count] = end;
+    }
+
+    private void grow(int characters) {
+        if (count > Limits.MAX_COLUMNS || characters > Limits.MAX_BATCH_BYTES) {
+            throw new BadRowException("a row may have at most " + Limits.MAX_COLUMNS + " values and "
+                    + (Limits.MAX_BATCH_BYTES >> 20) + " MiB");
+        }
+        if (characters > text.length) {
+            text = Arrays.copyOf(text, Math.clamp(2L * text.length, characters, Limits.MAX_BATCH_BYTES));
+        }
+        if (count == quoted.length) {
+            quoted = Arrays.copyOf(quoted, Math.min(2 * count, Limits.MAX_COLUMNS + 1));
+            offsets = Arrays.copyOf(offsets, quoted.length + 1);
+        }
+    }
+
+    @Override
+    protected void handleEmpty() {
+        handleField(0, text, 0, 0, false);
+    }
+
+    @Override
+    protected Cells buildRecord() {
+        return this;
+    }
+
+    private static int endOfSpaces(char[] text, int from, int to) {
+        int at = from;
+        while (at < to && Character.isWhitespace(text[at])) {
+            at++;
+        }
+        return at;
+    }
+}
