@@ -21,7 +21,7 @@ public abstract class FramePipe extends ChannelInboundHandlerAdapter implements 
     public static final int MAX_MESSAGE_BYTES = 256 << 10;
 
     /** Small enough that a message is soon whole on a slow link, since only then does the other end hear of it. */
-    private static final int MESSAGE_BYTES = 32 << 10;
+    static final int MESSAGE_BYTES = 32 << 10;
 
     private final FrameCodec codec;
     private final Consumer<byte[]> out = this::put;
@@ -35,7 +35,17 @@ public abstract class FramePipe extends ChannelInboundHandlerAdapter implements 
     /** The buffer is only lent. */
     protected abstract void read(ByteBuf bytes);
 
-    protected final ChannelHandlerContext context() {
+    /** How many bytes {@link #messagesOf} takes at once. */
+    int mostGathered() {
+        return MESSAGE_BYTES;
+    }
+
+    /** What to write down the channel for these bytes, which it takes over. */
+    Object messagesOf(ByteBuf bytes) {
+        return new BinaryWebSocketFrame(bytes);
+    }
+
+protected final ChannelHandlerContext context() {
         return Objects.requireNonNull(context);
     }
 
@@ -97,12 +107,12 @@ public abstract class FramePipe extends ChannelInboundHandlerAdapter implements 
         }
         for (int at = 0; at < bytes.length; ) {
             if (gathered == null) {
-                gathered = context().alloc().ioBuffer(Math.min(MESSAGE_BYTES, Math.max(256, bytes.length - at)));
+                gathered = context().alloc().ioBuffer(Math.min(mostGathered(), Math.max(256, bytes.length - at)));
             }
-            int count = Math.min(bytes.length - at, MESSAGE_BYTES - gathered.readableBytes());
+            int count = Math.min(bytes.length - at, mostGathered() - gathered.readableBytes());
             gathered.writeBytes(bytes, at, count);
             at += count;
-            if (gathered.readableBytes() == MESSAGE_BYTES) {
+            if (gathered.readableBytes() == mostGathered()) {
                 endMessage();
             }
         }
@@ -112,7 +122,7 @@ public abstract class FramePipe extends ChannelInboundHandlerAdapter implements 
         ByteBuf message = gathered;
         gathered = null;
         if (message != null) {
-            context().write(new BinaryWebSocketFrame(message));
+            context().write(messagesOf(message));
         }
     }
 }

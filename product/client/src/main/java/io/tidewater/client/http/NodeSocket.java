@@ -1,5 +1,6 @@
 package io.tidewater.client.http;
 
+import java.util.concurrent.ThreadLocalRandom;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -27,6 +28,7 @@ import java.util.concurrent.CompletableFuture;
 /** A client's WebSocket to one node. Used on the transport's thread only. */
 final class NodeSocket extends FramePipe {
     private static final int MAX_REFUSAL_BYTES = 1 << 20;
+private static final int MESSAGES_IN_A_WRITE = 8;
 
     private final String address;
     private final Dialer.Receiver receiver;
@@ -76,6 +78,16 @@ final class NodeSocket extends FramePipe {
                 receiver.closed(Faults.ofConnection(address, sent.cause()));
             }
         });
+    }
+
+    @Override
+int mostGathered() {
+return MESSAGES_IN_A_WRITE * MESSAGE_BYTES;
+}
+
+@Override
+Object messagesOf(ByteBuf bytes) {
+        return MaskedMessages.of(bytes, ThreadLocalRandom.current());
     }
 
     @Override
