@@ -1,5 +1,6 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.Varint;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
@@ -94,7 +95,7 @@ final class BitUnpacker {
 
     private void unpack(int[] out, int from, int to) {
         long mask = (1L << bits) - 1;
-        for (int i = from; i < to; i++) {
+        for (int i = unpackWords(out, from, to); i < to; i++) {
             for (; pendingBits < bits; pendingBits += Byte.SIZE) {
                 pending |= (long) nextByte() << pendingBits;
             }
@@ -102,6 +103,23 @@ final class BitUnpacker {
             pending >>>= bits;
             pendingBits -= bits;
         }
+    }
+
+    /** Takes each value with one load, as far as eight bytes can be read, and says where it stopped. */
+    private int unpackWords(int[] out, int from, int to) {
+        long mask = (1L << bits) - 1;
+        long bit = (long) at * Byte.SIZE - pendingBits;
+        int stop = bits == 0 ? from : from + Math.clamp(((end - (long) Long.BYTES) * Byte.SIZE - bit) / bits, 0, to - from);
+        if (stop == from) {
+            return from;
+        }
+        for (int i = from; i < stop; i++, bit += bits) {
+            out[i] = (int) (LittleEndian.getLong(bytes, (int) (bit >>> 3)) >>> (bit & 7) & mask);
+        }
+        at = (int) ((bit + 7) >>> 3);
+        pendingBits = (int) (-bit & 7);
+        pending = (bytes[at - 1] & 0xFF) >>> (Byte.SIZE - pendingBits);
+        return stop;
     }
 
     private int nextByte() {

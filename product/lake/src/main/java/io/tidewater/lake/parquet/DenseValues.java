@@ -1,5 +1,7 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.rows.LittleEndian;
+import java.util.Objects;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -70,6 +72,48 @@ final class DenseValues {
         if (end > data.length) {
             data = Arrays.copyOf(data, (int) Math.max(end, 2L * data.length));
         }
+    }
+
+    /** Adds the entries of a dictionary that these indexes name. */
+    void addEntries(DenseValues dictionary, int[] indexes, boolean areBytes) {
+        if (areBytes) {
+            reserveBytes(indexes.length, dictionary.bytesOf(indexes));
+            copyBytes(dictionary.data, dictionary.offsets, indexes);
+        } else {
+            int at = extendNumbers(indexes.length);
+            dictionary.copyNumbers(indexes, numbers, at);
+        }
+    }
+
+    private void copyNumbers(int[] indexes, long[] into, int at) {
+        for (int i = 0; i < indexes.length; i++) {
+            into[at + i] = numbers[Objects.checkIndex(indexes[i], size)];
+        }
+    }
+
+    private long bytesOf(int[] indexes) {
+        long bytes = 0;
+        for (int index : indexes) {
+            bytes += offsets[Objects.checkIndex(index, size) + 1] - offsets[index];
+        }
+        return bytes;
+    }
+
+    /** A short entry is moved as one word, whose surplus the next entry overwrites. */
+    private void copyBytes(byte[] entries, int[] starts, int[] indexes) {
+        int at = offsets[size];
+        for (int i = 0; i < indexes.length; i++) {
+            int from = starts[indexes[i]];
+            int length = starts[indexes[i] + 1] - from;
+            if (length <= Long.BYTES && from <= entries.length - Long.BYTES && at <= data.length - Long.BYTES) {
+                LittleEndian.putLong(data, at, LittleEndian.getLong(entries, from));
+            } else {
+                System.arraycopy(entries, from, data, at, length);
+            }
+            at += length;
+            offsets[size + i + 1] = at;
+        }
+        size += indexes.length;
     }
 
     void addBytes(byte[] source, int offset, int length) {

@@ -20,7 +20,10 @@ import java.util.NoSuchElementException;
  * all of a column's large values may lie side by side.
  */
 final class MeasuredBatches implements Iterator<RowBatch> {
-    private final Origin origin;
+    /** Narrow rows still fill a batch, since each batch of a load costs a call and a write of its own. */
+private static final int MOST_ROWS = 1 << 17;
+
+private final Origin origin;
     private final Schema schema;
     private final List<StoredField> fields;
     private final Map<Integer, ChunkReader> readerByColumn;
@@ -56,7 +59,7 @@ final class MeasuredBatches implements Iterator<RowBatch> {
 
     private RowBatch readBatch() throws IOException {
         readers.forEach(ChunkReader::clear);
-        int most = (int) Math.min(BATCH_ROWS, rowsLeft);
+        int most = (int) Math.min(MOST_ROWS, rowsLeft);
         int rows = 0;
         while (rows < most && heldBytes() < BATCH_BYTES) {
             rows += step(most - rows);

@@ -1,5 +1,6 @@
 package io.tidewater.lake.parquet;
 
+import java.nio.ByteOrder;
 import io.tidewater.api.rows.LittleEndian;
 import java.io.IOException;
 import java.nio.ByteBuffer;
@@ -46,11 +47,13 @@ interface ValueDecoder {
                     }
                 }
                 case INT64, DOUBLE -> {
-                    for (int i = 0; i < count; i++, at += Long.BYTES) {
-                        out.addNumber(LittleEndian.getLong(page, at));
-                    }
+                    var stored = ByteBuffer.wrap(page, at, Math.multiplyExact(count, Long.BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+                    int first = out.extendNumbers(count);
+                    stored.asLongBuffer().get(out.numbers(), first, count);
+                    at += count * Long.BYTES;
                 }
-                case BYTE_ARRAY -> {
+
+case BYTE_ARRAY -> {
                     int end = at;
                     for (int i = 0; i < count; i++) {
                         int length = LittleEndian.getInt(page, end);
@@ -80,28 +83,9 @@ interface ValueDecoder {
         return (count, out) -> {
             int[] indexes = new int[count];
             packed.read(indexes, count);
-            for (int index : indexes) {
-                Objects.checkIndex(index, dictionary.size());
-            }
-            if (holdsBytes(element.type)) {
-                int[] offsets = dictionary.offsets();
-                long bytes = 0;
-                for (int index : indexes) {
-                    bytes += offsets[index + 1] - offsets[index];
-                }
-                out.reserveBytes(count, bytes);
-                for (int index : indexes) {
-                    out.addBytes(dictionary.data(), offsets[index], offsets[index + 1] - offsets[index]);
-                }
-            } else {
-                int at = out.extendNumbers(count);
-                long[] numbers = out.numbers();
-                long[] entries = dictionary.numbers();
-                for (int i = 0; i < count; i++) {
-                    numbers[at + i] = entries[indexes[i]];
-                }
-            }
-        };
+            out.addEntries(dictionary, indexes, holdsBytes(element.type));
+
+};
     }
 
     /** The delta encodings, byte-stream split and run-length booleans. */
