@@ -103,16 +103,20 @@ final class BatchEncoder {
     }
 
     private void writeFixed(Column column, int width, boolean hasNulls) {
-        int step = hasNulls ? 1 : column.size();
-        for (int i = 0; i < column.size(); i += step) {
-            if (!column.isNull(i)) {
-                int at = take(step * width);
-                LittleEndian.put(column, i, step, out, at);
+        for (int from = 0; from < column.size(); ) {
+            int to = hasNulls ? from : column.size();
+            while (to < column.size() && !column.isNull(to)) {
+                to++;
             }
+            if (to > from) {
+                int at = take((to - from) * width);
+                LittleEndian.put(column, from, to - from, out, at);
+            }
+            from = to + 1;
         }
     }
 
-    private void writeLengths(Column column, int[] offsets) {
+private void writeLengths(Column column, int[] offsets) {
         boolean[] nulls = column.nulls();
         for (int i = 0; i < offsets.length - 1; i++) {
             if (nulls == null || !nulls[i]) {
@@ -122,6 +126,10 @@ final class BatchEncoder {
     }
 
     private void writeVarint(int value) {
+        if (value >>> 7 == 0 && position < out.length) {
+            out[position++] = (byte) value;
+            return;
+        }
         int at = take(Varint.sizeOf(value));
         Varint.write(value, out, at);
     }

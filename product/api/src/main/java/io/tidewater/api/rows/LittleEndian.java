@@ -1,5 +1,6 @@
 package io.tidewater.api.rows;
 
+import java.nio.ByteBuffer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
@@ -9,7 +10,10 @@ public final class LittleEndian {
     private static final VarHandle INT = MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
-    private LittleEndian() {}
+    /** From here a copy repays making two buffers, and is as quick before the JVM has compiled anything as after. */
+private static final int LEAST_IN_BULK = 64;
+
+private LittleEndian() {}
 
     public static int getInt(byte[] bytes, int at) {
         return (int) INT.get(bytes, at);
@@ -29,6 +33,26 @@ public final class LittleEndian {
 
     /** Writes {@code count} slots of a fixed-width column. */
     public static void put(Column column, int from, int count, byte[] out, int at) {
+        if (count >= LEAST_IN_BULK && !(column instanceof Column.Booleans)) {
+            putInBulk(column, from, count, ByteBuffer.wrap(out, at, out.length - at).order(ByteOrder.LITTLE_ENDIAN));
+        } else {
+            putEach(column, from, count, out, at);
+        }
+    }
+
+    private static void putInBulk(Column column, int from, int count, ByteBuffer out) {
+        if (column instanceof Column.Longs longs) {
+            out.asLongBuffer().put(longs.values(), from, count);
+        } else if (column instanceof Column.Ints ints) {
+            out.asIntBuffer().put(ints.values(), from, count);
+        } else if (column instanceof Column.Doubles doubles) {
+            out.asDoubleBuffer().put(doubles.values(), from, count);
+        } else {
+            out.asFloatBuffer().put(((Column.Floats) column).values(), from, count);
+        }
+    }
+
+    private static void putEach(Column column, int from, int count, byte[] out, int at) {
         if (column instanceof Column.Longs longs) {
             for (int i = 0; i < count; i++) {
                 putLong(out, at + 8 * i, longs.values()[from + i]);
