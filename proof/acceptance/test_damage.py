@@ -35,7 +35,7 @@ def raise_the_version(cluster: FrailCluster, key: str) -> None:
 def write_notes(cluster: FrailCluster) -> str:
     """Gives the table's shard."""
     cluster.run("table", "create", TABLE, "--columns", "note string")
-    cluster.run("append", TABLE, "-", "--format", "csv", stdin="\n".join(["note", *NOTES]).encode())
+    cluster.run("append", TABLE, "-", "--format", "csv", stdin="\n".join(["note", *NOTES, ""]).encode())
     return cluster.json("status", TABLE)["tablets"][0]["shard"]
 
 

@@ -7,7 +7,7 @@ TABLE = "kept.notes"
 
 
 def append(cluster: FrailCluster, stream: str) -> None:
-    cluster.run("append", TABLE, "-", "--format", "csv", "--stream", stream, stdin=f"note\n{stream}".encode())
+    cluster.run("append", TABLE, "-", "--format", "csv", "--stream", stream, stdin=f"note\n{stream}\n".encode())
 
 
 def create(cluster: FrailCluster) -> str:

@@ -10,7 +10,7 @@ TABLE = "kept.notes"
 
 
 def append(cluster: FrailCluster, stream: str) -> None:
-    cluster.run("append", TABLE, "-", "--format", "csv", "--stream", stream, stdin=f"note\n{stream}".encode())
+    cluster.run("append", TABLE, "-", "--format", "csv", "--stream", stream, stdin=f"note\n{stream}\n".encode())
 
 
 def notes(cluster: FrailCluster) -> list[str]:
@@ -81,7 +81,7 @@ def test_a_table_that_loses_all_that_a_snapshot_left_out_is_named_and_merges_on(
     assert frail.json("accept-loss", "--yes")["tables_with_holes"] == [TABLE]
     frail.start_nodes()
     frail.run("checkpoint", TABLE)
-    resumed = frail.run("append", TABLE, "-", "--format", "csv", "--stream", "lost", stdin=b"note\nlost", expect=1)
+    resumed = frail.run("append", TABLE, "-", "--format", "csv", "--stream", "lost", stdin=b"note\nlost\n", expect=1)
     assert b"was stopped by accept-loss" in resumed.stderr
     append(frail, "later")
     frail.run("checkpoint", TABLE)

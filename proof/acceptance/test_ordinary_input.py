@@ -177,7 +177,7 @@ def test_a_pipes_last_line_needs_its_break_and_can_be_sent_alone(cluster: Cluste
     recipe = re.search(r"send only it: (.*)\| tidewater (.*?)\n", said, re.DOTALL)
     assert recipe, said
     command = ["sh", "-c", f'{recipe[1]} | "$0" {recipe[2]}', str(LAUNCHER)]
-    subprocess.run(command, env=CLEAN_ENV | cluster.env, timeout=PATIENCE_S, check=True)
+    subprocess.run(command, env={**CLEAN_ENV, **cluster.env}, timeout=PATIENCE_S, check=True)
     assert rows(cluster, table) == [(1, "a"), last]
 
 

@@ -56,7 +56,7 @@ class UnevenParquetFileTest {
 
     @Test
     void aFileThatIsCutShortAsItIsReadFailsByName() throws IOException {
-        Path path = write(WriterVersion.PARQUET_1_0, "optional", row -> "row " + row);
+        Path path = write(WriterVersion.PARQUET_1_0, "optional", row -> "row ".repeat(100) + row);
 
         try (var file = LocalParquetFile.open(path)) {
             Iterator<RowBatch> batches = file.batches();

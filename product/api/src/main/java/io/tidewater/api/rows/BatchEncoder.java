@@ -116,7 +116,7 @@ final class BatchEncoder {
         }
     }
 
-private void writeLengths(Column column, int[] offsets) {
+    private void writeLengths(Column column, int[] offsets) {
         boolean[] nulls = column.nulls();
         for (int i = 0; i < offsets.length - 1; i++) {
             if (nulls == null || !nulls[i]) {

@@ -1,8 +1,8 @@
 package io.tidewater.api.rows;
 
-import java.nio.ByteBuffer;
 import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
+import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
 /** Fixed-width values in byte arrays. */
@@ -11,9 +11,9 @@ public final class LittleEndian {
     private static final VarHandle LONG = MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
     /** From here a copy repays making two buffers, and is as quick before the JVM has compiled anything as after. */
-private static final int LEAST_IN_BULK = 64;
+    private static final int LEAST_IN_BULK = 64;
 
-private LittleEndian() {}
+    private LittleEndian() {}
 
     public static int getInt(byte[] bytes, int at) {
         return (int) INT.get(bytes, at);
@@ -34,7 +34,11 @@ private LittleEndian() {}
     /** Writes {@code count} slots of a fixed-width column. */
     public static void put(Column column, int from, int count, byte[] out, int at) {
         if (count >= LEAST_IN_BULK && !(column instanceof Column.Booleans)) {
-            putInBulk(column, from, count, ByteBuffer.wrap(out, at, out.length - at).order(ByteOrder.LITTLE_ENDIAN));
+            putInBulk(
+                    column,
+                    from,
+                    count,
+                    ByteBuffer.wrap(out, at, out.length - at).order(ByteOrder.LITTLE_ENDIAN));
         } else {
             putEach(column, from, count, out, at);
         }

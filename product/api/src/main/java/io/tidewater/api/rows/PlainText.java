@@ -36,28 +36,17 @@ public final class PlainText {
         if (from == to) {
             return false;
         }
-        switch (kind) {
-            case LONG:
-                return appendLong(integer(text, from, to), out);
-            case INT:
-                return appendInt(integer(text, from, to), out);
-            case DECIMAL:
-                return appendDecimal(unscaled(text, from, to, (Type.Decimal) type), out);
-            case FLOAT:
-            case DOUBLE:
-                return appendFloating(text, from, to, kind, out);
-            case DATE:
-                return to - from == DATE_LENGTH && appendInt(day(text, from), out);
-            case TIMESTAMP:
-            case TIMESTAMPTZ:
-                return appendLong(micros(text, from, to, kind == Type.Kind.TIMESTAMPTZ), out);
-            case BOOLEAN:
-                return appendBoolean(text, from, to, out);
-            case UUID:
-                return to - from == UUID_LENGTH && appendUuid(text, from, out);
-            default:
-                return false;
-        }
+        return switch (kind) {
+            case LONG -> appendLong(integer(text, from, to), out);
+            case INT -> appendInt(integer(text, from, to), out);
+            case DECIMAL -> appendDecimal(unscaled(text, from, to, (Type.Decimal) type), out);
+            case FLOAT, DOUBLE -> appendFloating(text, from, to, kind, out);
+            case DATE -> to - from == DATE_LENGTH && appendInt(day(text, from), out);
+            case TIMESTAMP, TIMESTAMPTZ -> appendLong(micros(text, from, to, kind == Type.Kind.TIMESTAMPTZ), out);
+            case BOOLEAN -> appendBoolean(text, from, to, out);
+            case UUID -> to - from == UUID_LENGTH && appendUuid(text, from, out);
+            case STRING, BINARY, LIST, MAP, STRUCT -> false;
+        };
     }
 
     private static boolean appendLong(long value, ColumnBuilder out) {

@@ -101,9 +101,9 @@ public final class Input {
 
     /** The folders around it that would give a value to the table, had its path been spelt with them. */
     List<String> unnamedFolders(Schema table) {
-if (file == null) {
-return List.of();
-}
+        if (file == null) {
+            return List.of();
+        }
         Schema unfilled = new Schema(table.fields().stream()
                 .filter(Predicate.not(folders.defaultsFor(table)::cover))
                 .toList());

@@ -60,7 +60,9 @@ final class Links {
                 Path target = done.resolveSibling(Files.readSymbolicLink(done));
                 Path fromLink = done.resolveSibling(".").normalize().relativize(target.normalize());
                 Path below = i + 1 == rest.getNameCount() ? Path.of("") : rest.subpath(i + 1, rest.getNameCount());
-                hops.add(new Hop(target.resolve(below), i + 1 == rest.getNameCount() ? fromLink : fromLink.resolve(rest.getFileName())));
+                hops.add(new Hop(
+                        target.resolve(below),
+                        i + 1 == rest.getNameCount() ? fromLink : fromLink.resolve(rest.getFileName())));
                 rest = target.resolve(below);
                 done = rest.getRoot();
                 i = -1;
@@ -69,7 +71,7 @@ final class Links {
         return hops;
     }
 
-/** Two names of one file stand for the same rows, unless their folders give those rows different values. */
+    /** Two names of one file stand for the same rows, unless their folders give those rows different values. */
     static List<Path> withoutAliases(List<Path> files) throws IOException {
         var names = new ArrayList<Name>();
         for (Path file : files) {

@@ -45,7 +45,7 @@ public abstract class FramePipe extends ChannelInboundHandlerAdapter implements 
         return new BinaryWebSocketFrame(bytes);
     }
 
-protected final ChannelHandlerContext context() {
+    protected final ChannelHandlerContext context() {
         return Objects.requireNonNull(context);
     }
 

@@ -1,10 +1,10 @@
 package io.tidewater.client.http;
 
-import java.util.Random;
-import java.nio.ByteBuffer;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.tidewater.api.rows.LittleEndian;
+import java.nio.ByteBuffer;
+import java.util.Random;
 
 /**
  * A client's binary WebSocket messages, ready for the wire. Netty's encoder masks through a dozen calls for every eight
@@ -13,7 +13,7 @@ import io.tidewater.api.rows.LittleEndian;
 final class MaskedMessages {
     private static final byte FINAL_BINARY = (byte) 0x82;
     private static final int LONGEST_HEADER = 8;
-private static final int MASKED = 0x80;
+    private static final int MASKED = 0x80;
     private static final int LENGTH_FOLLOWS = 126;
 
     private MaskedMessages() {}
@@ -38,7 +38,7 @@ private static final int MASKED = 0x80;
         return Unpooled.wrappedBuffer(out.array(), 0, out.position());
     }
 
-/** It runs up to seven bytes past the end. */
+    /** It runs up to seven bytes past the end. */
     private static void apply(long mask, byte[] bytes, int from, int to) {
         for (int at = from; at < to; at += Long.BYTES) {
             LittleEndian.putLong(bytes, at, LittleEndian.getLong(bytes, at) ^ mask);

@@ -1,6 +1,5 @@
 package io.tidewater.client.http;
 
-import java.util.concurrent.ThreadLocalRandom;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
@@ -24,11 +23,12 @@ import io.tidewater.protocol.frame.FrameReader;
 import java.io.EOFException;
 import java.net.URI;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 
 /** A client's WebSocket to one node. Used on the transport's thread only. */
 final class NodeSocket extends FramePipe {
     private static final int MAX_REFUSAL_BYTES = 1 << 20;
-private static final int MESSAGES_IN_A_WRITE = 8;
+    private static final int MESSAGES_IN_A_WRITE = 8;
 
     private final String address;
     private final Dialer.Receiver receiver;
@@ -81,12 +81,12 @@ private static final int MESSAGES_IN_A_WRITE = 8;
     }
 
     @Override
-int mostGathered() {
-return MESSAGES_IN_A_WRITE * MESSAGE_BYTES;
-}
+    int mostGathered() {
+        return MESSAGES_IN_A_WRITE * MESSAGE_BYTES;
+    }
 
-@Override
-Object messagesOf(ByteBuf bytes) {
+    @Override
+    Object messagesOf(ByteBuf bytes) {
         return MaskedMessages.of(bytes, ThreadLocalRandom.current());
     }
 

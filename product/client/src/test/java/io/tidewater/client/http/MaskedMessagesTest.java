@@ -1,6 +1,5 @@
 package io.tidewater.client.http;
 
-import java.io.ByteArrayOutputStream;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.netty.buffer.ByteBufUtil;
@@ -8,6 +7,7 @@ import io.netty.buffer.Unpooled;
 import io.netty.channel.embedded.EmbeddedChannel;
 import io.netty.handler.codec.http.websocketx.BinaryWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocket13FrameDecoder;
+import java.io.ByteArrayOutputStream;
 import java.util.Random;
 import org.junit.jupiter.api.Test;
 
@@ -29,7 +29,6 @@ class MaskedMessagesTest {
                 frame.release();
             }
             assertThat(heard.toByteArray()).isEqualTo(payload);
-
-}
+        }
     }
 }

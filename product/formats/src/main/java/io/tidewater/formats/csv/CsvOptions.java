@@ -42,7 +42,11 @@ public record CsvOptions(
         record Skipped(LongConsumer lines, Runnable rowOfSpaces) implements EmptyRows {}
     }
 
-    /** @param asInput the header and that line as CSV with commas, or nothing if the line cannot be a whole row */
+    /**
+     * A last line that has no line break.
+     *
+     * @param asInput the header and that line as CSV with commas, or nothing if the line cannot be a whole row
+     */
     public record UnendedLine(long line, List<String> asInput) {}
 
     public CsvOptions(Charset encoding, int skipLines, Notation notation) {

@@ -1,9 +1,9 @@
 package io.tidewater.formats.json;
 
-import io.tidewater.api.schema.Field;
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.BadRowException;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Lexer;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
@@ -114,10 +114,11 @@ final class PandasFrame {
                 .map(member -> target == null
                         ? Field.optional(member.name(), Type.STRING)
                         : target.field(target.indexOf(member.name())))
-                .filter(field -> field.type().kind() != Type.Kind.MAP && field.type().kind() != Type.Kind.STRUCT)
+                .filter(field ->
+                        field.type().kind() != Type.Kind.MAP && field.type().kind() != Type.Kind.STRUCT)
                 .toList();
         if (flat.isEmpty()) {
-return false;
+            return false;
         }
         List<JsonSlice.Parts> columns = partsOfEach(members);
         boolean integers = true;
@@ -132,14 +133,17 @@ return false;
             integers &= INTEGER.matcher(label).matches();
             counting &= label.equals("" + count);
         }
-        Field takesNoObject = flat.stream().filter(field -> !field.type().equals(Type.STRING)).findFirst().orElse(null);
+        Field takesNoObject = flat.stream()
+                .filter(field -> !field.type().equals(Type.STRING))
+                .findFirst()
+                .orElse(null);
         if (takesNoObject != null && !integers) {
             throw new BadRowException("expected " + takesNoObject.type() + ", found an object")
                     .withHint("if this is a pandas frame, make its index a column with reset_index()")
                     .within(takesNoObject.name());
         }
         if (takesNoObject != null || (count > 0 && (counting || (integers && members.size() > 1)))) {
-return true;
+            return true;
         }
         if (!endsLine && (members.size() > 1 || (integers && count > 0))) {
             throw new BadRowException(

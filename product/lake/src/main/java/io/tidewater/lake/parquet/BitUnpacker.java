@@ -109,7 +109,9 @@ final class BitUnpacker {
     private int unpackWords(int[] out, int from, int to) {
         long mask = (1L << bits) - 1;
         long bit = (long) at * Byte.SIZE - pendingBits;
-        int stop = bits == 0 ? from : from + Math.clamp(((end - (long) Long.BYTES) * Byte.SIZE - bit) / bits, 0, to - from);
+        int stop = bits == 0
+                ? from
+                : from + Math.clamp(((end - (long) Long.BYTES) * Byte.SIZE - bit) / bits, 0, to - from);
         if (stop == from) {
             return from;
         }
@@ -118,7 +120,7 @@ final class BitUnpacker {
         }
         at = (int) ((bit + 7) >>> 3);
         pendingBits = (int) (-bit & 7);
-        pending = (bytes[at - 1] & 0xFF) >>> (Byte.SIZE - pendingBits);
+        pending = (bytes[at - 1] & 0xFFL) >>> (Byte.SIZE - pendingBits);
         return stop;
     }
 

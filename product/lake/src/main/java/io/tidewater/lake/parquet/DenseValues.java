@@ -1,11 +1,11 @@
 package io.tidewater.lake.parquet;
 
-import io.tidewater.api.rows.LittleEndian;
-import java.util.Objects;
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.LittleEndian;
 import java.util.Arrays;
+import java.util.Objects;
 
 /** Decoded values without nulls: either all numbers (floats as their bits) or all byte strings. */
 final class DenseValues {

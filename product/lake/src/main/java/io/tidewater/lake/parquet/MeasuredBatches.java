@@ -1,7 +1,6 @@
 package io.tidewater.lake.parquet;
 
 import static io.tidewater.lake.parquet.RowGroupReader.BATCH_BYTES;
-import static io.tidewater.lake.parquet.RowGroupReader.BATCH_ROWS;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.api.rows.Column;
@@ -21,9 +20,9 @@ import java.util.NoSuchElementException;
  */
 final class MeasuredBatches implements Iterator<RowBatch> {
     /** Narrow rows still fill a batch, since each batch of a load costs a call and a write of its own. */
-private static final int MOST_ROWS = 1 << 17;
+    private static final int MOST_ROWS = 1 << 17;
 
-private final Origin origin;
+    private final Origin origin;
     private final Schema schema;
     private final List<StoredField> fields;
     private final Map<Integer, ChunkReader> readerByColumn;

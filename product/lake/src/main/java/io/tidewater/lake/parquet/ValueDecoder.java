@@ -1,9 +1,9 @@
 package io.tidewater.lake.parquet;
 
-import java.nio.ByteOrder;
 import io.tidewater.api.rows.LittleEndian;
 import java.io.IOException;
 import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.Objects;
 import java.util.function.Consumer;
 import org.apache.parquet.bytes.ByteBufferInputStream;
@@ -47,13 +47,14 @@ interface ValueDecoder {
                     }
                 }
                 case INT64, DOUBLE -> {
-                    var stored = ByteBuffer.wrap(page, at, Math.multiplyExact(count, Long.BYTES)).order(ByteOrder.LITTLE_ENDIAN);
+                    var stored = ByteBuffer.wrap(page, at, Math.multiplyExact(count, Long.BYTES))
+                            .order(ByteOrder.LITTLE_ENDIAN);
                     int first = out.extendNumbers(count);
                     stored.asLongBuffer().get(out.numbers(), first, count);
                     at += count * Long.BYTES;
                 }
 
-case BYTE_ARRAY -> {
+                case BYTE_ARRAY -> {
                     int end = at;
                     for (int i = 0; i < count; i++) {
                         int length = LittleEndian.getInt(page, end);
@@ -84,8 +85,7 @@ case BYTE_ARRAY -> {
             int[] indexes = new int[count];
             packed.read(indexes, count);
             out.addEntries(dictionary, indexes, holdsBytes(element.type));
-
-};
+        };
     }
 
     /** The delta encodings, byte-stream split and run-length booleans. */
