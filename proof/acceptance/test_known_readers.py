@@ -66,22 +66,6 @@ def unless_it_raises(kind: type[BaseException], count: Callable[[], int]) -> int
         return failure
 
 
-def outgrow(tw: Client, table: str) -> None:
-    """Adds so many fields to the struct `s` that maintenance leaves it as it is in older files."""
-    tw.add_column(table, "s.many", pa.struct({f"f{n}": pa.int64() for n in range(300)}))
-
-
-@known("N32: PyIceberg takes null != 'ok' for true in a file that lacks the field")
-def test_pyiceberg_leaves_rows_older_than_a_field_of_a_struct_out_of_not_equal(tw: Client) -> None:
-    store(tw, "known.added", [{"s": {"a": 1}}], {"s": pa.struct({"a": pa.int64()})})
-    outgrow(tw, "known.added")
-    tw.add_column("known.added", "s.status", "string")
-    receipt = store(tw, "known.added", [{"s": {"status": "bad"}}])
-
-    with the_fault():
-        assert in_pyiceberg(receipt, "s.status != 'ok'") == 1
-
-
 @known("N65: Polars panics on the statistics of a date in a struct")
 def test_polars_filters_on_a_date_in_a_struct(tw: Client) -> None:
     day = date(2030, 1, 1)
@@ -90,18 +74,6 @@ def test_polars_filters_on_a_date_in_a_struct(tw: Client) -> None:
 
     with the_fault():
         assert unless_it_raises(pl.exceptions.PanicException, lambda: in_polars(receipt, test)) == 1
-
-
-@known("N65: Polars looks for a struct's new field in older files")
-def test_polars_filters_on_a_field_added_to_a_struct(tw: Client) -> None:
-    store(tw, "known.grown", [{"s": {"a": 1}}], {"s": pa.struct({"a": pa.int64()})})
-    outgrow(tw, "known.grown")
-    tw.add_column("known.grown", "s.b", "long")
-    receipt = store(tw, "known.grown", [{"s": {"a": 2, "b": 3}}])
-    test = pl.col("s").struct.field("b") == 3
-
-    with the_fault():
-        assert unless_it_raises(pl.exceptions.StructFieldNotFoundError, lambda: in_polars(receipt, test)) == 1
 
 
 @known("K10: Polars misreads a negative bound, and reads an absent one as 0")

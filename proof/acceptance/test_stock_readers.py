@@ -457,6 +457,20 @@ def test_pyiceberg_filters_straight_after_a_column_is_added(tw: Client) -> None:
     assert read_with_pyiceberg.pinned(tw.checkpoint(table)).scan("status != 'ok'").to_arrow().num_rows == 0
 
 
+def test_filters_on_a_struct_that_has_gained_hundreds_of_fields(tw: Client, spark: SparkSession) -> None:
+    table = create(tw, pa.schema({"s": pa.struct({"a": pa.int64()})}))
+    store(tw, table, [{"s": {"a": 1}}, {"s": None}, {"s": {"a": None}}])
+    tw.add_column(table, "s.many", pa.struct({f"f{n}": pa.int64() for n in range(300)}))
+    tw.add_column(table, "s.status", "string")
+    receipt = store(tw, table, [{"s": {"status": "bad"}}])
+
+    assert read_with_pyiceberg.pinned(receipt).scan("s.status != 'ok'").to_arrow().num_rows == 1
+    frame = read_with_polars.pinned(receipt)
+    assert frame.filter(pl.col("s").struct.field("status") == "bad").collect().height == 1
+    assert frame.collect()["s"].null_count() == 1
+    assert read_with_spark.pinned(spark, receipt).where("s is not null and s.status is null").count() == 2
+
+
 def test_filters_on_fields_that_older_rows_lack(tw: Client) -> None:
     table = create(tw, pa.schema({"s": pa.struct({"a": pa.int64()})}))
     store(tw, table, [{"s": {"a": 1}}])

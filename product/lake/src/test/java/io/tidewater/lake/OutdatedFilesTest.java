@@ -19,6 +19,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import java.util.stream.IntStream;
@@ -26,6 +27,7 @@ import java.util.stream.Stream;
 import org.apache.iceberg.expressions.Expressions;
 import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Util;
+import org.assertj.core.api.InstanceOfAssertFactories;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -304,14 +306,49 @@ class OutdatedFilesTest {
     }
 
     @Test
-    void aStructThatHasGainedHundredsOfFieldsKeepsNoColumnFromOldRows() {
-        var table = new TestTable("id long, s struct<a int>");
-        table.append(Rows.of(Schema.parse("id long"), 1, _ -> List.of(0)).project(table.schema()));
+    void aStructGainsThousandsOfFieldsAndKeepsItsNulls() {
+        var table = new TestTable("id long, s struct<t struct<a int>, b int>");
+        Schema narrow = table.schema();
+        List<Object> structs = Arrays.asList(null, Arrays.asList(null, 1), List.of(List.of(2), 3));
+        table.append(Rows.of(narrow, 300_000, id -> Arrays.asList(id, structs.get(id < 1000 ? id % 3 : id / 100_000))));
+        List<String> rows = table.rows();
 
-        table.alter(table.schema().addColumn("s.many", fields(300)).addColumn("status", Type.STRING));
+        table.alter(narrow.addColumn("s.t.many", fields(3000)).addColumn("status", Type.STRING));
+        table.maintain();
+        table.alter(table.schema().addColumn("s.last", Type.STRING));
         table.maintain();
 
-        assertThat(namesIn(table)).containsExactly(List.of("id", "s", "a", "status"));
+        assertThat(namesIn(table)).first(InstanceOfAssertFactories.LIST).contains("f2999", "status", "last");
+        assertThat(Long.parseLong(table.summary().get("total-files-size"))).isLessThan(4 << 20);
+        assertThat(Rows.asText(table.scan(narrow, "status is null"))).isEqualTo(rows);
+        assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
+    }
+
+    /** A reader may take a struct's nulls from any one of its leaves. */
+    @Test
+    void anAddedFieldSaysWhichStructsAroundItAreNull() {
+        var table = new TestTable("id long, s struct<t struct<a int> not null, u struct<a int>>");
+        var random = new Random(1);
+        List<Object> structs = Arrays.asList(null, Arrays.asList(List.of(1), null), List.of(List.of(1), List.of(2)));
+        table.append(Rows.of(table.schema(), 70_000, id -> Arrays.asList(id, structs.get(random.nextInt(3)))));
+        table.alter(table.schema().addColumn("s.t.b", Type.LONG).addColumn("s.u.c", fields(2)));
+        List<String> rows = table.rows();
+
+        table.maintain();
+
+        assertThat(namesIn(table)).allMatch(names -> names.containsAll(List.of("b", "f1")));
+        StockReader stock = table.stock();
+        assertThat(stock.rows()).isEqualTo(rows);
+        assertThat(stock.depthsOf("s.t.b"))
+                .containsOnly(0, 2)
+                .isEqualTo(stock.depthsOf("s.t.a").stream()
+                        .map(depth -> Math.min(depth, 2))
+                        .toList());
+        assertThat(stock.depthsOf("s.u.c.f1"))
+                .containsOnly(0, 1, 2)
+                .isEqualTo(stock.depthsOf("s.u.a").stream()
+                        .map(depth -> Math.min(depth, 2))
+                        .toList());
     }
 
     /** As if an earlier release had made the current version, and had wanted no maintenance. */

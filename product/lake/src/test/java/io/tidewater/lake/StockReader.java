@@ -48,6 +48,19 @@ final class StockReader {
                 .toList();
     }
 
+    /** For each row, how many fields on this path are not null, by reading its leaf alone. */
+    List<Integer> depthsOf(String path) {
+        var depths = new ArrayList<Integer>();
+        forEach(IcebergGenerics.read(table).select(path).build(), row -> {
+            int depth = 0;
+            for (Object at = row.get(0); at != null; at = at instanceof Record struct ? struct.get(0) : null) {
+                depth++;
+            }
+            depths.add(depth);
+        });
+        return depths;
+    }
+
     void readAll() {
         forEach(IcebergGenerics.read(table).reuseContainers().build(), _ -> {});
     }

@@ -1,15 +1,13 @@
 package io.tidewater.lake.compat;
 
-import static java.util.stream.Collectors.partitioningBy;
-
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.table.TableDefinition;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
-import java.util.Objects;
 import java.util.OptionalInt;
 import java.util.Set;
 import java.util.regex.Matcher;
@@ -27,9 +25,6 @@ public final class FileSchemas {
     /** What a column takes in a footer for each row group, apart from its path. */
     private static final int CHUNK_BYTES = 64;
 
-    /** Some 200 columns. Old rows are given nulls inside their structs until those have twice their first width and this besides. */
-    private static final int STRUCT_PADDING = 16 << 10;
-
     /** Some 15 columns. Checkpoints wait for a merge, so it leaves more than that to maintenance. */
     private static final int MERGE_PADDING = 1 << 10;
 
@@ -38,10 +33,37 @@ public final class FileSchemas {
     /**
      * How maintenance stores some rows.
      *
-     * @param filled the columns that any of the rows were stored with
-     * @param whole those, and after them the ones that were added since
+     * @param highestFilledId that of the newest field that any of the rows were stored with. Newer ones are only nulls
      */
-    public record Shape(Schema filled, Schema whole) {}
+    public record Shape(Schema whole, int highestFilledId) {
+        /** With no field that is only nulls. */
+        public static Shape full(Schema schema) {
+            return new Shape(schema, Integer.MAX_VALUE);
+        }
+
+        /** The fields that are read and encoded. */
+        public Schema filled() {
+            return highestFilledId == Integer.MAX_VALUE ? whole : new Schema(upTo(whole.fields()));
+        }
+
+        private List<Field> upTo(List<Field> fields) {
+            var kept = new ArrayList<Field>();
+            for (Field field : fields) {
+                if (field.id() > highestFilledId) {
+                    continue;
+                }
+                if (field.type() instanceof Type.Struct struct) {
+                    List<Field> children = upTo(struct.fields());
+                    if (!children.isEmpty()) {
+                        kept.add(field.withType(new Type.Struct(children)));
+                    }
+                } else {
+                    kept.add(field);
+                }
+            }
+            return kept;
+        }
+    }
 
     private FileSchemas() {}
 
@@ -69,7 +91,8 @@ public final class FileSchemas {
     public static int ofMerged(TableDefinition table, int schemaId) {
         int needed = schemaId == table.schemaId() ? schemaId : oldestThatServes(table);
         return needed > schemaId
-                        && canPad(table.schemas().get(schemaId), table.schemas().get(needed), MERGE_PADDING)
+                        && widthOf(table.schemas().get(needed))
+                                <= 2 * widthOf(table.schemas().get(schemaId)) + MERGE_PADDING
                 ? needed
                 : schemaId;
     }
@@ -83,31 +106,9 @@ public final class FileSchemas {
         return new Schema(padded(later.fields(), idsIn(held), false));
     }
 
-    /**
-     * An added column costs a few bytes for each row group. A field that is added to a struct is encoded for each row, and
-     * too many of those would multiply the row groups, so they are then left out.
-     */
+    /** For rows that were stored in these schemas. */
     public static Shape shapeOf(TableDefinition table, List<Schema> held) {
-        Set<Integer> ids = idsIn(held);
-        var columns = table.schema().fields().stream().collect(partitioningBy(field -> ids.contains(field.id())));
-        List<Field> stored = Objects.requireNonNull(columns.get(true));
-        var filled = new Schema(padded(stored, ids, false));
-        var bare = new Schema(padded(stored, ids, true));
-        if (!filled.equals(bare) && !canPad(asFirstMade(table, ids), filled, STRUCT_PADDING)) {
-            filled = bare;
-        }
-        var whole = new ArrayList<>(filled.fields());
-        whole.addAll(padded(Objects.requireNonNull(columns.get(false)), ids, false));
-        return new Shape(filled, new Schema(whole));
-    }
-
-    /** These columns, each as the first schema that had it. Measured against the file, it could double again and again. */
-    private static Schema asFirstMade(TableDefinition table, Set<Integer> ids) {
-        var unseen = new HashSet<>(ids);
-        return new Schema(table.schemas().stream()
-                .flatMap(schema -> schema.fields().stream())
-                .filter(field -> unseen.remove(field.id()))
-                .toList());
+        return new Shape(padded(held, table.schema()), Collections.max(idsIn(held)));
     }
 
     private static Set<Integer> idsIn(List<Schema> schemas) {
@@ -156,10 +157,6 @@ public final class FileSchemas {
             width += field.type().isNested() ? widthOf(field.type().children(), path) : CHUNK_BYTES + path;
         }
         return width;
-    }
-
-    private static boolean canPad(Schema narrow, Schema wide, int allowance) {
-        return widthOf(wide) <= 2 * widthOf(narrow) + allowance;
     }
 
     /**

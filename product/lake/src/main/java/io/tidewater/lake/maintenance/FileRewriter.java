@@ -2,6 +2,7 @@ package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Sink;
@@ -46,10 +47,10 @@ final class FileRewriter {
         FileSchemas.Shape shape = shapeOf(files);
         DataFileEncoder.Output output =
                 encoder.begin(Policy.partitionOf(files.getFirst().file()), shape);
+        Schema filled = shape.filled();
         CompletableFuture<Void> copied = storeHeld();
         for (OpenFile file : files) {
-            copied = copied.thenComposeAsync(
-                    _ -> copy(file, file.parseFooter().rowGroups(shape.filled()), output), executor);
+            copied = copied.thenComposeAsync(_ -> copy(file, file.parseFooter().rowGroups(filled), output), executor);
         }
         return copied.thenRunAsync(output::end, executor).whenComplete((_, failure) -> {
             if (failure != null) {
@@ -60,7 +61,7 @@ final class FileRewriter {
 
     private FileSchemas.Shape shapeOf(List<OpenFile> files) {
         return table.schemaId() == 0
-                ? new FileSchemas.Shape(table.schema(), table.schema())
+                ? FileSchemas.Shape.full(table.schema())
                 : FileSchemas.shapeOf(
                         table,
                         files.stream()

@@ -84,7 +84,7 @@ public final class DataFileEncoder {
     public final class Output {
         private final List<@Nullable Object> partition;
         private final Schema filled;
-        private final Schema written;
+        private final FileSchemas.Shape written;
         private final int firstFile = files.size();
         private ByteArrayOutputStream bytes = new ByteArrayOutputStream(8 << 10);
         private ParquetWriter writer;
@@ -92,8 +92,9 @@ public final class DataFileEncoder {
         private Output(List<@Nullable Object> partition, FileSchemas.Shape shape) {
             this.partition = partition;
             this.filled = shape.filled();
-            this.written = PartitionedBlocks.writtenSchema(shape.whole());
-            this.writer = new ParquetWriter(written, filled.size(), bytes);
+            this.written =
+                    new FileSchemas.Shape(PartitionedBlocks.writtenSchema(shape.whole()), shape.highestFilledId());
+            this.writer = new ParquetWriter(written, bytes);
         }
 
         /** Rows that prove too large fail as {@link ErrorCode#LIMIT_EXCEEDED}. */
@@ -106,7 +107,7 @@ public final class DataFileEncoder {
             if (bytes.size() >= FILE_BYTES || writer.isFull()) {
                 end();
                 bytes = new ByteArrayOutputStream(8 << 10);
-                writer = new ParquetWriter(written, filled.size(), bytes);
+                writer = new ParquetWriter(written, bytes);
             }
             if (bytes.size() == 0 && heldBytes() >= HELD_BYTES) {
                 throw new TidewaterException(ErrorCode.LIMIT_EXCEEDED, "a round has no room for more files");

@@ -1,30 +1,58 @@
 package io.tidewater.lake.parquet;
 
+import io.tidewater.api.schema.Field;
+import io.tidewater.api.schema.Type;
 import java.util.ArrayList;
 import java.util.List;
 import org.apache.parquet.format.SchemaElement;
 
 /**
- * A data file's last columns may be there only for stock readers, and null in every row. The name of the schema's root
- * says where they begin. Tidewater reads such a file as if it lacked them, so they cost its scans and rounds no decoding.
+ * A data file's newest fields may be there only for stock readers, and null in every row. The name of the schema's root
+ * says which. Tidewater reads such a file as if it lacked them, so they cost its scans and rounds no decoding.
  */
 final class BlankColumns {
-    private static final String ROOT = "table_blank_from_";
+    /** Before a field id. The fields with higher ones are blank. */
+    private static final String ABOVE = "table_blank_above_";
+
+    /** In format 2, before the number of top-level columns that are not blank. */
+    private static final String FROM = "table_blank_from_";
 
     private BlankColumns() {}
 
-    static List<SchemaElement> marked(List<SchemaElement> elements, int filled) {
-        if (filled == elements.getFirst().num_children) {
-            return elements;
-        }
+    static List<SchemaElement> marked(List<SchemaElement> elements, int highestFilledId) {
         var marked = new ArrayList<>(elements);
-        marked.set(0, elements.getFirst().deepCopy().setName(ROOT + filled));
+        marked.set(0, elements.getFirst().deepCopy().setName(ABOVE + highestFilledId));
         return marked;
     }
 
     static List<StoredField> without(List<StoredField> columns, SchemaElement root) {
-        return root.name.startsWith(ROOT)
-                ? columns.subList(0, Integer.parseInt(root.name.substring(ROOT.length())))
+        if (root.name.startsWith(ABOVE)) {
+            return upTo(columns, Integer.parseInt(root.name.substring(ABOVE.length())));
+        }
+        return root.name.startsWith(FROM)
+                ? columns.subList(0, Integer.parseInt(root.name.substring(FROM.length())))
                 : columns;
+    }
+
+    /** As {@code FileSchemas.Shape} parts a schema. */
+    private static List<StoredField> upTo(List<StoredField> fields, int highestId) {
+        var kept = new ArrayList<StoredField>();
+        for (StoredField stored : fields) {
+            Field field = stored.field();
+            if (field.id() > highestId) {
+                continue;
+            }
+            if (stored instanceof StoredField.Group group && field.type() instanceof Type.Struct) {
+                List<StoredField> children = upTo(group.children(), highestId);
+                if (!children.isEmpty()) {
+                    var type = new Type.Struct(
+                            children.stream().map(StoredField::field).toList());
+                    kept.add(new StoredField.Group(field.withType(type), group.levels(), children));
+                }
+            } else {
+                kept.add(stored);
+            }
+        }
+        return kept;
     }
 }

@@ -73,16 +73,19 @@ final class ChunkWriter {
         }
     }
 
-    /** Adds rows in which the leaf's top-level column is null. */
-    void addNulls(long rows) {
+    /** Adds rows in which the leaf is null, and lies in no list or map that is not. */
+    void addNulls(int definition, int rows) {
         indexing = false;
         slots += rows;
         nulls += rows;
-        for (long left = rows; left > 0; left -= OpenPage.FULL_SLOTS) {
-            closePage();
-            page.slots = (int) Math.min(left, OpenPage.FULL_SLOTS);
-            page.repetitions.add(0, page.slots);
-            page.definitions.add(0, page.slots);
+        for (int left = rows, some; left > 0; left -= some) {
+            if (page.isFull()) {
+                closePage();
+            }
+            some = Math.min(left, OpenPage.FULL_SLOTS - page.slots);
+            page.slots += some;
+            page.repetitions.add(0, some);
+            page.definitions.add(definition, some);
         }
     }
 

@@ -3,6 +3,7 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.lake.compat.FileSchemas.Shape;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -16,6 +17,7 @@ import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.TypeDefinedOrder;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Writes one zstd-compressed Parquet file, with field ids and statistics. It holds the {@link PageBlocks} of one row
@@ -39,6 +41,8 @@ public final class ParquetWriter {
 
     private final Schema schema;
     private final WrittenSchema written;
+    private final int highestFilledId;
+    private final @Nullable BlankLevels blanks;
     private final OutputStream out;
     private final List<Bounds> fileBounds;
     private final List<RowGroup> rowGroups = new ArrayList<>();
@@ -55,14 +59,15 @@ public final class ParquetWriter {
 
     /** The stream stays the caller's to close. */
     public ParquetWriter(Schema schema, OutputStream out) {
-        this(schema, schema.size(), out);
+        this(Shape.full(schema), out);
     }
 
-    /** Rows have only the first {@code filled} columns. The others, which must be optional, are {@link BlankColumns}. */
-    public ParquetWriter(Schema schema, int filled, OutputStream out) {
-        this.schema =
-                filled == schema.size() ? schema : new Schema(schema.fields().subList(0, filled));
-        this.written = WrittenSchema.of(schema);
+    /** Rows have only the shape's filled fields. The others are {@link BlankColumns}. */
+    public ParquetWriter(Shape shape, OutputStream out) {
+        this.schema = shape.filled();
+        this.highestFilledId = shape.highestFilledId();
+        this.written = WrittenSchema.of(shape.whole());
+        this.blanks = schema.equals(shape.whole()) ? null : new BlankLevels(written.leaves(), schema);
         this.out = out;
         this.fileBounds = written.leaves().stream().map(Bounds::of).toList();
         this.columnBytes = new long[fileBounds.size()];
@@ -83,7 +88,7 @@ public final class ParquetWriter {
         if (!batch.schema().equals(schema)) {
             throw new IllegalArgumentException("cannot write (" + batch.schema() + ") to a file of (" + schema + ")");
         }
-        long rowBytes = PageBlocks.Rows.bytesOfEach(batch);
+        long rowBytes = PageBlocks.Rows.bytesOfEach(batch) + (blanks == null ? 0 : blanks.add(batch));
         for (int from = 0; from < batch.rowCount(); ) {
             long room = Math.min(
                     ROW_GROUP_ROWS - rowsInBlocks - pendingRows,
@@ -132,7 +137,8 @@ public final class ParquetWriter {
         start();
         long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
         var order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
-        return new FileMetaData(1, BlankColumns.marked(written.elements(), schema.size()), rows, rowGroups)
+        var elements = blanks == null ? written.elements() : BlankColumns.marked(written.elements(), highestFilledId);
+        return new FileMetaData(1, elements, rows, rowGroups)
                 .setCreated_by(CREATED_BY)
                 .setColumn_orders(Collections.nCopies(written.leaves().size(), order));
     }
@@ -159,9 +165,7 @@ public final class ParquetWriter {
         try (var work = Workspace.borrow()) {
             for (Leaf leaf : written.leaves()) {
                 var writer = new ChunkWriter(leaf, work);
-                if (leaf.positions().getFirst() >= schema.size()) {
-                    writer.addNulls(rowsInBlocks);
-                } else {
+                if (blanks == null || !blanks.writeTo(writer, leaf, (int) rowsInBlocks)) {
                     for (ByteBuffer block : blocks) {
                         for (int segments = block.getInt(); segments > 0; segments--) {
                             writer.addSegment(block);
@@ -185,6 +189,9 @@ public final class ParquetWriter {
                 .setTotal_compressed_size(position - start));
         rowGroups.add(group);
         footerBytes += group.sizeBytes();
+        if (blanks != null) {
+            blanks.drop((int) rowsInBlocks);
+        }
         blocks.clear();
         rowsInBlocks = 0;
         bytesInBlocks = 0;
