@@ -5,6 +5,7 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
+import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.lake.parquet.LocalParquetFile;
@@ -41,6 +42,7 @@ final class LakeBenchmark {
             case "commits" -> benchmark.commits();
             case "reads" -> benchmark.reads();
             case "busy" -> benchmark.busy();
+            case "compaction" -> benchmark.compaction();
             default -> readFile(Path.of(args[0]));
         }
     }
@@ -92,6 +94,24 @@ final class LakeBenchmark {
                         "partitioned by %s, after %d commits: %.0f us%n",
                         List.of(partitionBy), earlier, bestCpuMicros(() -> repeat(10_000, commit)) / 10_000);
             }
+        }
+    }
+
+    /** The warm cost of a round that joins ten merges, and of reading what it made, by the size of a merge. */
+    private void compaction() {
+        for (int rows : new int[] {2850, 40_000, 70_000}) {
+            var table = new TestTable(EVENTS);
+            repeat(10, () -> table.append(events(rows)));
+            Runnable round = () -> table.lake.rewrite(table.definition, table.base, "k", 0, _ -> Futures.done());
+            double micros = bestCpuMicros(round);
+            table.finish(table.startRewrite());
+            System.out.printf(
+                    "merges of %,d rows: %,d rewritten in %,.0f ms; the table has %s bytes, and is read in %,.0f ms%n",
+                    rows,
+                    table.rewrittenRows,
+                    micros / 1000,
+                    table.summary().get("total-files-size"),
+                    bestCpuMicros(() -> table.scan(EVENTS, null)) / 1000);
         }
     }
 

@@ -5,15 +5,19 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.tuple;
 
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Type;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.lake.StockReader.Entry;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Random;
 import org.apache.iceberg.ManifestFile;
+import org.apache.iceberg.expressions.Expressions;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class MaintenanceTest {
@@ -50,6 +54,55 @@ class MaintenanceTest {
         assertThat(rounds).isBetween(commits / 16, commits / 10);
         assertThat((double) table.rewrittenRows / nextId).isLessThan(Math.log(commits) / Math.log(2));
         assertThat(table.stock().rows()).hasSize(nextId).doesNotHaveDuplicates();
+    }
+
+    @ParameterizedTest
+    @CsvSource({"1.5, 4", "NaN, 1"})
+    void largeRowGroupsAreCopiedIfTheirFootersBoundThem(double x, int rowGroups) {
+        var table = new TestTable(
+                "id long, x double, text string, d decimal(30,2), tags list<int>, \"a.b\" struct<n int not null>");
+        var written = new ArrayList<RowBatch>();
+        for (int rows : new int[] {70_000, 10, 20, 70_000, 70_000}) {
+            written.add(Rows.of(
+                    table.schema(),
+                    rows,
+                    row -> Arrays.asList(
+                            nextId++,
+                            x,
+                            "longer than a bound " + row % 7,
+                            row % 2 == 0 ? null : "-1.25",
+                            List.of(row),
+                            List.of(row))));
+            table.append(written.getLast());
+        }
+
+        table.finish(table.startRewrite());
+
+        StockReader stock = table.stock();
+        assertThat(stock.files()).singleElement().satisfies(file -> {
+            assertThat(file.splitOffsets()).hasSize(rowGroups);
+            assertThat(file.nullValueCounts()).containsEntry(1, 0L);
+        });
+        assertThat(stock.rows()).isEqualTo(Rows.asText(written)).isEqualTo(table.rows());
+        assertThat(stock.rows(Expressions.equal("id", nextId - 1L))).hasSize(1);
+        assertThat(stock.files(Expressions.equal("id", (long) nextId))).isEmpty();
+        assertThat(stock.files(Expressions.equal("text", "longer than a bound 6")))
+                .hasSize(1);
+        assertThat(stock.files(Expressions.equal("text", "m"))).isEmpty();
+        assertThat(table.lake.audit(table.base.metadataKey()).problems()).isEmpty();
+    }
+
+    @Test
+    void rowGroupsOfANarrowerTypeAreNotCopied() {
+        var table = new TestTable("n int");
+        table.append(Rows.of(table.schema(), 70_000, List::of));
+        table.append(Rows.of(table.schema(), 70_000, List::of));
+        table.alter(table.schema().widen("n", Type.LONG));
+
+        table.maintain();
+
+        assertThat(table.stock().files().getFirst().splitOffsets()).hasSize(1);
+        assertThat(table.stock().rows(Expressions.equal("n", 69_999L))).hasSize(2);
     }
 
     @Test

@@ -48,11 +48,11 @@ final class FileRewriter {
         DataFileEncoder.Output output =
                 encoder.begin(Policy.partitionOf(files.getFirst().file()), shape);
         Schema filled = shape.filled();
-        CompletableFuture<Void> copied = storeHeld();
+        CompletableFuture<Void> added = storeHeld();
         for (OpenFile file : files) {
-            copied = copied.thenComposeAsync(_ -> copy(file, file.parseFooter().rowGroups(filled), output), executor);
+            added = added.thenComposeAsync(_ -> addRows(file, file.parseFooter().rowGroups(filled), output), executor);
         }
-        return copied.thenRunAsync(output::end, executor).whenComplete((_, failure) -> {
+        return added.thenRunAsync(output::end, executor).whenComplete((_, failure) -> {
             if (failure != null) {
                 output.abandon();
             }
@@ -70,19 +70,22 @@ final class FileRewriter {
                                 .toList());
     }
 
-    private CompletableFuture<Void> copy(
+    private CompletableFuture<Void> addRows(
             OpenFile file, Iterator<RowGroupReader> groups, DataFileEncoder.Output output) {
         if (!groups.hasNext()) {
             return Futures.done();
         }
-        return file.fetch(groups.next(), Runnable::run)
-                .thenComposeAsync(
-                        batches -> {
-                            output.write(batches.get());
-                            return storeHeld();
-                        },
-                        executor)
-                .thenComposeAsync(_ -> copy(file, groups, output), executor);
+        RowGroupReader group = groups.next();
+        CompletableFuture<Void> written = mayCopyFrom(file) && output.tryCopy(group, file.tail())
+                ? Futures.done()
+                : file.fetch(group, Runnable::run).thenAcceptAsync(batches -> output.write(batches.get()), executor);
+        return written.thenCompose(_ -> storeHeld()).thenComposeAsync(_ -> addRows(file, groups, output), executor);
+    }
+
+    /** Only a file that was read whole has had its checksum checked, and earlier releases wrote footers that mislead readers. */
+    private static boolean mayCopyFrom(OpenFile file) {
+        return file.tail().length == file.file().fileSizeInBytes()
+                && FileSchemas.idIn(file.key()) != FileSchemas.UNNAMED;
     }
 
     /** A failed upload must fail the round whatever its code, since it may be of an earlier call's rows. */

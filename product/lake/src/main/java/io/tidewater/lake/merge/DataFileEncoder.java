@@ -15,6 +15,7 @@ import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.parquet.ParquetReader;
 import io.tidewater.lake.parquet.ParquetWriter;
+import io.tidewater.lake.parquet.RowGroupReader;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -103,7 +104,17 @@ public final class DataFileEncoder {
                     .forEachRemaining(this::writeSlice);
         }
 
-        private void writeSlice(RowBatch rows) {
+        /** As {@link ParquetWriter#tryCopy}. */
+        public boolean tryCopy(RowGroupReader group, byte[] file) {
+            makeRoom();
+            try {
+                return writer.tryCopy(group, file);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+
+        private void makeRoom() {
             if (bytes.size() >= FILE_BYTES || writer.isFull()) {
                 end();
                 bytes = new ByteArrayOutputStream(8 << 10);
@@ -112,6 +123,10 @@ public final class DataFileEncoder {
             if (bytes.size() == 0 && heldBytes() >= HELD_BYTES) {
                 throw new TidewaterException(ErrorCode.LIMIT_EXCEEDED, "a round has no room for more files");
             }
+        }
+
+        private void writeSlice(RowBatch rows) {
+            makeRoom();
             try {
                 writer.write(new RowBatch(writer.schema(), rows.rowCount(), rows.columns()));
             } catch (IOException e) {

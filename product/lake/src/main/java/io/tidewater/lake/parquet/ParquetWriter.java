@@ -104,6 +104,20 @@ public final class ParquetWriter {
         }
     }
 
+    /**
+     * Takes a row group without decoding it, unless it is better encoded again. The rows before it end their own.
+     *
+     * @param file all of the one that it lies in, which must have been written by today's rules
+     */
+    public boolean tryCopy(RowGroupReader source, byte[] file) throws IOException {
+        CopiedGroup copied = blanks == null ? source.copiedInto(schema, file) : null;
+        if (copied != null) {
+            flush();
+            add(copied.writeTo(out, position), copied.bounds());
+        }
+        return copied != null;
+    }
+
     /** Takes a block of this schema. */
     void writeBlock(ByteBuffer shared) throws IOException {
         ByteBuffer block = shared.slice().order(ByteOrder.LITTLE_ENDIAN);
@@ -128,6 +142,16 @@ public final class ParquetWriter {
 
     /** Writes the remaining rows, and gives what the footer would say. */
     private FileMetaData finishRowGroups() throws IOException {
+        flush();
+        long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
+        var order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
+        var elements = blanks == null ? written.elements() : BlankColumns.marked(written.elements(), highestFilledId);
+        return new FileMetaData(1, elements, rows, rowGroups)
+                .setCreated_by(CREATED_BY)
+                .setColumn_orders(Collections.nCopies(written.leaves().size(), order));
+    }
+
+    private void flush() throws IOException {
         if (pendingRows > 0) {
             writePending();
         }
@@ -135,12 +159,6 @@ public final class ParquetWriter {
             writeRowGroup();
         }
         start();
-        long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
-        var order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
-        var elements = blanks == null ? written.elements() : BlankColumns.marked(written.elements(), highestFilledId);
-        return new FileMetaData(1, elements, rows, rowGroups)
-                .setCreated_by(CREATED_BY)
-                .setColumn_orders(Collections.nCopies(written.leaves().size(), order));
     }
 
     private void start() throws IOException {
@@ -159,7 +177,8 @@ public final class ParquetWriter {
 
     private void writeRowGroup() throws IOException {
         start();
-        long start = position;
+        long end = position;
+        var bounds = new ArrayList<Bounds>();
         long uncompressedBytes = 0;
         var chunks = new ArrayList<ColumnChunk>(written.leaves().size());
         try (var work = Workspace.borrow()) {
@@ -172,29 +191,41 @@ public final class ParquetWriter {
                         }
                     }
                 }
-                ColumnMetaData chunk = writer.finish(out, position);
-                fileBounds.get(chunks.size()).add(writer.bounds());
-                columnBytes[chunks.size()] += chunk.total_compressed_size;
-                columnNulls[chunks.size()] += chunk.statistics.null_count;
+                ColumnMetaData chunk = writer.finish(out, end);
+                bounds.add(writer.bounds());
                 chunks.add(new ColumnChunk(0).setMeta_data(chunk));
-                position += chunk.total_compressed_size;
+                end += chunk.total_compressed_size;
                 uncompressedBytes += chunk.total_uncompressed_size;
             }
         }
         if (blocks.stream().anyMatch(ByteBuffer::hasRemaining)) {
             throw new IOException("a block has more columns than its schema");
         }
-        var group = new EncodedRowGroup(new RowGroup(chunks, uncompressedBytes, rowsInBlocks)
-                .setFile_offset(start)
-                .setTotal_compressed_size(position - start));
-        rowGroups.add(group);
-        footerBytes += group.sizeBytes();
+        add(
+                new RowGroup(chunks, uncompressedBytes, rowsInBlocks)
+                        .setFile_offset(position)
+                        .setTotal_compressed_size(end - position),
+                bounds);
         if (blanks != null) {
             blanks.drop((int) rowsInBlocks);
         }
         blocks.clear();
         rowsInBlocks = 0;
         bytesInBlocks = 0;
+    }
+
+    /** Notes a row group whose bytes have just been written. */
+    private void add(RowGroup group, List<Bounds> bounds) throws IOException {
+        for (int leaf = 0; leaf < bounds.size(); leaf++) {
+            ColumnMetaData chunk = group.columns.get(leaf).meta_data;
+            fileBounds.get(leaf).add(bounds.get(leaf));
+            columnBytes[leaf] += chunk.total_compressed_size;
+            columnNulls[leaf] += chunk.statistics.null_count;
+        }
+        position += group.total_compressed_size;
+        var encoded = new EncodedRowGroup(group);
+        rowGroups.add(encoded);
+        footerBytes += encoded.sizeBytes();
     }
 
     private List<ColumnSummary> summarizeColumns(long rows) {

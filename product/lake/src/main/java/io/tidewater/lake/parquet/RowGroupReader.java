@@ -23,6 +23,7 @@ import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
+import org.jspecify.annotations.Nullable;
 
 /** Some columns of one row group: where their bytes lie, and the batches that those bytes hold. */
 public final class RowGroupReader {
@@ -125,6 +126,14 @@ public final class RowGroupReader {
             }
             return new MeasuredBatches(origin, schema, fields, readers, group.num_rows);
         });
+    }
+
+    /** The group as it is, if that will do for a file of this schema. */
+    @Nullable
+    CopiedGroup copiedInto(Schema wanted, byte[] file) {
+        return schema.equals(wanted)
+                ? CopiedGroup.of(group, WrittenSchema.of(wanted).leaves(), file)
+                : null;
     }
 
     private Iterator<RowBatch> zip(Function<Range, ByteBuffer> bytes, UnaryOperator<Iterator<Column>> run) {
