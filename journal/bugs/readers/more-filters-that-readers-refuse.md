@@ -10,7 +10,7 @@
 | Spark | `in` on a `binary` column, with a null in the list | An internal error while it optimizes the query. The report had a repeated value, which is not needed |
 
 **Not fixed.** All four fail with the same errors on a table that Spark wrote with Iceberg's own library, with no Tidewater involved.
-The README and [the catalog's page](../../../docs/catalog.md#tested-readers) now list them.
+[The readers' page](../../../docs/readers.md) lists them.
 
 **Tests.** Strict expected failures: the last three in `test_known_readers.py`, and
 `test_spark_finds_bytes_in_a_list_that_has_a_null` in `test_stock_readers.py`, which has the Spark session.
