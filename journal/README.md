@@ -21,10 +21,12 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### A shard's streams, packs and merges
 
+- [Timers look only at tablets that have changed or fallen due](decisions/shard/agendas.md)
 - [Making a backlog cheap](decisions/shard/backlogs.md) (of an unreleased commit)
 - [Encoding a row once](decisions/shard/encoding-once.md) When is a row encoded?
 - [Finding orphans by number](decisions/shard/finding-orphans.md) How are uncommitted uploads found? (superseded)
 - [Passes on idle nodes](decisions/shard/idle-nodes-take-passes.md) Should idle nodes encode for busy ones? (superseded)
+- [A shard and its node share nothing mutable](decisions/shard/leases.md)
 - [A pass over thousands of partitions](decisions/shard/many-partitions.md) What does a pass over thousands of partitions hold? (superseded)
 - [One scheduler, by deadline](decisions/shard/one-scheduler.md) What goes first?
 - [Overload that ends](decisions/shard/overload.md) Why did a node that fell behind stay behind? (superseded in part)
@@ -88,6 +90,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [One request for each job](decisions/clients/forwarding-appends.md) Should nodes forward appends? (superseded)
 - [Leads about the clients, the command line, values and readers](decisions/clients/leads-of-clients.md) And each about clients, values and readers?
 - [One connection, with a reply for each call](decisions/clients/one-connection.md) Why one WebSocket, with credits and a reply for each call?
+- [The Java client ends by one ordinary shutdown hook](decisions/clients/one-shutdown-hook.md)
+- [A checkpoint, seal or scan waits for its own client's batches](decisions/clients/reads-wait-for-own-batches.md)
 - [One set of value rules, and how Python follows them without a copy](decisions/clients/value-rules.md) How does Python follow the value rules without a copy?
 
 ### The command line and loading files
@@ -101,6 +105,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Cheaper handshakes](decisions/server/cheaper-handshakes.md) (of an unreleased commit)
 - [Keeping appends quick while passes take every core](decisions/server/node-threads.md) How do appends stay quick while passes take every core? (superseded in part)
 - [What a node refuses, and where](decisions/server/request-limits.md) What does a node refuse, and where? (superseded in part)
+
+### Backups, restores and lost objects
+
+- [A trash list is either emptied or spared, by one put-if-absent](decisions/repair/a-trash-list-has-one-fate.md)
 
 ### Speed
 
@@ -122,12 +130,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Testing
 
+- [The simulator loses log objects, and runs the real `accept-loss`](decisions/testing/accepted-losses-in-the-simulator.md)
 - [Auditing a bucket, and scenarios on real processes](decisions/testing/auditing-and-scenarios.md) Can `verify` be trusted?
 - [Bugs that checks found](decisions/testing/bugs-found.md) What have the checks found?
 - [Where the manual disagreed with itself or with the brief](decisions/testing/contradictions.md) Where did the manual disagree with itself, and which side won?
 - [The disk that stalled every few minutes](decisions/testing/dirty-pages.md) Why did the bench's disk stall?
 - [The history check](decisions/testing/history-check.md) Do the promises hold, seen from outside?
 - [The history check, with deletes and dropped columns](decisions/testing/history-check-with-deletes.md) (of an unreleased commit)
+- [The layers are a table in a test, read from class files](decisions/testing/layers.md)
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
 - [Reading the new code against its specifications](decisions/testing/reading-against-the-specifications.md) (of an unreleased commit)
 - [A second reading of the rebuilt core](decisions/testing/second-review.md) What goes wrong where the rebuilt parts meet?
@@ -159,6 +169,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K31: an upload that lands very late is never deleted (open)](bugs/shard/k31-late-uploads-stay.md)
 - [While the first or second bucket was down, no shard deleted anything](bugs/shard/no-deletion-with-a-bucket-down.md)
 - [Passes that waited for one bucket kept all others out of the pool](bugs/shard/one-bucket-fills-the-pool.md)
+- [Different rows at an offset that was just used were acknowledged and dropped](bugs/shard/other-rows-at-a-used-offset.md)
 - [A split under a long queue of batches took part of a node's row memory for good](bugs/shard/queue-behind-large-batch-overflows.md)
 - [On four buckets, one slow bucket could still fill the memory of large passes](bugs/shard/slow-bucket-fills-the-room-by-many-routes.md)
 - [A bucket that was slow, but answered, held up the tables of other buckets](bugs/shard/slow-bucket-holds-up-the-others.md)
@@ -221,7 +232,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [N49, K18: a transfer over a slow link was cut off and begun again for ever](bugs/store/n49-slow-transfers-start-again.md)
 - [A node with one live bucket and one copied bucket joined the cluster, and rows were lost](bugs/store/node-on-one-copied-bucket.md)
 - [A node that was refused only listings was handed shards that it could not open](bugs/store/node-that-may-not-list.md)
+- [A pod's token was posted to the store](bugs/store/pod-token-sent-to-the-store.md)
+- [The probe passed a store whose put-if-absent was a look and then a write](bugs/store/put-if-absent-that-is-not-atomic.md)
 - [A bucket that came back stayed unusable while the first was down](bugs/store/returning-bucket-waits-for-the-first.md)
+- [A 200 from the store was believed, whatever came with it](bugs/store/success-without-proof.md)
 - [One table that the store throttled held up its namespace's checkpoints for minutes](bugs/store/throttled-table-starves-its-namespace.md)
 - [One node with a typo in the first bucket's URL damaged the running cluster](bugs/store/typo-in-first-bucket.md)
 
@@ -278,17 +292,18 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Python's `Client.close()` named only the first of several failed streams](bugs/clients/close-names-one-stream.md)
 - [A Java job whose class loader was closed lost its batches and exited 0](bugs/clients/closed-class-loader.md)
 - [Behind a slow proxy, copies of one log write kept each other from finishing](bugs/clients/copies-fill-a-slow-link.md)
-- [The Java client's exit hook cost rows in programs that had a hook of their own](bugs/clients/exit-hook-fights-the-programs-own.md)
+- [Python listed every address of an IP network](bugs/clients/endless-iterables.md)
+- [The Java client's exit hook cost rows in programs that had a hook of their own](bugs/clients/exit-hook-fights-the-programs-own.md) (superseded)
 - [`System.exit` in a Java callback hung for 30 s and lost its status](bugs/clients/exit-in-a-callback.md)
 - [`os._exit(numpy.uint8(0))` raised once `tidewater` was imported](bugs/clients/exit-status-of-numpy.md)
 - [A failure that only ends a Python thread loses its rows with exit 0 (open)](bugs/clients/failure-ends-a-thread.md)
 - [A 32-bit float's digits in a decimal depended on the columns beside it](bugs/clients/floats-that-travel-row-by-row.md)
 - [Rows from a generator were stored as they stood after its last row](bugs/clients/generators-read-late.md)
-- [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](bugs/clients/hook-appends-after-a-temporary-file.md)
-- [A Java hook that appends under a lock stalls while another adds a temporary file](bugs/clients/hook-with-a-lock-stalls.md)
-- [One Java hook's last appends went unchecked while another added a temporary file](bugs/clients/hooks-race-past-the-check.md)
+- [A Java hook lost what it appended after `File.deleteOnExit`, with exit 0](bugs/clients/hook-appends-after-a-temporary-file.md) (superseded)
+- [A Java hook that appends under a lock stalls while another adds a temporary file](bugs/clients/hook-with-a-lock-stalls.md) (superseded)
+- [One Java hook's last appends went unchecked while another added a temporary file](bugs/clients/hooks-race-past-the-check.md) (superseded)
 - [Python stored a `map()` or a generator as an empty list in a large batch](bugs/clients/iterators-stored-empty.md)
-- [The Java client's exit check blocked a hook's join, and halted a hook in its catch](bugs/clients/java-hooks-joined-and-halted.md)
+- [The Java client's exit check blocked a hook's join, and halted a hook in its catch](bugs/clients/java-hooks-joined-and-halted.md) (superseded)
 - [K6: Queued batches were dropped without a word when a client or its process ended](bugs/clients/k6-writers-left-open.md)
 - [K11: some values were treated differently by the way in](bugs/clients/k11-values-by-way-in.md)
 - [N14: After a signal interrupted Python's `append`, `flush()` returned early](bugs/clients/n14-flush-after-an-interrupted-append.md)
@@ -313,6 +328,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [NaN inside a cell of a pandas frame was not null](bugs/clients/nan-inside-a-frames-cell.md)
 - [Python could not append a batch whose lists of structs with a uuid were all null](bugs/clients/null-lists-of-uuids.md)
 - [One argument that JSON could not spell hung a Python client for good](bugs/clients/numpy-integer-hangs-the-client.md)
+- [A stream that was open while its float became a double kept rounding](bugs/clients/open-stream-rounds-a-widened-float.md)
 - [A pandas column of fixed-width bytes was cut at each value's first zero](bugs/clients/pandas-bytes-cut-at-zero.md)
 - [`to_pandas()` failed on a list of uuids](bugs/clients/pandas-fails-on-lists-of-uuids.md)
 - [Large ids in a pandas frame's named index were rounded when one was missing](bugs/clients/pandas-index-rounds-ids.md)
@@ -324,7 +340,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A `MultiDict` kept only the last value of a repeated key](bugs/clients/repeated-keys-in-a-mapping.md)
 - [A Java job that timed out and resumed was told that its rows might be lost](bugs/clients/resume-after-a-deadline.md)
 - [A PySpark job that left its stream open succeeded without its rows](bugs/clients/spark-task-drops-its-rows.md)
-- [A Java stage on `whenReady()`, or of two futures, hid a writer's failure](bugs/clients/stages-that-hid-a-failure.md)
+- [A Java stage on `whenReady()`, or of two futures, hid a writer's failure](bugs/clients/stages-that-hid-a-failure.md) (superseded)
 - [A stranger with other tokens, at a dead node's address, ended open writers](bugs/clients/strangers-401-ends-writers.md)
 - [A wait for the first exception made a job exit 0 without its rows](bugs/clients/wait-hides-a-failed-stream.md)
 - [X7: a Python job that called `exec` lost its queued rows](bugs/clients/x7-exec-dropped-queued-rows.md)
@@ -375,7 +391,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [One request with a huge text ended a small node](bugs/server/huge-text-ends-a-small-node.md)
 - [A cache disk that hung stopped packs, large appends and merges](bugs/server/hung-cache-disk.md)
 - [A JSON batch of too many rows was refused only after it had been built](bugs/server/json-over-the-limit-is-refused-slowly.md)
-- [K14, K15: two failures that never came back](bugs/server/k14-k15-failures-that-never-came-back.md)
+- [K14: the JDK's optimizing compiler turned a local variable into null](bugs/server/k14-compiler-loses-a-local.md)
+- [K14, K15: two failures that never came back](bugs/server/k14-k15-failures-that-never-came-back.md) (superseded in part)
 - [K25: a node kept the schemas of tables that were long gone](bugs/server/k25-slow-leak.md)
 - [K26: idle connections' stream bindings filled a node's heap](bugs/server/k26-bindings-fill-the-heap.md)
 - [K27: a client that pinged held its credit for good, and starved every table](bugs/server/k27-credit-held-by-pings.md)
@@ -400,8 +417,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Backups, restores and lost objects
 
+- [`accept-loss` left lost positions free, and a former owner wrote there](bugs/repair/accept-loss-left-positions-free.md)
 - [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](bugs/repair/bar-passes-for-own-object.md)
 - [A bucket that is added again after a restore can make a sound log look short](bugs/repair/bucket-added-again-after-a-restore.md)
+- [A call between shards outlived the history that made it](bugs/repair/calls-between-shards-were-not-fenced.md)
 - [One damaged object stopped `accept-loss`](bugs/repair/damage-stops-accept-loss.md)
 - [K1: an owner acknowledged appends into a bucket that was restored under it](bugs/repair/k1-writes-into-a-restored-bucket.md)
 - [K2: a log that loses its newest objects just as every node dies is served as healthy](bugs/repair/k2-a-loss-that-nothing-shows.md)
