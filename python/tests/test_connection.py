@@ -30,7 +30,8 @@ class Node:
     async def dial(self, address: str) -> "Node":
         self.dials += 1
         self.reader, self.outgoing = _wire.Reader(), asyncio.Queue[bytes]()
-        self.say(Kind.HELLO, 0, json.dumps({"node": "a", "allowance": ALLOWANCE, "routes": {}}).encode())
+        routes = {"nodes": ["a"], "runs": ["a1"], "cluster": "ours"}
+        self.say(Kind.HELLO, 0, json.dumps({"node": "a", "allowance": ALLOWANCE, "routes": routes}).encode())
         return self
 
     async def send(self, message: bytes) -> None:

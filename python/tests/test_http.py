@@ -29,7 +29,7 @@ class Node:
         self.scan_queries: list[str] = []
         self.tokens: set[str | None] = set()
         route = {"shard": "all", "start": 0, "end": 2**32, "address": self.url}
-        self.routes = {"result": "routes", "routes": [route], "nodes": [self.url]}
+        self.routes = {"result": "routes", "routes": [route], "nodes": [self.url], "runs": ["run"], "cluster": "ours"}
 
     async def connect(self, request: web.Request) -> web.StreamResponse:
         self.tokens.add(request.headers.get("Authorization"))

@@ -28,11 +28,14 @@ class Node:
     runs: dict[str, str]
     store_reachable: bool = True
     knows_token: bool = True
+    names_runs: bool = True
     calls: list[str] = field(default_factory=list)
     outgoing: asyncio.Queue[bytes] = field(default_factory=asyncio.Queue)
 
     def greet(self) -> None:
         routes = {"routes": [], "nodes": list(self.runs), "runs": list(self.runs.values()), "cluster": self.cluster}
+        if not self.names_runs:
+            del routes["runs"], routes["cluster"]
         self.say(Kind.HELLO, 0, {"node": self.address, "allowance": 0, "routes": routes})
 
     def say(self, kind: Kind, number: int, body: Message) -> None:
@@ -108,6 +111,14 @@ async def test_another_cluster_gets_no_call_even_when_no_member_is_left(network:
     with pytest.raises(TidewaterError, match="another cluster"):
         await network.links.send("a", DROP)
     assert not stranger.calls
+
+
+@after_meeting_a
+async def test_a_node_that_names_no_runs_gets_no_call_and_the_error_says_why(network: Network) -> None:
+    outdated = await network.replace(Node("a", "ours", {"a": "a1"}, names_runs=False))
+    with pytest.raises(TidewaterError, match="upgrade the nodes first"):
+        await network.links.send("a", DROP)
+    assert not outdated.calls
 
 
 @after_meeting_a

@@ -30,21 +30,23 @@ class Lineage:
         self._questions: dict[asyncio.Future[Message], str] = {}
 
     def learned(self, routes: Message) -> None:
-        """A node that was admitted has told its routes. One of an earlier release names no cluster and no runs."""
-        self._cluster = self._cluster or routes.get("cluster")
-        if "runs" in routes:
-            self.members = routes["nodes"]
-            self.runs.update(_runs_in(routes))
+        """A node that was admitted has told its routes."""
+        self._cluster = self._cluster or routes["cluster"]
+        self.members = routes["nodes"]
+        self.runs.update(_runs_in(routes))
 
     def is_foreign(self, routes: Message) -> bool:
-        return bool(self._cluster) and routes.get("cluster", self._cluster) != self._cluster
+        return bool(self._cluster) and routes.get("cluster") != self._cluster
 
     async def admit(self, address: str, node: str, routes: Message) -> None:
         """Raises unless what has said hello is of this cluster. Calls then wait, as if the node were down."""
+        if "runs" not in routes:
+            why = f"{address} runs a release that is too old for this client: upgrade the nodes first"
+            raise TidewaterError(ErrorCode.UNAVAILABLE, why)
         if self.is_foreign(routes):
             why = f"{address} belongs to another cluster than the one that this client has been using"
             raise TidewaterError(ErrorCode.UNAVAILABLE, why)
-        while self.runs and "runs" in routes and set(routes["runs"]).isdisjoint(self.runs.values()):
+        while self.runs and set(routes["runs"]).isdisjoint(self.runs.values()):
             known = dict(self.runs)
             is_member = await self._inquire(address, node, _runs_in(routes).get(node))
             if is_member:

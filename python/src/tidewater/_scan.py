@@ -42,7 +42,6 @@ class _Download(io.RawIOBase):
         self._address = address
         self._response = response
         self.token = response.headers.get("Tidewater-Resume", "")
-        # A node of an earlier release does not say.
         self.table_id = response.headers.get("Tidewater-Table-Id")
 
     @classmethod
@@ -206,7 +205,7 @@ class _Reading:
     def _why_the_version_is_gone(self) -> TidewaterError:
         """A node cannot tell a version that has expired from one of a dropped table, but the table's id can."""
         now = self._session.run(lambda: Tables(self._session.router).describe(self._table))
-        if self._table_id not in (None, now.id):
+        if self._table_id != now.id:
             return self._dropped()
         return TidewaterError(ErrorCode.UNAVAILABLE, f"the scan outlived its version of {self._table}: run it again")
 
@@ -216,7 +215,7 @@ class _Reading:
     def _reopen(self, fault: TidewaterError) -> None:
         self._note_break(fault)
         self._open()
-        if self._table_id is not None and self._download.table_id not in (None, self._table_id):
+        if self._download.table_id != self._table_id:
             raise self._dropped()
 
     def _note_break(self, fault: TidewaterError) -> None:

@@ -72,7 +72,7 @@ class RouterTest {
         told.learn(FakeNodes.allOn("a"));
         var appended = told.call(append(0));
         run(5);
-        told.learn(new Reply.Routes(FakeNodes.allOn("b").routes(), List.of("b")));
+        told.learn(new Reply.Routes(FakeNodes.allOn("b").routes(), List.of("b"), List.of("b1"), "ours"));
         run(0);
 
         nodes.last().answer(new Reply.Failure(ErrorCode.MOVED, "at a", 0L, new Route("all", 0, HashSpace.SIZE, "a")));

@@ -160,22 +160,20 @@ public sealed interface Reply {
     /**
      * Routes that cover the hash space in order, and the addresses of the live nodes.
      *
-     * @param runs the run of each of those nodes, in the same order; absent from earlier releases
-     * @param cluster the cluster's id, which a copy of its store shares; absent from earlier releases
+     * @param runs the run of each of those nodes, in the same order
+     * @param cluster the cluster's id, which a copy of its store shares
      */
     @JsonTypeName("routes")
     record Routes(
             List<Route> routes,
             List<String> nodes,
-            @Nullable List<String> runs,
+            List<String> runs,
             @Nullable String cluster) implements Reply {
-        public Routes(List<Route> routes, List<String> nodes) {
-            this(routes, nodes, null, null);
-        }
+        public static final Routes NONE = new Routes(List.of(), List.of(), List.of(), null);
 
         public @Nullable String runOf(String node) {
             int index = nodes.indexOf(node);
-            return runs == null || index < 0 ? null : runs.get(index);
+            return index < 0 ? null : runs.get(index);
         }
     }
 

@@ -65,21 +65,22 @@ final class Lineage implements Admission {
     @Override
     public void learned(Reply.Routes routes) {
         cluster = cluster == null ? routes.cluster() : cluster;
-        if (routes.runs() != null) {
             members = routes.nodes();
             members.forEach(member -> runs.put(member, routes.runOf(member)));
-        }
     }
 
     @Override
     public CompletableFuture<Void> admit(
             String address, Frame.Hello hello, Function<Call<?>, CompletableFuture<Reply>> ask) {
         Reply.Routes routes = hello.routes();
-        if (cluster != null && routes.cluster() != null && !cluster.equals(routes.cluster())) {
+        if (routes.runs() == null) {
+            return refuse(address + " runs a release that is too old for this client: upgrade the nodes first");
+        }
+        if (cluster != null && !cluster.equals(routes.cluster())) {
             links.tell(watcher -> watcher.metStranger(address));
             return refuse(address + " belongs to another cluster than the one that this client has been using");
         }
-        if (runs.isEmpty() || routes.runs() == null || !Collections.disjoint(routes.runs(), runs.values())) {
+        if (runs.isEmpty() || !Collections.disjoint(routes.runs(), runs.values())) {
             return Futures.done();
         }
         Map<String, String> known = Map.copyOf(runs);

@@ -194,9 +194,7 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
             held.clear();
             response = begin(() -> source.open(queryFromStart(request), breaks));
         }
-        // A node of an earlier release does not say.
-        String idNow = response.download.header(ScanStream.TABLE_ID_HEADER);
-        if (tableId != null && idNow != null && !idNow.equals(tableId)) {
+        if (!Objects.equals(tableId, response.download.header(ScanStream.TABLE_ID_HEADER))) {
             throw dropped(table);
         }
     }

@@ -85,9 +85,8 @@ public final class Scans {
                             return operation
                                     .call(new Call.DescribeTable(table))
                                     .thenCompose(now -> CompletableFuture.failedFuture(
-                                            tableId == null
-                                                            || tableId.equals(now.definition()
-                                                                    .id())
+                                            now.definition()
+                                                                    .id().equals(tableId)
                                                     ? new TidewaterException(
                                                             ErrorCode.UNAVAILABLE,
                                                             "the scan outlived its version of " + table

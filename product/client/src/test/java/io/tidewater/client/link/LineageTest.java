@@ -1,5 +1,6 @@
 package io.tidewater.client.link;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.error.ErrorCode;
@@ -112,15 +113,20 @@ class LineageTest implements Pipe {
     }
 
     @Test
-    void theSameClusterIsFollowedThroughARestartAndARollBack() {
+    void theSameClusterIsFollowedThroughARestart() {
         callThenDie(routes("ours", "first"));
 
         callThenDie(routes("ours", "second"));
         assertThat(sent).singleElement().isInstanceOf(Frame.Request.class);
         assertThat(links.runAt("a")).isEqualTo("second");
+    }
 
-        callThenDie(new Reply.Routes(List.of(), List.of("a")));
-        assertThat(sent).singleElement().isInstanceOf(Frame.Request.class);
+    @Test
+    void aNodeThatNamesNoRunsIsSentNothingAndTheCallSaysWhy() {
+        var call = callThenDie(new Reply.Routes(List.of(), List.of("a"), null, null));
+
+        assertThat(sent).isEmpty();
+        assertThatThrownBy(call::join).hasMessageContaining("upgrade the nodes first");
     }
 
     private static Reply.Routes routes(String cluster, String run) {

@@ -15,7 +15,7 @@ public final class RouteFeed {
     private static final long WAIT_MILLIS = 1_000;
 
     private final List<Runnable> subscribers = new CopyOnWriteArrayList<>();
-    private volatile Reply.Routes current = new Reply.Routes(List.of(), List.of());
+    private volatile Reply.Routes current = Reply.Routes.NONE;
 
     /** Starts from a node's first routes, and asks it again after each answer for as long as it lives. */
     public void follow(Function<Call.GetRoutes, CompletableFuture<Reply>> node, Reply.Routes routes) {

@@ -54,7 +54,7 @@ public final class Directory {
     private final Map<CompletableFuture<Reply>, List<Route>> doubters = new LinkedHashMap<>();
     private Map<String, Holder> holders = Map.of();
     private Map<String, Route> routesByShard = Map.of();
-    private Reply.Routes routes = new Reply.Routes(List.of(), List.of());
+    private Reply.Routes routes = Reply.Routes.NONE;
     private List<Orphan> orphans = List.of();
     private long patientUntilNanos;
     private long changedNanos;

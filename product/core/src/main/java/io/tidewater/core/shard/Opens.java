@@ -1,5 +1,8 @@
 package io.tidewater.core.shard;
 
+import io.tidewater.core.format.record.Outcome;
+import io.tidewater.api.error.ErrorCode;
+import java.util.concurrent.Future;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
@@ -15,9 +18,14 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * Keeps an open out of the log if its stream has another writer than the one that it replaces. A stream's opens go one
- * at a time, so the writer that an open finds here is the one that its record meets. Runs on the loop.
+ * at a time, so the writer that an open finds here is the one that its record meets.
+ *
+ * <p>An open that names no writer may have waited anywhere, so it fences one only if its caller is still there after a trip to
+ * the store. That is what naming the writer proves, since it takes a second call. Runs on the loop.
  */
 final class Opens {
+    private static final Outcome TOO_LATE = new Outcome.Refused(ErrorCode.UNAVAILABLE, "the caller has gone");
+
     private record StreamKey(TabletRef tablet, String stream) {}
 
     private final ShardContext context;
@@ -31,7 +39,7 @@ final class Opens {
         this.lookup = lookup;
     }
 
-    CompletableFuture<Reply> submit(TabletRef ref, Call.OpenStream call) {
+    CompletableFuture<Reply> submit(TabletRef ref, Call.OpenStream call, Future<?> abandoned) {
         var key = new StreamKey(ref, call.stream());
         CompletableFuture<Void> settled = Futures.pending();
         CompletableFuture<Void> before = turns.put(key, settled);
@@ -40,20 +48,28 @@ final class Opens {
                 ? Futures.done()
                 : before.thenRunAsync(() -> {}, context.env().loop());
         // A copy, because a caller that goes away cancels its future, and the turn must still be passed on.
-        return turn.thenCompose(_ -> decide(ref, call, settled)).copy();
+        return turn.thenCompose(_ -> decide(ref, call, abandoned, settled)).copy();
     }
 
-    private CompletableFuture<Reply> decide(TabletRef ref, Call.OpenStream call, CompletableFuture<Void> settled) {
-        Optional<StreamState> other = Optional.ofNullable(context.manifest().find(ref))
-                .flatMap(tablet -> tablet.streams().stateOf(call.stream()))
-                .filter(state -> call.replaces() != null && call.replaces() != state.token());
-        if (other.isPresent()) {
+    private CompletableFuture<Reply> decide(
+            TabletRef ref, Call.OpenStream call, Future<?> abandoned, CompletableFuture<Void> settled) {
+        Optional<StreamState> holder = Optional.ofNullable(context.manifest().find(ref))
+                .flatMap(tablet -> tablet.streams().stateOf(call.stream()));
+        Long replaces = call.replaces();
+        if (holder.isPresent() && replaces != null && replaces != holder.get().token()) {
             settled.complete(null);
-            return lookup.confirmed(ref).thenApply(_ -> new Reply.Opened(other.get(), true));
+            return lookup.confirmed(ref).thenApply(_ -> new Reply.Opened(holder.get(), true));
         }
+        CompletableFuture<Outcome> outcome = holder.isPresent() && replaces == null
+                ? context.log()
+                        .barrier(ShardLog.Pace.NOW)
+                        .thenCompose(_ -> abandoned.isDone() ? Futures.completed(TOO_LATE) : log(ref, call))
+                : log(ref, call);
+        return outcome.whenComplete((_, _) -> settled.complete(null)).thenApply(Replies::of);
+    }
+
+    private CompletableFuture<Outcome> log(TabletRef ref, Call.OpenStream call) {
         return context.log()
-                .submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), ShardLog.Pace.NOW)
-                .whenComplete((_, _) -> settled.complete(null))
-                .thenApply(Replies::of);
+                .submit(new LogRecord.Open(ref, call.stream(), call.writer(), call.epoch()), ShardLog.Pace.NOW);
     }
 }

@@ -162,7 +162,7 @@ public final class Shard {
     private CompletableFuture<Reply> dispatch(Request request) {
         return switch (request.call()) {
             case Call.Append call -> streams.append(call, request.checked());
-            case Call.OpenStream call -> streams.open(call);
+            case Call.OpenStream call -> streams.open(call, request.reply());
             case Call.ListStreams call -> streams.list(call);
             case Call.DeleteStream call -> streams.delete(call);
             case Call.Seal call -> checkpoints.seal(call);

@@ -1,5 +1,6 @@
 package io.tidewater.core.shard;
 
+import java.util.concurrent.Future;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
@@ -70,25 +71,26 @@ final class StreamCalls {
         context.log().onApplied(schemas::forgetDropped);
     }
 
-    CompletableFuture<Reply> open(Call.OpenStream call) {
+    /** @param abandoned completes, on any thread, if the caller goes away */
+    CompletableFuture<Reply> open(Call.OpenStream call, Future<?> abandoned) {
         var ref = new TabletRef(call.table(), call.tableId(), call.tablet());
         Optional<Tablet> known = Optional.ofNullable(context.manifest().find(ref));
         known.ifPresent(schemas::remember);
         if (known.flatMap(tablet -> whyStopped(tablet, call)).isEmpty()) {
-            return logOpen(ref, call);
+            return logOpen(ref, call, abandoned);
         }
         return lookup.confirmed(ref)
                 .thenCompose(tablet -> whyStopped(tablet, call)
                         .map(why -> Futures.<Reply>completed(Reply.Failure.of(ErrorCode.STREAM_FENCED, why)))
-                        .orElseGet(() -> logOpen(ref, call)));
+                        .orElseGet(() -> logOpen(ref, call, abandoned)));
     }
 
     private static Optional<String> whyStopped(Tablet tablet, Call.OpenStream call) {
         return tablet.streams().whyStopped(call.table(), call.stream());
     }
 
-    private CompletableFuture<Reply> logOpen(TabletRef ref, Call.OpenStream call) {
-        return opens.submit(ref, call)
+    private CompletableFuture<Reply> logOpen(TabletRef ref, Call.OpenStream call, Future<?> abandoned) {
+        return opens.submit(ref, call, abandoned)
                 .thenApply(outcome -> outcome instanceof Reply.Opened opened && opened.held() == null
                         ? new Reply.Opened(WriterTokens.shown(opened.stream(), call.writer()))
                         : outcome);

@@ -31,7 +31,7 @@ class FrameReaderTest {
             new Frame.Ask(5, 7, 1 << 20),
             new Frame.Cancel(5),
             new Frame.Ping(6));
-    private static final Reply.Routes ROUTES = new Reply.Routes(List.of(), List.of("a"));
+    private static final Reply.Routes ROUTES = new Reply.Routes(List.of(), List.of("a"), List.of("a1"), "ours");
     private static final List<Frame> OF_A_NODE = List.of(
             new Frame.Hello("a", 100, ROUTES),
             new Frame.Answer(1, new Reply.Done()),
