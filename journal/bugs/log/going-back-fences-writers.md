@@ -1,5 +1,7 @@
 # Going back in the middle of a roll fenced live writers
 
+Superseded by [the upgrade to format 3](../../decisions/log/upgrade-to-format-3.md): old and new nodes no longer run together, so every token has its hash.
+
 Found by an independent model-run test of the fix for [N6](../repair/n6-tokens-and-tickets-after-a-restore.md), which brought it in. It was never released.
 
 **How it showed.** One of two nodes was upgraded, and the other stopped. Eight streams that were opened then got `stream_fenced` once the last release ran again.

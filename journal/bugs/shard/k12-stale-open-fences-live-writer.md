@@ -33,3 +33,23 @@ client's late open. Whoever beats the third has named a token that is newer than
 **Test.** `open-gives-way-to-living-rivals.json`, which failed before the fix. On a real node that shared a busy machine, 100 opens then took 2.1 s, and 97 gave way.
 
 **Cost.** The losers of such a race hear of it from the open. In the released build they heard from their first append.
+
+## Opens that name no writer
+
+The HTTP API documents that an open without `replaces` fences whoever has the stream, and clients before the last release send only those.
+
+| option | why not |
+| --- | --- |
+| Refuse them, or read them as `replaces` 0 | Breaks a documented call. An old client would also take the `held` reply for success, and write under another's token |
+| Let such an open take effect at its first append | The former writer would not be fenced when the open returns, and the offset that it gave could go stale |
+| Fence only writers that also named none | A script could no longer take a stream from a dead job of the client libraries |
+| **Fence only if the caller is still there after a log write** | Built |
+
+What `replaces` really proves is that the caller was alive after the present writer was seen. The owner now gets the same proof from the connection: an open that waited in a
+paused node's socket is followed there by its sender's close, which cancels the call long before a log write ends. The table route already made two calls and is cancelled between them.
+
+**Tests.** `LateOpenTest` has a caller that goes, which fails without the change, and one that waits. They replace the expected failure, which asked that a *waiting*
+caller's open fence nobody, against the documented call. `test_late_opens.py` sends both HTTP routes to paused real nodes.
+
+**Cost, and what is left.** One more log write for such an open of a stream that exists. A request that a proxy holds on an open connection, or whose sender vanished without a
+close, is exactly what a live new writer sends. Only `epoch` or `replaces` can order those, and the manual says so.

@@ -23,3 +23,6 @@ trusted it. It now writes only the second copy until it has read the first.
 back, one that comes back empty, and one that refuses the node.
 
 **Cost.** A start beside a silent bucket takes 10 s longer than a normal one. The first start after an upgrade still needs every bucket, and so do commands that open the store.
+
+**In format 3** no old node runs beside a new one, so none has to be judged while the first bucket is down. The upgrade itself needs every bucket on purpose, since it
+[claims every shard](../../decisions/log/upgrade-to-format-3.md). It says so, and `test_upgrade.py` shows that the old release can still start after that refusal.

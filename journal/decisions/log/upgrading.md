@@ -1,5 +1,7 @@
 # Upgrading from format 1, and letting the next change roll
 
+Superseded by [the upgrade to format 3](upgrade-to-format-3.md) and [levels](levels.md). The claim below that a later release could roll was wrong.
+
 *Why does the upgrade from format 1 not roll?*
 
 ## The problem

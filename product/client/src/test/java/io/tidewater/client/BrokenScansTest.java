@@ -88,7 +88,8 @@ class BrokenScansTest {
                     new BaseTable("m", null, null, false),
                     new Receipt(name, tableIdNow, "s3://lake/m", null, 1, List.of(0L)));
         }
-        return new Reply.Routes(List.of(new Route("all", 0, HashSpace.SIZE, url)), List.of(url), List.of("run"), "ours");
+        return new Reply.Routes(
+                List.of(new Route("all", 0, HashSpace.SIZE, url)), List.of(url), List.of("run"), "ours");
     }
 
     /** A body that is shorter than it was said to be breaks the connection. */

@@ -54,7 +54,8 @@ class TidewaterOverHttpTest {
     }
 
     private Reply routes() {
-        return new Reply.Routes(List.of(new Route("all", 0, HashSpace.SIZE, url)), List.of(url), List.of("run"), "ours");
+        return new Reply.Routes(
+                List.of(new Route("all", 0, HashSpace.SIZE, url)), List.of(url), List.of("run"), "ours");
     }
 
     private static void respond(HttpExchange exchange, int status, byte[] body) throws IOException {

@@ -65,8 +65,8 @@ final class Lineage implements Admission {
     @Override
     public void learned(Reply.Routes routes) {
         cluster = cluster == null ? routes.cluster() : cluster;
-            members = routes.nodes();
-            members.forEach(member -> runs.put(member, routes.runOf(member)));
+        members = routes.nodes();
+        members.forEach(member -> runs.put(member, routes.runOf(member)));
     }
 
     @Override

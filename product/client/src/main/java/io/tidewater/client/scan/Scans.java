@@ -85,8 +85,7 @@ public final class Scans {
                             return operation
                                     .call(new Call.DescribeTable(table))
                                     .thenCompose(now -> CompletableFuture.failedFuture(
-                                            now.definition()
-                                                                    .id().equals(tableId)
+                                            now.definition().id().equals(tableId)
                                                     ? new TidewaterException(
                                                             ErrorCode.UNAVAILABLE,
                                                             "the scan outlived its version of " + table

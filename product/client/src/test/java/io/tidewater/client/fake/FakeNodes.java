@@ -29,7 +29,8 @@ public final class FakeNodes implements Transport {
     }
 
     public static Reply.Routes allOn(String owner) {
-        return new Reply.Routes(List.of(new Route("all", 0, HashSpace.SIZE, owner)), List.of("a", "b"), List.of("a1", "b1"), "ours");
+        return new Reply.Routes(
+                List.of(new Route("all", 0, HashSpace.SIZE, owner)), List.of("a", "b"), List.of("a1", "b1"), "ours");
     }
 
     @Override

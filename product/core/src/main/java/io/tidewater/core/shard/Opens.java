@@ -1,13 +1,12 @@
 package io.tidewater.core.shard;
 
-import io.tidewater.core.format.record.Outcome;
 import io.tidewater.api.error.ErrorCode;
-import java.util.concurrent.Future;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.shard.context.ShardContext;
@@ -15,6 +14,7 @@ import java.util.HashMap;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 
 /**
  * Keeps an open out of the log if its stream has another writer than the one that it replaces. A stream's opens go one

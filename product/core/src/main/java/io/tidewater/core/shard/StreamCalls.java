@@ -1,6 +1,5 @@
 package io.tidewater.core.shard;
 
-import java.util.concurrent.Future;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.time.Futures;
@@ -26,6 +25,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Future;
 import org.jspecify.annotations.Nullable;
 
 /** Opening, appending to, listing and deleting streams. */

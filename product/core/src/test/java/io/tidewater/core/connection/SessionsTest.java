@@ -65,7 +65,9 @@ class SessionsTest {
                 _ -> new CompletableFuture<>(),
                 new Reply.Routes(
                         List.of(new Route("000", 0, 1, owner)),
-                        IntStream.range(0, nodes).mapToObj(i -> "n" + i).toList(), IntStream.range(0, nodes).mapToObj(i -> "run" + i).toList(), "ours"));
+                        IntStream.range(0, nodes).mapToObj(i -> "n" + i).toList(),
+                        IntStream.range(0, nodes).mapToObj(i -> "run" + i).toList(),
+                        "ours"));
     }
 
     /** Both ends of a connection whose calls are answered at once. */

@@ -45,7 +45,14 @@ class StoredNamesTest {
 
     @Test
     void soDoesEveryKindOfEnvelope() {
-        assertThat(Stream.of(Envelope.CLUSTER, Envelope.HEARTBEAT, Envelope.LOG, Envelope.SNAPSHOT, Envelope.PACK_BLOCK, Envelope.MERGE_LIST, Envelope.TRASH))
+        assertThat(Stream.of(
+                        Envelope.CLUSTER,
+                        Envelope.HEARTBEAT,
+                        Envelope.LOG,
+                        Envelope.SNAPSHOT,
+                        Envelope.PACK_BLOCK,
+                        Envelope.MERGE_LIST,
+                        Envelope.TRASH))
                 .map(kind -> (char) kind.wrap(new byte[1])[2])
                 .containsExactly('C', 'H', 'L', 'S', 'P', 'M', 'T');
     }
@@ -100,7 +107,9 @@ class StoredNamesTest {
             boolean array = described.findExpectedFormat().getShape() == JsonFormat.Shape.ARRAY;
             List<BeanPropertyDefinition> properties = described.findProperties();
             for (BeanPropertyDefinition property : properties) {
-                walk(path + "." + (array ? properties.indexOf(property) : property.getName()), property.getPrimaryType());
+                walk(
+                        path + "." + (array ? properties.indexOf(property) : property.getName()),
+                        property.getPrimaryType());
             }
         } else {
             fields.add(path + " " + kindOf(raw));
@@ -111,7 +120,19 @@ class StoredNamesTest {
         if (List.of(int.class, Integer.class, long.class, Long.class).contains(value)) {
             return "int";
         }
-        return Map.of(boolean.class, "bool", String.class, "text", TableName.class, "text", byte[].class, "bytes", ByteBuffer.class, "bytes", Schema.class, "schema")
+        return Map.of(
+                        boolean.class,
+                        "bool",
+                        String.class,
+                        "text",
+                        TableName.class,
+                        "text",
+                        byte[].class,
+                        "bytes",
+                        ByteBuffer.class,
+                        "bytes",
+                        Schema.class,
+                        "schema")
                 .getOrDefault(value, value.getSimpleName());
     }
 }
