@@ -44,6 +44,15 @@ INPUTS: dict[str, Callable[[pa.Table], Any]] = {
 }
 
 
+WIDE = pa.schema({f"c{column}": pa.int64() for column in range(1000)})
+ON_A_WIDE_TABLE: dict[str, tuple[Callable[[], Any], int]] = {
+    "wide, one field of a dict:": (lambda: [{"c0": 1}], 1000),
+    "wide, one field to convert:": (lambda: [{"c0": "1"}], 300),
+    "wide, a whole dict:": (lambda: [dict.fromkeys(WIDE.names, 1)], 300),
+    "wide, 10,000 rows of Arrow:": (lambda: pa.table([pa.array(range(10_000))] * len(WIDE), schema=WIDE), 5),
+}
+
+
 def measure(tw: tidewater.Client, name: str, rows: Any, schema: pa.Schema, calls: int) -> None:
     table, rejected = tw.create_table(f"benchmark.t{uuid.uuid4().hex}", schema).name, list[Any]()
     with tw.stream(table, "job", on_rejected=lambda row, _: rejected.append(row)) as stream:
@@ -65,6 +74,9 @@ def main(words: list[str]) -> None:
                 name = f"{count:,} rows of {kind}:"
                 if not words or any(word in name for word in words):
                     measure(tw, name, make(arrow), arrow.schema, dicts if "dicts" in kind else frames)
+        for name, (rows, calls) in ON_A_WIDE_TABLE.items():
+            if not words or any(word in name for word in words):
+                measure(tw, name, rows(), WIDE, calls)
 
 
 if __name__ == "__main__":

@@ -1,6 +1,7 @@
 """Cuts rows into batches of a size that a node takes."""
 
 from collections.abc import Iterator
+from math import ceil
 from typing import NamedTuple
 
 import pyarrow as pa
@@ -80,24 +81,27 @@ def check_size(size: int, rows: int) -> None:
 
 
 def divide(rows: pa.Table) -> Iterator[pa.Table]:
-    """Halving copes with rows of very uneven size, which equal slices would not."""
-    if rows.num_rows <= 1 or _is_small(rows) or (_has_few_values(rows) and rows.nbytes <= PART_BYTES):
+    """Each slice is measured again, since rows may be of very uneven size."""
+    size = 0 if rows.num_rows <= 1 or _is_small(rows) else max(rows.nbytes, _least_bytes(rows))
+    if size <= PART_BYTES:
         yield rows
-    else:
-        yield from divide(rows[: rows.num_rows // 2])
-        yield from divide(rows[rows.num_rows // 2 :])
+        return
+    # A tenth is left spare, or half of the slices would be just too large.
+    step = ceil(rows.num_rows / ceil(1.1 * size / PART_BYTES))
+    for start in range(0, rows.num_rows, step):
+        yield from divide(rows.slice(start, step))
 
 
 def _is_small(rows: pa.Table) -> bool:
     """Far quicker than `nbytes`, but it counts the whole of whatever the rows are a slice of."""
-    return _has_few_values(rows) and bool(rows.get_total_buffer_size() <= PART_BYTES)
+    return bool(rows.get_total_buffer_size() <= PART_BYTES) and _least_bytes(rows) <= PART_BYTES
 
 
-def _has_few_values(rows: pa.Table) -> bool:
+def _least_bytes(rows: pa.Table) -> int:
     nested = [rows.column(at) for at, arrow in enumerate(rows.schema.types) if arrow.num_fields]
     values = rows.num_rows * (rows.num_columns - len(nested))
     values += sum(len(part) for column in nested for chunk in column.chunks for part in _with_parts(chunk))
-    return bool(values * _LEAST_BYTES_OF_A_VALUE <= PART_BYTES)
+    return int(values * _LEAST_BYTES_OF_A_VALUE)
 
 
 def stream_of(rows: pa.Table) -> memoryview:

@@ -11,6 +11,7 @@ from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from contextlib import suppress
 from datetime import date
 from decimal import Decimal
+from functools import cached_property
 from itertools import islice
 from math import inf, isnan
 from typing import Any, Protocol, TypeAlias
@@ -89,24 +90,38 @@ class Fitter:
         self.schema = schema
         self._convert = convert
         self._on_rejected = on_rejected
-        self._packers = {field.name: _objects.Packer(field) for field in schema}
-        self._cells = Cells(schema)
-        self._required = frozenset(field.name for field in schema if not field.nullable)
         self._narrower: dict[frozenset[str], Fitter] = {}
-        self._with_doubles = _schema.with_doubles(schema)
-        # Only the table's owner rounds to a float, since the column may be a double by now.
-        self._conversion = {"schema": _schema.from_arrow(schema), "unrounded": True}
+
+    # A stream of exact dicts needs none of these, and they take 20 ms for a thousand columns.
+    @cached_property
+    def _packers(self) -> dict[str, _objects.Packer]:
+        return {field.name: _objects.Packer(field) for field in self.schema}
+
+    @cached_property
+    def _names(self) -> frozenset[str]:
+        return frozenset(self.schema.names)
+
+    @cached_property
+    def _cells(self) -> Cells:
+        return Cells(self.schema)
+
+    @cached_property
+    def _with_doubles(self) -> pa.Schema:
+        return _schema.with_doubles(self.schema)
+
+    @cached_property
+    def _conversion(self) -> Message:
+        """Only the table's owner rounds to a float, since the column may be a double by now."""
+        return {"schema": _schema.from_arrow(self.schema), "unrounded": True}
 
     def narrowed_to(self, rows: Any) -> "Fitter":
         """A fitter of only the columns that a small input names. A node makes the others null."""
-        named = _names_in(rows, _MOST_VALUES_LEFT_OUT // len(self._packers))
-        if not named or not named <= self._packers.keys() or 2 * len(named) > len(self._packers):
+        named = _names_in(rows, _MOST_VALUES_LEFT_OUT // len(self._names))
+        if not named or not named <= self._names or 2 * len(named) > len(self._names):
             return self
         if (fitter := self._narrower.get(named)) is None:
-            kept = named | self._required
-            fitter = Fitter(
-                pa.schema([field for field in self.schema if field.name in kept]), self._convert, self._on_rejected
-            )
+            kept = pa.schema([field for field in self.schema if field.name in named or not field.nullable])
+            fitter = Fitter(kept, self._convert, self._on_rejected)
             if len(self._narrower) >= _MOST_NARROWER_FITTERS:
                 self._narrower.clear()
             self._narrower[named] = fitter
@@ -206,12 +221,15 @@ class Fitter:
             self._check_columns(given.column_names, [_sample_of_arrow(column) for column in given.columns])
             types = {field.name: field.type for field in given.schema}
             return self._from_dicts(self._with_singles(given.to_pylist(), types), rejected)
+        # A check costs as much for each column of a part as for thousands of its rows.
+        if (whole := _frames.as_table(table, self.schema)) is not None:
+            return [whole]
         parts: list[pa.Table | None] = []
 
         def inexact() -> Iterator[_Piece]:
             start = 0
             for part in divide(table):
-                parts.append(_frames.as_table(part, self.schema))
+                parts.append(None if part is table else _frames.as_table(part, self.schema))
                 if parts[-1] is None:
                     exact = _frames.with_nanoseconds_as_text(part)
                     if exact is not part:

@@ -120,6 +120,8 @@ def pack(rows: Sequence[Any], packers: list[Packer], schema: pa.Schema) -> tuple
 
 def row_as_it_is_now(row: Any, cells: Cells) -> Any:
     """A copy of a row from a generator, which may go on to refill its containers or advance its iterators."""
+    if type(row) is dict and _UNCHANGING.issuperset(map(type, row.values())):
+        return row.copy()
     pairs = named_values(row.as_py() if isinstance(row, pa.Scalar) else row)
     if pairs is None:
         return row

@@ -3,6 +3,7 @@
 import os
 import sys
 from concurrent.futures import Future
+from functools import cached_property
 from types import TracebackType
 from typing import Self
 
@@ -29,9 +30,12 @@ class Stream:
     def __init__(self, outbox: Outbox, fitter: Fitter) -> None:
         self._outbox = outbox
         self._fitter = fitter
-        self._encoder = Encoder(fitter.schema)
         self._process = os.getpid()
         self._in_block = False
+
+    @cached_property
+    def _encoder(self) -> Encoder:
+        return Encoder(self.schema)
 
     @property
     def schema(self) -> pa.Schema:
@@ -77,7 +81,8 @@ class Stream:
         if cursor is not None and len(cursor.encode()) > _MAX_CURSOR_BYTES:
             raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
         self._outbox.check_open()
-        if (few := self._encoder.encode(rows if isinstance(rows, list) else as_dicts(rows) or rows)) is not None:
+        dicts = rows if isinstance(rows, list | tuple) else as_dicts(rows)
+        if dicts is not None and (few := self._encoder.encode(dicts)) is not None:
             return self._outbox.put(few, cursor)
         return self._put(self._fitter.narrowed_to(rows).fit(rows), cursor)
 
