@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URLEncoder;
+import java.net.http.HttpResponse.BodyHandlers;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 
@@ -48,6 +49,13 @@ class SentAsIsTest {
         http.post(append + URLEncoder.encode(cursor, UTF_8), "").ok();
         assertThat(cursorOf("sent.longest")).isEqualTo(cursor);
         assertThat(http.post(append + "x".repeat(65_536), "").code()).isEqualTo("limit_exceeded");
+    }
+
+    @Test
+    void aRefusalThatEndsTheConnectionSaysSo() {
+        var refusal = http.send("POST", "/v1/" + "x".repeat(65_536), new byte[0], BodyHandlers.discarding());
+
+        assertThat(refusal.headers().firstValue("Connection")).hasValue("close");
     }
 
     @Test

@@ -208,6 +208,7 @@ public final class HttpListener implements AutoCloseable {
         ResponseHeaders.describe(request.response(), refusal.contentType());
         request.response()
                 .setStatusCode(refusal.status())
+                .putHeader("Connection", "close")
                 .end(Buffer.buffer(refusal.body()))
                 .onComplete(_ -> request.connection().close());
     }
