@@ -49,13 +49,15 @@ public final class OpenWriters {
     }
 
     synchronized void track(StreamWriter writer, boolean isUnsettled) {
-        boolean changed = isUnsettled ? unsettled.add(writer) : unsettled.remove(writer);
-        if (changed && guardsEnd) {
-            if (unsettled.isEmpty()) {
-                ExitHook.CLIENTS.remove(this);
-            } else {
-                ExitHook.CLIENTS.add(this);
-            }
+        if (isUnsettled) {
+            unsettled.add(writer);
+        } else {
+            unsettled.remove(writer);
+        }
+        if (unsettled.isEmpty()) {
+            ExitHook.CLIENTS.remove(this);
+        } else if (guardsEnd) {
+            ExitHook.CLIENTS.add(this);
         }
     }
 

@@ -62,6 +62,9 @@ public final class StreamWriter {
     /** The application has abandoned the batches so far, or has learnt from a later writer what became of them. */
     private boolean excused;
 
+    /** What the client was last told, since telling it takes a lock that all its writers share. */
+    private boolean unsettled;
+
     private long storedOffset;
     private long acknowledgedBatches;
 
@@ -309,7 +312,11 @@ public final class StreamWriter {
     }
 
     private void track() {
-        writers.track(this, unreported != null || (failure == null && (bufferedBytes > 0 || runningStages != null)));
+        boolean now = unreported != null || (failure == null && (bufferedBytes > 0 || runningStages != null));
+        if (now != unsettled) {
+            unsettled = now;
+            writers.track(this, now);
+        }
     }
 
     private synchronized void checkRoom() {
