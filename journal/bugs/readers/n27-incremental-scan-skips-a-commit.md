@@ -1,5 +1,7 @@
 # N27: Spark's incremental scan left out a whole commit
 
+The root that is described here has since been given a parent, and a pinned name the whole history: see [`.changes` missed rows](changes-missed-rows.md).
+
 An independent model-run test of the Python client and the stock readers found it. A scan from the snapshot that had expired last gave 200 rows of 300.
 
 **Cause.** The catalog called the oldest kept commit an `overwrite`, to stop new streams. Iceberg accepts an expired start

@@ -1,5 +1,7 @@
 # N29: Spark missed rows that hold -0.0
 
+Readers now [wait briefly](../../decisions/readers/waiting-for-rewrites.md) for these rounds. `Renewal` has become `FileRewriter`.
+
 An independent model-run test of tables and types found it. `delta = 0` gave 0 rows of 100.
 
 **Cause.** Iceberg's Java library prunes a row group by its dictionary, with -0.0 below 0.0. Spark compares otherwise.

@@ -1,5 +1,7 @@
 # N32: PyIceberg's `!=` on an added column returned null rows
 
+Both things that this entry leaves open were taken up later: see [waiting for rewrites](../../decisions/readers/waiting-for-rewrites.md) and [fields added to structs](added-struct-fields-were-left-out.md).
+
 An independent model-run test of the Python client and the stock readers found it.
 
 **Cause.** In a file that lacks the column, PyIceberg takes `null != 'ok'` for true, also on a table that Iceberg's own writer made through Spark.

@@ -5,11 +5,14 @@ import static io.tidewater.simulator.scenario.Story.uploading;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.simulator.lake.ToyLake;
+import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -93,6 +96,30 @@ class RenewalTest {
         story.pass(3);
 
         assertThat(checkpoint).isCompleted();
+    }
+
+    @Test
+    void aRewriteThatIsAwaitedPassesThoseThatAreNot() {
+        var slow = story.hold(uploading(REWRITTEN_FILE));
+        story.untilHit(slow);
+        List<TableName> tables = IntStream.range(0, 40)
+                .mapToObj(n -> TableName.parse("shop.t" + n))
+                .toList();
+        for (TableName table : tables) {
+            story.await(story.client.createTable(table, 1));
+            story.await(story.client.open(table, "writer").thenCompose(writer -> writer.append(1)));
+            story.await(story.client.checkpoint(table));
+            story.await(story.client.addColumn(table));
+        }
+        story.pass(15);
+        var lookUp = story.client.router().call(new Call.DescribeTable(tables.getLast(), true));
+        story.pass(1);
+
+        slow.lift();
+
+        assertThat(isOutdated(story.await(lookUp).receipt())).isFalse();
+        // Each bucket has a line of its own, so a few others end meanwhile.
+        assertThat(story.count(Counters.Count.REWRITES)).isLessThan(tables.size() / 3);
     }
 
     @Test
