@@ -48,7 +48,7 @@ import java.util.concurrent.Executor;
  * An operator who keeps backing the cluster up, and restoring that backup or the running cluster itself. Runs are killed
  * and paused at any moment, overlap, and meet the store's faults. Every restore that finishes must be exact.
  */
-final class Backups {
+public final class Backups {
     private static final int SEEDS_FOR_ONE = 4;
     private static final String CLUSTER_URL = "s3://old/";
     private static final String VAULT_URL = "s3://vault/";
@@ -92,6 +92,23 @@ final class Backups {
         var backups = new Backups(cluster);
         backups.actLater();
         return backups;
+    }
+
+    /** For a scenario: it does nothing by itself, and its stores have no faults. */
+    public static Backups calm(Cluster cluster) {
+        var backups = new Backups(cluster);
+        backups.stopped = true;
+        backups.vault.heal();
+        return backups;
+    }
+
+    public SimulatedStore vault() {
+        return vault;
+    }
+
+    /** Restores the last backup, and checks it. */
+    public CompletableFuture<Map<TableName, RestoreAuditor.Table>> restore() {
+        return new Restoring(false).run(mortalHost("restore"));
     }
 
     private SimulatedStore newStore() {
@@ -149,7 +166,7 @@ final class Backups {
                         .toList());
     }
 
-    private CompletableFuture<Runs.Run> backUp(Host host) {
+    public CompletableFuture<Runs.Run> backUp(Host host) {
         var store = new RetryingStore(cluster.store().seenFrom(host), host);
         Workshop shop = workshopOn(host, store);
         startsByTime.putIfAbsent(host.wallMillis(), now());
@@ -258,7 +275,7 @@ final class Backups {
         hosts.forEach(Host::kill);
         world.runUntil(() -> stores.stream().noneMatch(SimulatedStore::hasStragglers), Ending.PATIENCE);
         if (newestFinishedMillis > 0) {
-            ending.await("a restore", new Restoring(false).run(mortalHost("restore")));
+            ending.await("a restore", restore());
         }
         ending.await("a backup", backUp(mortalHost("backup")));
 

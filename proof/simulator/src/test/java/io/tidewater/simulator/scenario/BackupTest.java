@@ -1,0 +1,105 @@
+package io.tidewater.simulator.scenario;
+
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import io.tidewater.core.runtime.Settings;
+import io.tidewater.simulator.run.Backups;
+import io.tidewater.simulator.world.Fate;
+import io.tidewater.simulator.world.Host;
+import java.util.concurrent.CompletableFuture;
+import org.junit.jupiter.api.Test;
+
+/** Each restore here is held against all that the clients sent and were told. */
+class BackupTest {
+    private static final int TABLETS = 4;
+
+    @Test
+    void aTableThatIsPublishedManyTimesBetweenAnyTwoOfItsReadsDoesNotStarveABackup() {
+        try (var story = new Story(Settings.builder().shards(4).shardsPerNode(0), TABLETS)) {
+            var backups = Backups.calm(story.cluster);
+            var slow = new Host(story.world, "backup");
+            CompletableFuture<?> backedUp = backups.backUp(slow);
+
+            for (int round = 0; round < 100 && !backedUp.isDone(); round++) {
+                var requests = story.hold(request -> request.sender().equals(slow));
+                for (int tablet = 0; tablet < TABLETS; tablet++) {
+                    story.writeTo(tablet, 1);
+                }
+                story.checkpoint();
+                requests.lift();
+            }
+
+            assertThat(backedUp).isCompleted();
+            assertThat(story.await(backups.restore()).get(ORDERS).rows()).isNotEmpty();
+        }
+    }
+
+    @Test
+    void aTableWhosePackGoesBeforeItIsCopiedIsReadAgain() {
+        try (var story = new Story()) {
+            story.write(3);
+            story.until(() -> !story.manifest().packs().isEmpty());
+            var backups = Backups.calm(story.cluster);
+            var host = new Host(story.world, "backup");
+            var packs = story.hold(
+                    request -> request.sender().equals(host) && request.key().endsWith(".pack"));
+            CompletableFuture<?> backedUp = backups.backUp(host);
+            story.untilHit(packs);
+
+            story.checkpoint();
+            story.until(() -> story.cluster.store().objects().keySet().stream().noneMatch(key -> key.endsWith(".pack")));
+            packs.lift();
+
+            story.await(backedUp);
+            assertThat(story.await(backups.restore()).get(ORDERS).rows()).hasSize(3);
+        }
+    }
+
+    @Test
+    void aLogThatIsTrimmedBeforeItIsListedDoesNotPassForAShortOne() {
+        try (var story = new Story()) {
+            story.write(1);
+            story.cleanUp();
+            var backups = Backups.calm(story.cluster);
+            var snapshots = story.hold(request -> request.puts() && request.key().contains("/snapshots/"));
+            story.write(2);
+            story.write(2);
+            var host = new Host(story.world, "backup");
+            var log = story.hold(
+                    request -> request.sender().equals(host) && request.key().contains("/log/"));
+            CompletableFuture<?> backedUp = backups.backUp(host);
+            story.untilHit(log);
+
+            snapshots.lift();
+            story.pass(2);
+            log.lift();
+
+            story.await(backedUp);
+            assertThat(story.await(backups.restore()).get(ORDERS).rows()).hasSize(6);
+        }
+    }
+
+    @Test
+    void aRunThatWakesAfterALaterOneHasFinishedDoesNotReplaceIt() {
+        try (var story = new Story()) {
+            story.write(1);
+            story.checkpoint();
+            var backups = Backups.calm(story.cluster);
+            var host = new Host(story.world, "backup");
+            var index = backups.vault().when(request -> request.key().startsWith("index/1-"), Fate.HELD);
+            CompletableFuture<?> woken = backups.backUp(host);
+            story.untilHit(index);
+            host.pause();
+            story.write(1);
+            story.checkpoint();
+            story.await(backups.backUp(new Host(story.world, "later backup")));
+
+            index.lift();
+            host.wake();
+            story.until(woken::isDone);
+
+            assertThat(story.await(backups.restore()).get(ORDERS).rows()).hasSize(2);
+        }
+    }
+}
