@@ -20,7 +20,7 @@ from pyiceberg.table import StaticTable
 import spread_fixture
 from conftest import running
 from frail import BUCKET, FrailCluster, StoreRequest, behave
-from harness import PATIENCE_S, ROOT, wait_until
+from harness import KEY_ID, PATIENCE_S, ROOT, wait_until
 from repairs import NO_PACKS, TABLE, Writer, notes, post, stop_nodes
 
 VAULT, NEW = "s3://lake/vault", "s3://lake/new"
@@ -331,6 +331,25 @@ def test_a_restore_that_a_backup_overtakes_goes_on_with_the_later_one(frail: Fra
 
     report = json.loads(restore.communicate(timeout=PATIENCE_S)[0])
     assert (report["finished"], report["rows"], report["losses"]) == (True, 2, [])
+
+
+def test_a_profile_signs_for_the_backup_alone(frail: FrailCluster, tmp_path: Path):
+    def note(request: StoreRequest) -> None:
+        key, _, region = re.findall("Credential=([^/]+)/([^/]+)/([^/]+)/", request.headers["authorization"])[0]
+        signers.add(("vault" in request.path, key, region))
+
+    spread_fixture.upload(ROOT / "proof/fixtures/mended-2-late", frail)
+    config = tmp_path / "config"
+    config.write_text("[profile far]\nregion = eu-north-1\naws_access_key_id = other\naws_secret_access_key = unused\n")
+    frail.env |= {"AWS_CONFIG_FILE": str(config), "AWS_SHARED_CREDENTIALS_FILE": str(tmp_path / "none")}
+    signers: set[tuple[bool, str, str]] = set()
+    frail.proxy.mischief = note
+
+    assert 'no profile "near"' in refusal(frail, "backup", "--to", VAULT, "--to-profile", "near")
+    frail.run("backup", "--to", VAULT, "--to-profile", "far")
+    assert frail.json("restore", "--from", VAULT, "--from-profile", "far", "--store", NEW)["rows"] == 3
+
+    assert signers == {(True, "other", "eu-north-1"), (False, KEY_ID, "us-east-1")}
 
 
 def test_wrong_prefixes_are_refused_and_left_alone(frail: FrailCluster):

@@ -37,6 +37,12 @@ public final class BackupCommand extends Action {
     @Option(names = "--to-endpoint", paramLabel = "URL", description = "Its store, if that is not the cluster's.")
     private @Nullable String endpoint;
 
+    @Option(
+            names = "--to-profile",
+            paramLabel = "NAME",
+            description = "The AWS profile with its keys and region, if those are not the cluster's.")
+    private @Nullable String profile;
+
     /** @param asOfMillis when it began */
     record Report(String to, long asOfMillis, long tables, long rows, long objectsWritten, long bytesWritten) {}
 
@@ -46,7 +52,7 @@ public final class BackupCommand extends Action {
             throw badUsage("--to takes one prefix, however many buckets the cluster has");
         }
         return store.read(terminal, cluster -> {
-            try (S3Store s3 = S3Store.open(to, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+            try (S3Store s3 = S3Store.openAs(profile, to, endpoint != null ? endpoint : store.firstEndpoint(terminal));
                     var job = new Job(terminal)) {
                 ObjectStore backup = job.storeOn(s3.stripes().getFirst());
                 Workshop shop = job.workshop(cluster);

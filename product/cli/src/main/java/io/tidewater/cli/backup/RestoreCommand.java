@@ -54,6 +54,12 @@ public final class RestoreCommand extends Action {
     private @Nullable String endpoint;
 
     @Option(
+            names = "--from-profile",
+            paramLabel = "NAME",
+            description = "The AWS profile with its keys and region, if those are not the cluster's.")
+    private @Nullable String profile;
+
+    @Option(
             names = {"-y", "--yes"},
             description = "Finish even if the source has lost something.")
     private boolean yes;
@@ -71,7 +77,7 @@ public final class RestoreCommand extends Action {
     @Override
     public Exit run(Terminal terminal) {
         try (S3Store target = store.open(terminal);
-                S3Store origin = S3Store.open(from, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+                S3Store origin = S3Store.openAs(profile, from, endpoint != null ? endpoint : store.firstEndpoint(terminal));
                 var job = new Job(terminal)) {
             var to = new Destination(
                     job.storeOn(new StripedBucket(target.stripes(), ShardStriping.INSTANCE, target::beside)),

@@ -28,6 +28,11 @@ import software.amazon.awssdk.services.s3.S3Utilities;
  */
 record S3Endpoint(Optional<URI> url, String region, S3Utilities rules) {
     static S3Endpoint of(@Nullable URI url) {
+        return of(url, null);
+    }
+
+    /** @param region in place of the configured one */
+    static S3Endpoint of(@Nullable URI url, @Nullable String region) {
         var builder = S3Client.builder()
                 .credentialsProvider(AnonymousCredentialsProvider.create())
                 // The "auto" mode, which the environment could choose, asks instance metadata for the region.
@@ -35,7 +40,10 @@ record S3Endpoint(Optional<URI> url, String region, S3Utilities rules) {
         if (url != null) {
             builder.endpointOverride(url).forcePathStyle(!isAws(url)).region(configuredRegion());
         }
-        try (S3Client client = builder.build()) {
+        if (region != null) {
+ builder.region(Region.of(region));
+ }
+ try (S3Client client = builder.build()) {
             var chosen = client.serviceClientConfiguration();
             return new S3Endpoint(chosen.endpointOverride(), chosen.region().id(), client.utilities());
         }

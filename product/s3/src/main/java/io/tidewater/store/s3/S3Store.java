@@ -17,8 +17,12 @@ import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import software.amazon.awssdk.auth.credentials.AwsBasicCredentials;
 import software.amazon.awssdk.auth.credentials.AwsCredentialsProvider;
+import software.amazon.awssdk.auth.credentials.ProfileCredentialsProvider;
 import software.amazon.awssdk.auth.credentials.StaticCredentialsProvider;
 import software.amazon.awssdk.core.exception.SdkException;
+import software.amazon.awssdk.profiles.Profile;
+import software.amazon.awssdk.profiles.ProfileFile;
+import software.amazon.awssdk.profiles.ProfileProperty;
 
 /** The connections to the bucket, or buckets, that {@code --store} and {@code --endpoint} name. */
 public final class S3Store implements AutoCloseable {
@@ -37,6 +41,11 @@ public final class S3Store implements AutoCloseable {
      *     {@code AWS_ENDPOINT_URL}, and without those, AWS itself
      */
     public static S3Store open(String stores, @Nullable String endpoints) {
+        return openAs(null, stores, endpoints);
+    }
+
+    /** The same with the keys of a profile in AWS's files, and its region if it has one, whatever the variables say. */
+    public static S3Store openAs(@Nullable String profile, String stores, @Nullable String endpoints) {
         SignInServices.keepApartFromStore();
         String chosen = Stream.of(endpoints, System.getenv("AWS_ENDPOINT_URL_S3"))
                 .filter(given -> given != null && !given.isBlank())
@@ -45,7 +54,17 @@ public final class S3Store implements AutoCloseable {
                 .orElse(null);
         boolean onAws =
                 chosen == null || split(chosen).map(S3Store::parseEndpoint).allMatch(S3Endpoint::isAws);
-        return new S3Store(stores, chosen, S3Endpoint.standardCredentials(onAws));
+        if (profile == null) {
+            return new S3Store(stores, chosen, S3Endpoint.standardCredentials(onAws), null);
+        }
+        Profile named = ProfileFile.defaultProfileFile()
+                .profile(profile)
+                .orElseThrow(() -> badSetting("AWS's configuration files have no profile \"" + profile + "\""));
+        return new S3Store(
+                stores,
+                chosen,
+                ProfileCredentialsProvider.create(profile),
+                named.property(ProfileProperty.REGION).orElse(null));
     }
 
     /** The same with a given key. */
@@ -53,7 +72,7 @@ public final class S3Store implements AutoCloseable {
         return new S3Store(
                 stores,
                 endpoints,
-                StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretKey)));
+                StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretKey)), null);
     }
 
     /** Which of {@code endpoints} serves the bucket of {@code location}, given the lists that {@link #open} takes. */
@@ -76,7 +95,7 @@ public final class S3Store implements AutoCloseable {
         }
     }
 
-    private S3Store(String stores, @Nullable String endpoints, AwsCredentialsProvider credentials) {
+    private S3Store(String stores, @Nullable String endpoints, AwsCredentialsProvider credentials, @Nullable String region) {
         List<StoreUrl> urls = split(stores).map(StoreUrl::parse).toList();
         List<Optional<URI>> hosts = endpoints == null
                 ? List.of(Optional.empty())
@@ -92,7 +111,7 @@ public final class S3Store implements AutoCloseable {
                             + String.valueOf(e.getMessage()).replaceFirst("^.*aws.accessKeyId\\)\\., (.*)]$", "$1"));
         }
         try {
-            hosts.forEach(host -> services.add(S3Endpoint.of(host.orElse(null))));
+            hosts.forEach(host -> services.add(S3Endpoint.of(host.orElse(null), region)));
         } catch (SdkException e) {
             throw badSetting("cannot set up the S3 client; is AWS_REGION set? " + e.getMessage());
         }
