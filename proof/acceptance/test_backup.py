@@ -336,7 +336,8 @@ def test_a_restore_that_a_backup_overtakes_goes_on_with_the_later_one(frail: Fra
 def test_a_profile_signs_for_the_backup_alone(frail: FrailCluster, tmp_path: Path):
     def note(request: StoreRequest) -> None:
         key, _, region = re.findall("Credential=([^/]+)/([^/]+)/([^/]+)/", request.headers["authorization"])[0]
-        signers.add(("vault" in request.path, key, region))
+        deletes_there = request.method == "POST" and b"vault" in request.body
+        signers.add(("vault" in request.path or deletes_there, key, region))
 
     spread_fixture.upload(ROOT / "proof/fixtures/mended-2-late", frail)
     config = tmp_path / "config"

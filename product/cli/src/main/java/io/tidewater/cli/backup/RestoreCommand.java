@@ -77,7 +77,8 @@ public final class RestoreCommand extends Action {
     @Override
     public Exit run(Terminal terminal) {
         try (S3Store target = store.open(terminal);
-                S3Store origin = S3Store.openAs(profile, from, endpoint != null ? endpoint : store.firstEndpoint(terminal));
+                S3Store origin =
+                        S3Store.openAs(profile, from, endpoint != null ? endpoint : store.firstEndpoint(terminal));
                 var job = new Job(terminal)) {
             var to = new Destination(
                     job.storeOn(new StripedBucket(target.stripes(), ShardStriping.INSTANCE, target::beside)),

@@ -41,9 +41,9 @@ record S3Endpoint(Optional<URI> url, String region, S3Utilities rules) {
             builder.endpointOverride(url).forcePathStyle(!isAws(url)).region(configuredRegion());
         }
         if (region != null) {
- builder.region(Region.of(region));
- }
- try (S3Client client = builder.build()) {
+            builder.region(Region.of(region));
+        }
+        try (S3Client client = builder.build()) {
             var chosen = client.serviceClientConfiguration();
             return new S3Endpoint(chosen.endpointOverride(), chosen.region().id(), client.utilities());
         }

@@ -72,7 +72,8 @@ public final class S3Store implements AutoCloseable {
         return new S3Store(
                 stores,
                 endpoints,
-                StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretKey)), null);
+                StaticCredentialsProvider.create(AwsBasicCredentials.create(accessKeyId, secretKey)),
+                null);
     }
 
     /** Which of {@code endpoints} serves the bucket of {@code location}, given the lists that {@link #open} takes. */
@@ -95,7 +96,8 @@ public final class S3Store implements AutoCloseable {
         }
     }
 
-    private S3Store(String stores, @Nullable String endpoints, AwsCredentialsProvider credentials, @Nullable String region) {
+    private S3Store(
+            String stores, @Nullable String endpoints, AwsCredentialsProvider credentials, @Nullable String region) {
         List<StoreUrl> urls = split(stores).map(StoreUrl::parse).toList();
         List<Optional<URI>> hosts = endpoints == null
                 ? List.of(Optional.empty())

@@ -48,7 +48,8 @@ class BackupTest {
             story.untilHit(packs);
 
             story.checkpoint();
-            story.until(() -> story.cluster.store().objects().keySet().stream().noneMatch(key -> key.endsWith(".pack")));
+            story.until(
+                    () -> story.cluster.store().objects().keySet().stream().noneMatch(key -> key.endsWith(".pack")));
             packs.lift();
 
             story.await(backedUp);
@@ -62,7 +63,8 @@ class BackupTest {
             story.write(1);
             story.cleanUp();
             var backups = Backups.calm(story.cluster);
-            var snapshots = story.hold(request -> request.puts() && request.key().contains("/snapshots/"));
+            var snapshots =
+                    story.hold(request -> request.puts() && request.key().contains("/snapshots/"));
             story.write(2);
             story.write(2);
             var host = new Host(story.world, "backup");
