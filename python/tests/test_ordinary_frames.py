@@ -29,6 +29,9 @@ def through_its_own_table(tw: Client, frame: Any) -> Any:
         ([[], []], None),
         ([{"a": None}, {"a": None}], None),
         (["a", 5, True, None], ["a", "5", "true", None]),
+        (["timeout", {"code": 5}, [1.5, None]], ["timeout", '{"code":5}', "[1.5,null]"]),
+        ([{"a": 1}, {"a": "b"}, {}], ['{"a":1}', '{"a":"b"}', "{}"]),
+        ([{}, {}], ["{}", "{}"]),
         ([2**70, 1], [str(2**70), "1"]),
     ],
     ids=repr,
@@ -51,4 +54,4 @@ def test_a_column_that_no_table_holds_is_named(tw: Client) -> None:
 def test_an_unnamed_index_in_an_arrow_table_is_no_column(tw: Client) -> None:
     rows = pa.table(pandas.DataFrame({"id": [1, 2, 3]}, index=[5, 1, 9]))
 
-    assert tw.create_table(f"ordinary.t{uuid4().hex}", rows).schema.names == ["id"]
+    assert through_its_own_table(tw, rows) == {"id": [1, 2, 3]}

@@ -84,6 +84,30 @@ def test_python(tw: Client, table: str, form: str) -> None:
     assert_rounded_only_before(tw, table)
 
 
+@pytest.mark.parametrize("form", ["a dict", "Arrow"])
+def test_a_repeat_is_known_across_the_change(
+    tw: Client, table: str, form: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The client sends a batch again, unchanged, when its acknowledgement is lost."""
+    router, calls = tw._session().router, list[Any]()
+    send = router.call
+
+    def recorded(call: Any, *rest: Any) -> Any:
+        calls.append(call)
+        return send(call, *rest)
+
+    monkeypatch.setattr(router, "call", recorded)
+    with tw.stream(table, "job") as stream:
+        stream.append(FORMS[form](0)).result()
+        first = calls[-1]
+        assert tw._run(lambda _: send(first))["next_offset"] == 1
+        widen(table)
+        assert tw._run(lambda _: send(first))["next_offset"] == 1
+        stream.append(FORMS[form](1))
+
+    assert_rounded_only_before(tw, table)
+
+
 @pytest.mark.parametrize("row", [{"id": 2**40}, {"d": Decimal("1234.50")}, {"x": 1e300}, {"late": 1}])
 def test_what_the_streams_schema_cannot_hold_is_refused(tw: Client, table: str, row: dict[str, Any]) -> None:
     with tw.stream(table, "job") as stream:
