@@ -14,14 +14,14 @@ import java.util.function.IntFunction;
 
 /**
  * The wrapping of everything that the core stores: {@code "TW"}, a kind, the format version, the stored and the
- * original length, the payload compressed with Zstandard, and a CRC-32C of all that. Thread-safe.
+ * original length, the payload, and a CRC-32C of all that. Thread-safe.
  */
 public enum Envelope {
     CLUSTER('C'),
     HEARTBEAT('H'),
     LOG('L'),
     SNAPSHOT('S'),
-    /** A pack is a row of these, so that any range of it can be checked alone. Its pages are compressed already. */
+    /** A pack is a row of these, so that any range of it can be checked alone. */
     PACK_BLOCK('P'),
     MERGE_LIST('M'),
     /** The index of a backup, and the runs of a backup or a restore. */
@@ -33,12 +33,6 @@ public enum Envelope {
     private static final int HEADER_BYTES = 12;
     private static final int CHECKSUM_BYTES = 4;
     public static final int OVERHEAD_BYTES = HEADER_BYTES + CHECKSUM_BYTES;
-
-    /**
-     * A log object lives for seconds and every row is in one, so it is compressed lightly: this level looks for matches
-     * only here and there, and codes no entropy. See journal/decisions/speed/steady-cpu.md.
-     */
-    private static final int LOG_LEVEL = -200;
 
     private final byte kind;
 
@@ -122,11 +116,6 @@ public enum Envelope {
     }
 
     public byte[] wrap(byte[] payload) {
-        if (this == PACK_BLOCK) {
-            var out = ByteBuffer.allocate(OVERHEAD_BYTES + payload.length);
-            wrapInPlace(out, () -> out.put(payload));
-            return out.array();
-        }
         return Scratch.using(scratch -> {
             scratch.writeBytes(payload);
             return wrap(scratch, Levels.LOWEST);
@@ -134,9 +123,17 @@ public enum Envelope {
     }
 
     private byte[] wrap(Scratch payload, int version) {
-        byte[] out = payload.compress(this == LOG ? LOG_LEVEL : 1, HEADER_BYTES, CHECKSUM_BYTES);
+        byte[] out = isCompressed(version) ? payload.compress(HEADER_BYTES, CHECKSUM_BYTES) : payload.copy(HEADER_BYTES, CHECKSUM_BYTES);
         seal(out, 0, out.length - OVERHEAD_BYTES, payload.size(), version);
         return out;
+    }
+
+    /**
+     * A pack's pages are compressed already. A log object lives for seconds, and compressing it costs more than sending the
+     * bytes that it saves: see journal/decisions/speed/uncompressed-log.md.
+     */
+    private boolean isCompressed(int version) {
+        return this != PACK_BLOCK && (this != LOG || version < Levels.LOWEST);
     }
 
     /** Adds an envelope to the buffer, round what {@code payload} puts there. It is not compressed. */
@@ -169,8 +166,9 @@ public enum Envelope {
 
     private ByteBuffer open(String key, ByteBuffer buffer, IntFunction<byte[]> room) {
         int start = buffer.position();
+        int version = versionAt(buffer);
         int stored = check(key, buffer);
-        if (this == PACK_BLOCK) {
+        if (!isCompressed(version)) {
             return buffer.slice(start + HEADER_BYTES, stored);
         }
         int length = buffer.getInt(start + 8);

@@ -16,7 +16,7 @@ final class Scratch extends ByteArrayOutputStream {
     private static final int MOST_KEPT_BYTES = 4 << 20;
     private static final ConcurrentLinkedDeque<Scratch> IDLE = new ConcurrentLinkedDeque<>();
 
-    private final ZstdCompressCtx zstd = new ZstdCompressCtx();
+    private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1);
     private byte[] compressed = new byte[0];
 
     private Scratch() {}
@@ -43,15 +43,22 @@ final class Scratch extends ByteArrayOutputStream {
         return buf;
     }
 
+    /** A new array with the payload, and this many bytes free before and after it. */
+    byte[] copy(int before, int after) {
+        var out = new byte[before + count + after];
+        System.arraycopy(buf, 0, out, before, count);
+        return out;
+    }
+
     /** A new array with the payload as one Zstandard frame, and this many bytes free before and after it. */
-    byte[] compress(int level, int before, int after) {
+    byte[] compress(int before, int after) {
         int bound = Math.toIntExact(Zstd.compressBound(count));
         if (compressed.length < before + bound + after) {
             // One that is kept gets room for all that the buffer holds. Past 1 GiB, that would not fit in an array.
             int room = buf.length > MOST_KEPT_BYTES ? bound : Math.toIntExact(Zstd.compressBound(buf.length));
             compressed = new byte[before + room + after];
         }
-        int length = zstd.setLevel(level).compressByteArray(compressed, before, bound, buf, 0, count);
+        int length = zstd.compressByteArray(compressed, before, bound, buf, 0, count);
         return Arrays.copyOf(compressed, before + length + after);
     }
 }

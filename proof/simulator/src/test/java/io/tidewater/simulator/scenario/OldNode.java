@@ -1,5 +1,6 @@
 package io.tidewater.simulator.scenario;
 
+import io.tidewater.core.format.record.LogObject;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.core.format.Checksums;
 import io.tidewater.core.format.ClusterFile;
@@ -46,7 +47,7 @@ final class OldNode {
             if (Keys.isHeartbeat(key)) {
                 store.delete(List.of(key));
             } else if (key.contains("/log/")) {
-                store.put(key, relabelled(objects.get(key)));
+                store.put(key, Envelope.LOG.write(Envelope.LOG.read(key, objects.get(key), LogObject.class), format));
             } else if (key.endsWith(Keys.CLUSTER)) {
                 ClusterFile cluster = ClusterFile.read(objects.get(key));
                 var old = new ClusterFile(cluster.roots(), format == 1 ? 0 : format, cluster.childrenApart());
@@ -66,11 +67,5 @@ final class OldNode {
     private void beat() {
         heartbeat.withObject("status").put("beat", ++beats);
         store.put(HEARTBEAT, Envelope.HEARTBEAT.write(heartbeat, format));
-    }
-
-    private byte[] relabelled(byte[] stored) {
-        var copy = ByteBuffer.wrap(stored.clone()).put(3, (byte) format);
-        int end = stored.length - Integer.BYTES;
-        return copy.putInt(end, Checksums.crc32c(copy.array(), 0, end)).array();
     }
 }

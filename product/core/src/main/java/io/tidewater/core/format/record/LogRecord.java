@@ -1,5 +1,6 @@
 package io.tidewater.core.format.record;
 
+import com.fasterxml.jackson.databind.annotation.JsonSerialize;
 import com.fasterxml.jackson.annotation.JsonFormat;
 import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import com.fasterxml.jackson.annotation.JsonSubTypes;
@@ -121,6 +122,7 @@ public sealed interface LogRecord {
         "batch",
         "digest"
     })
+    @JsonSerialize(using = AppendWriter.class)
     @JsonDeserialize(using = AppendReader.class)
     record Append(
             TabletRef tablet,
