@@ -21,7 +21,7 @@ public enum Envelope {
     HEARTBEAT('H'),
     LOG('L'),
     SNAPSHOT('S'),
-    /** A pack is a row of these, so that any range of it can be checked alone. */
+    /** A pack is a row of these, so that any range of it can be checked alone. Its pages are compressed already. */
     PACK_BLOCK('P'),
     MERGE_LIST('M'),
     /** The index of a backup, and the runs of a backup or a restore. */
@@ -33,6 +33,15 @@ public enum Envelope {
     private static final int HEADER_BYTES = 12;
     private static final int CHECKSUM_BYTES = 4;
     public static final int OVERHEAD_BYTES = HEADER_BYTES + CHECKSUM_BYTES;
+
+    /**
+     * A log object lives for seconds and every row is in one, so it is compressed lightly: this level looks for matches
+     * only here and there, and codes no entropy. See journal/decisions/speed/steady-cpu.md.
+     */
+    private static final int LOG_LEVEL = -200;
+
+    /** Below this, compressing a log object costs more than sending the bytes: see journal/decisions/speed/uncompressed-log.md. */
+    private static final double LEAST_SAVING = 0.15;
 
     private final byte kind;
 
@@ -116,6 +125,11 @@ public enum Envelope {
     }
 
     public byte[] wrap(byte[] payload) {
+        if (this == PACK_BLOCK) {
+            var out = ByteBuffer.allocate(OVERHEAD_BYTES + payload.length);
+            wrapInPlace(out, () -> out.put(payload));
+            return out.array();
+        }
         return Scratch.using(scratch -> {
             scratch.writeBytes(payload);
             return wrap(scratch, Levels.LOWEST);
@@ -123,17 +137,26 @@ public enum Envelope {
     }
 
     private byte[] wrap(Scratch payload, int version) {
-        byte[] out = isCompressed(version) ? payload.compress(HEADER_BYTES, CHECKSUM_BYTES) : payload.copy(HEADER_BYTES, CHECKSUM_BYTES);
+        byte[] out = mayBePlain(version)
+                ? compressIfItPays(payload)
+                : payload.compress(1, HEADER_BYTES, CHECKSUM_BYTES);
         seal(out, 0, out.length - OVERHEAD_BYTES, payload.size(), version);
         return out;
     }
 
-    /**
-     * A pack's pages are compressed already. A log object lives for seconds, and compressing it costs more than sending the
-     * bytes that it saves: see journal/decisions/speed/uncompressed-log.md.
-     */
-    private boolean isCompressed(int version) {
-        return this != PACK_BLOCK && (this != LOG || version < Levels.LOWEST);
+    /** Such a payload is not compressed if its two lengths are equal. */
+    private boolean mayBePlain(int version) {
+        return this == LOG && version >= Levels.LOWEST;
+    }
+
+    private static byte[] compressIfItPays(Scratch payload) {
+        if (payload.estimateSaving(LOG_LEVEL) >= LEAST_SAVING) {
+            byte[] out = payload.compress(LOG_LEVEL, HEADER_BYTES, CHECKSUM_BYTES);
+            if (out.length - OVERHEAD_BYTES < payload.size()) {
+                return out;
+            }
+        }
+        return payload.copy(HEADER_BYTES, CHECKSUM_BYTES);
     }
 
     /** Adds an envelope to the buffer, round what {@code payload} puts there. It is not compressed. */
@@ -168,10 +191,10 @@ public enum Envelope {
         int start = buffer.position();
         int version = versionAt(buffer);
         int stored = check(key, buffer);
-        if (!isCompressed(version)) {
+        int length = buffer.getInt(start + 8);
+        if (this == PACK_BLOCK || (mayBePlain(version) && stored == length)) {
             return buffer.slice(start + HEADER_BYTES, stored);
         }
-        int length = buffer.getInt(start + 8);
         int from = buffer.arrayOffset() + start + HEADER_BYTES;
         if (length < 0 || Zstd.getFrameContentSize(buffer.array(), from, stored) != length) {
             throw corrupt(key, "states the wrong length");

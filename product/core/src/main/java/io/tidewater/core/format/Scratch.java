@@ -14,10 +14,12 @@ import java.util.function.Function;
  */
 final class Scratch extends ByteArrayOutputStream {
     private static final int MOST_KEPT_BYTES = 4 << 20;
+    private static final int SAMPLES = 2;
+    private static final int SAMPLE_BYTES = 32 << 10;
     private static final ConcurrentLinkedDeque<Scratch> IDLE = new ConcurrentLinkedDeque<>();
 
-    private final ZstdCompressCtx zstd = new ZstdCompressCtx().setLevel(1);
-    private byte[] compressed = new byte[0];
+    private final ZstdCompressCtx zstd = new ZstdCompressCtx();
+    private byte[] compressed = new byte[Math.toIntExact(Zstd.compressBound(SAMPLE_BYTES))];
 
     private Scratch() {}
 
@@ -43,6 +45,18 @@ final class Scratch extends ByteArrayOutputStream {
         return buf;
     }
 
+    /** About what share of the payload's bytes this level would save, by a piece from each half. A light level finds nothing in smaller pieces. */
+    double estimateSaving(int level) {
+        int samples = Math.clamp(count / SAMPLE_BYTES, 1, SAMPLES);
+        int length = Math.min(count, SAMPLE_BYTES);
+        long left = 0;
+        zstd.setLevel(level);
+        for (int sample = 0; sample < samples; sample++) {
+            left += zstd.compressByteArray(compressed, 0, compressed.length, buf, count / samples * sample, length);
+        }
+        return 1 - (double) left / (samples * length);
+    }
+
     /** A new array with the payload, and this many bytes free before and after it. */
     byte[] copy(int before, int after) {
         var out = new byte[before + count + after];
@@ -51,14 +65,14 @@ final class Scratch extends ByteArrayOutputStream {
     }
 
     /** A new array with the payload as one Zstandard frame, and this many bytes free before and after it. */
-    byte[] compress(int before, int after) {
+    byte[] compress(int level, int before, int after) {
         int bound = Math.toIntExact(Zstd.compressBound(count));
         if (compressed.length < before + bound + after) {
             // One that is kept gets room for all that the buffer holds. Past 1 GiB, that would not fit in an array.
             int room = buf.length > MOST_KEPT_BYTES ? bound : Math.toIntExact(Zstd.compressBound(buf.length));
             compressed = new byte[before + room + after];
         }
-        int length = zstd.compressByteArray(compressed, before, bound, buf, 0, count);
+        int length = zstd.setLevel(level).compressByteArray(compressed, before, bound, buf, 0, count);
         return Arrays.copyOf(compressed, before + length + after);
     }
 }

@@ -1,5 +1,8 @@
 package io.tidewater.core.format;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -113,6 +116,23 @@ class EnvelopeTest {
         }
     }
 
+    @ParameterizedTest
+    @ValueSource(ints = {2_000, 5_000, 1 << 20})
+    void aLogObjectIsCompressedOnlyIfThatSavesMuchAndIsReadEitherWay(int size) {
+        var noise = new byte[size];
+        new Random(size).nextBytes(noise);
+        byte[] halfZeros = Arrays.copyOf(Arrays.copyOf(noise, size / 2), size);
+
+        byte[] plain = Envelope.LOG.wrap(noise);
+        byte[] compressed = Envelope.LOG.wrap(new byte[size]);
+
+        assertThat(plain).hasSize(size + Envelope.OVERHEAD_BYTES);
+        assertThat(compressed).hasSizeLessThan(size / 2);
+        for (byte[] payload : List.of(noise, halfZeros, new byte[size])) {
+            assertThat(Envelope.LOG.open(KEY, ByteBuffer.wrap(Envelope.LOG.wrap(payload)))).isEqualTo(ByteBuffer.wrap(payload));
+        }
+    }
+
     @Test
     void anObjectOfAnotherKindIsRefused() {
         assertCorrupt(Envelope.LOG.write(VALUE), "is not a Tidewater trash object");
@@ -126,7 +146,7 @@ class EnvelopeTest {
         byte[] frame = Scratch.using(scratch -> {
             scratch.room(Integer.MAX_VALUE - 8);
             scratch.writeBytes(new byte[8 << 20]);
-            return scratch.compress(0, 0);
+            return scratch.compress(1, 0, 0);
         });
 
         assertThat(Zstd.getFrameContentSize(frame)).isEqualTo(8 << 20);
