@@ -137,9 +137,8 @@ public enum Envelope {
     }
 
     private byte[] wrap(Scratch payload, int version) {
-        byte[] out = mayBePlain(version)
-                ? compressIfItPays(payload)
-                : payload.compress(1, HEADER_BYTES, CHECKSUM_BYTES);
+        byte[] out =
+                mayBePlain(version) ? compressIfItPays(payload) : payload.compress(1, HEADER_BYTES, CHECKSUM_BYTES);
         seal(out, 0, out.length - OVERHEAD_BYTES, payload.size(), version);
         return out;
     }

@@ -1,8 +1,5 @@
 package io.tidewater.core.format;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import java.util.Random;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -15,9 +12,12 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.stream.IntStream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class EnvelopeTest {
     private static final String KEY = "trash/000/1";
@@ -129,7 +129,8 @@ class EnvelopeTest {
         assertThat(plain).hasSize(size + Envelope.OVERHEAD_BYTES);
         assertThat(compressed).hasSizeLessThan(size / 2);
         for (byte[] payload : List.of(noise, halfZeros, new byte[size])) {
-            assertThat(Envelope.LOG.open(KEY, ByteBuffer.wrap(Envelope.LOG.wrap(payload)))).isEqualTo(ByteBuffer.wrap(payload));
+            assertThat(Envelope.LOG.open(KEY, ByteBuffer.wrap(Envelope.LOG.wrap(payload))))
+                    .isEqualTo(ByteBuffer.wrap(payload));
         }
     }
 

@@ -1,14 +1,12 @@
 package io.tidewater.simulator.scenario;
 
-import io.tidewater.core.format.record.LogObject;
 import com.fasterxml.jackson.databind.node.ObjectNode;
-import io.tidewater.core.format.Checksums;
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.record.LogObject;
 import io.tidewater.simulator.cluster.Machine;
 import io.tidewater.store.Bucket;
-import java.nio.ByteBuffer;
 import java.util.List;
 import java.util.Map;
 
