@@ -1,6 +1,5 @@
 package io.tidewater.client.http;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
@@ -9,26 +8,23 @@ import io.netty.handler.codec.http.HttpClientCodec;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpObjectAggregator;
 import io.netty.handler.codec.http.HttpResponseStatus;
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.PingWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.PongWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshaker;
 import io.netty.handler.codec.http.websocketx.WebSocketClientHandshakerFactory;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameDecoder;
+import io.netty.handler.codec.http.websocketx.WebSocketFrameEncoder;
 import io.netty.handler.codec.http.websocketx.WebSocketVersion;
-import io.netty.util.ReferenceCountUtil;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.client.link.Dialer;
 import io.tidewater.protocol.frame.FrameCodec;
 import io.tidewater.protocol.frame.FrameReader;
 import java.io.EOFException;
 import java.net.URI;
+import java.nio.ByteBuffer;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.ThreadLocalRandom;
 
 /** A client's WebSocket to one node. Used on the transport's thread only. */
 final class NodeSocket extends FramePipe {
     private static final int MAX_REFUSAL_BYTES = 1 << 20;
-    private static final int MESSAGES_IN_A_WRITE = 8;
 
     private final String address;
     private final Dialer.Receiver receiver;
@@ -37,27 +33,17 @@ final class NodeSocket extends FramePipe {
     private final CompletableFuture<Channel> connecting;
 
     NodeSocket(String address, Sockets sockets, HttpHeaders headers, Dialer.Receiver receiver) {
-        super(FrameCodec.CBOR);
+        super(FrameCodec.CBOR, false);
         this.address = address;
         this.receiver = receiver;
         this.reader = new FrameReader(FrameCodec.CBOR, false, receiver::receive);
         var endpoint = Endpoint.parse(address);
         var uri = URI.create(
                 (endpoint.secure() ? "wss://" : "ws://") + endpoint.authority() + endpoint.basePath() + PATH);
-        boolean masks = true;
         boolean sendsOrigin = false;
+        // Only the upgrade is the handshaker's, so its settings for frames do not matter.
         this.handshaker = WebSocketClientHandshakerFactory.newHandshaker(
-                uri,
-                WebSocketVersion.V13,
-                null,
-                false,
-                headers,
-                MAX_MESSAGE_BYTES,
-                masks,
-                false,
-                -1,
-                false,
-                sendsOrigin);
+                uri, WebSocketVersion.V13, null, false, headers, 0, true, false, -1, false, sendsOrigin);
         this.connecting = sockets.connect(address, endpoint);
         connecting
                 .thenAccept(this::upgrade)
@@ -81,19 +67,9 @@ final class NodeSocket extends FramePipe {
     }
 
     @Override
-    int mostGathered() {
-        return MESSAGES_IN_A_WRITE * MESSAGE_BYTES;
-    }
-
-    @Override
-    Object messagesOf(ByteBuf bytes) {
-        return MaskedMessages.of(bytes, ThreadLocalRandom.current());
-    }
-
-    @Override
-    protected void read(ByteBuf bytes) {
+    protected void read(ByteBuffer bytes) {
         receiver.heard();
-        reader.feed(bytes.nioBuffer());
+        reader.feed(bytes);
     }
 
     @Override
@@ -102,17 +78,14 @@ final class NodeSocket extends FramePipe {
             try {
                 if (response.status().equals(HttpResponseStatus.SWITCHING_PROTOCOLS)) {
                     handshaker.finishHandshake(context.channel(), response);
+                    context.pipeline().remove(WebSocketFrameDecoder.class);
+                    context.pipeline().remove(WebSocketFrameEncoder.class);
                 } else {
                     receiver.closed(Faults.ofResponse(address, response, ByteBufUtil.getBytes(response.content())));
                 }
             } finally {
                 response.release();
             }
-        } else if (message instanceof PingWebSocketFrame ping) {
-            context.writeAndFlush(new PongWebSocketFrame(ping.content()));
-        } else if (message instanceof CloseWebSocketFrame) {
-            ReferenceCountUtil.release(message);
-            context.close();
         } else {
             super.channelRead(context, message);
         }

@@ -1,12 +1,8 @@
 package io.tidewater.server.calls;
 
-import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import io.netty.channel.ChannelFuture;
 import io.netty.channel.ChannelHandlerContext;
-import io.netty.handler.codec.http.websocketx.CloseWebSocketFrame;
-import io.netty.handler.codec.http.websocketx.CorruptedWebSocketFrameException;
-import io.netty.handler.codec.http.websocketx.TextWebSocketFrame;
 import io.netty.handler.codec.http.websocketx.WebSocketCloseStatus;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.http.FramePipe;
@@ -21,6 +17,7 @@ import io.tidewater.server.access.Grant;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.SocketFailures;
 import io.tidewater.server.http.Upgraded;
+import java.nio.ByteBuffer;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Objects;
@@ -53,7 +50,7 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     private int waiting;
 
     ClientSocket(FrameCodec codec, Sessions.Port port, Function<Pipe, Session> opener) {
-        super(codec);
+        super(codec, true);
         this.codec = codec;
         this.port = port;
         this.opener = opener;
@@ -74,34 +71,19 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
     }
 
     @Override
-    protected void read(ByteBuf bytes) {
+    protected void read(ByteBuffer bytes) {
         used = true;
         session().beginRead();
         try {
-            reader.feed(bytes.nioBuffer());
+            reader.feed(bytes);
         } catch (RuntimeException noFrames) {
             hangUp(noFrames);
         }
+    }
+
+    @Override
+    public void channelReadComplete(ChannelHandlerContext context) {
         session().endRead(reader.isMidFrame());
-    }
-
-    @Override
-    public void channelRead(ChannelHandlerContext context, Object message) {
-        if (message instanceof TextWebSocketFrame text) {
-            text.release();
-            closeWith(WebSocketCloseStatus.INVALID_MESSAGE_TYPE);
-        } else {
-            super.channelRead(context, message);
-        }
-    }
-
-    @Override
-    public void exceptionCaught(ChannelHandlerContext context, Throwable thrown) {
-        if (thrown instanceof CorruptedWebSocketFrameException broken) {
-            closeWith(broken.closeStatus());
-        } else {
-            context.fireExceptionCaught(thrown);
-        }
     }
 
     @Override
@@ -154,13 +136,13 @@ final class ClientSocket extends FramePipe implements FrameReader.Sink, Upgraded
 
     private void hangUp(RuntimeException why) {
         SocketFailures.log(why);
-        closeWith(WebSocketCloseStatus.PROTOCOL_ERROR);
+        session().closed();
+        close(WebSocketCloseStatus.PROTOCOL_ERROR);
     }
 
-    private void closeWith(WebSocketCloseStatus status) {
-        session().closed();
-        context().writeAndFlush(new CloseWebSocketFrame(status));
-        close();
+    @Override
+    public void close() {
+        close(WebSocketCloseStatus.ENDPOINT_UNAVAILABLE);
     }
 
     @Override

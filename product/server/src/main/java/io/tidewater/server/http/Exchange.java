@@ -1,7 +1,10 @@
 package io.tidewater.server.http;
 
 import io.netty.channel.ChannelHandlerContext;
+import io.netty.channel.ChannelPipeline;
 import io.netty.channel.EventLoop;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.handler.timeout.IdleStateHandler;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
@@ -127,16 +130,24 @@ public final class Exchange {
         }
         HttpConnection connection = request.connection();
         request.toWebSocket().onSuccess(socket -> {
-            // Vert.x would copy each message to the heap, and write each with a future of its own.
-            ChannelHandlerContext last = ((WebSocketInternal) socket).channelHandlerContext();
-            Upgraded handler = newHandler.apply(last.channel().eventLoop());
+            ChannelPipeline pipeline =
+                    ((WebSocketInternal) socket).channelHandlerContext().pipeline();
+            Upgraded handler = newHandler.apply(pipeline.channel().eventLoop());
             handler.grantedTo(grant);
             socket.exceptionHandler(failure -> {
                 SocketFailures.log(failure);
                 handler.close();
             });
-            last.pipeline().addBefore(last.name(), "frames", handler);
-            connections.upgraded(connection, last.channel(), handler);
+            // Vert.x's handlers stay behind this one, only to close the connection when the node stops. They see no
+            // traffic, so their limit on idleness must go. TCP's probes find a client that has died.
+            pipeline.remove(IdleStateHandler.class);
+            ChannelHandlerContext tls = pipeline.context(SslHandler.class);
+            if (tls == null) {
+                pipeline.addFirst(handler);
+            } else {
+                pipeline.addAfter(tls.name(), null, handler);
+            }
+            connections.upgraded(connection, pipeline.channel(), handler);
         });
     }
 

@@ -5,7 +5,6 @@ import io.netty.handler.codec.TooLongFrameException;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.client.http.FramePipe;
 import io.vertx.core.Context;
 import io.vertx.core.Deployable;
 import io.vertx.core.DeploymentOptions;
@@ -221,7 +220,6 @@ public final class HttpListener implements AutoCloseable {
                 .setHttp2ClearTextEnabled(false)
                 .setPerFrameWebSocketCompressionSupported(false)
                 .setPerMessageWebSocketCompressionSupported(false)
-                .setMaxWebSocketFrameSize(FramePipe.MAX_MESSAGE_BYTES)
                 .setMaxInitialLineLength(MAX_LINE_BYTES)
                 .setMaxChunkSize(256 << 10);
     }
