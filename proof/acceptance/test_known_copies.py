@@ -1,4 +1,4 @@
-"""Copies of a cluster's buckets that nothing tells from the originals."""
+"""Copies of a cluster's buckets that nothing tells from the originals. The guarantees assume that none is started."""
 
 from collections.abc import Iterator
 from contextlib import suppress

@@ -1,13 +1,10 @@
-"""What is still wrong after a loss or a restore."""
+"""What the guarantees assume away: a store that loses confirmed writes, and every trace of them."""
 
 import json
-import signal
-import threading
 
-from frail import FrailCluster, StoreRequest
-from harness import PATIENCE_S, wait_until
+from frail import FrailCluster
 from known import known, the_fault
-from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, post, put_back, signal_nodes, stop_nodes
+from repairs import NO_PACKS, TABLE, Writer, copy, create, delete, post, put_back, stop_nodes
 from test_restore import back_up_one_row
 
 
@@ -31,7 +28,7 @@ def test_a_log_that_loses_its_end_as_every_node_dies_is_not_served_short(frail: 
 
 
 @known("N6: without its origin a ticket is only numbers")
-def test_an_old_clients_ticket_from_after_the_backup_is_refused_with_no_step(frail: FrailCluster) -> None:
+def test_an_old_clients_ticket_is_refused_by_a_bucket_that_was_wound_back_unnoticed(frail: FrailCluster) -> None:
     backup = back_up_one_row(frail)
     frail.start_nodes()
     Writer(frail).append("lost")
@@ -48,39 +45,3 @@ def test_an_old_clients_ticket_from_after_the_backup_is_refused_with_no_step(fra
     with the_fault():
         assert "metadata_location" not in reply
     assert reply["code"] == "bad_ticket"
-
-
-@known("a store cannot call a deletion back")
-def test_a_deletion_that_a_paused_node_had_issued_spares_the_restored_files(frail: FrailCluster) -> None:
-    settings = ("--retention", "5s", "--sweep-interval", "200ms")
-    frail.start_nodes(*settings)
-    create(frail)
-    Writer(frail).append("kept")
-    metadata = post(frail, f"{TABLE}/checkpoint")["metadata_location"].partition("/frail/")[2]
-    stop_nodes(frail)
-    backup = copy(frail)
-    issued: list[StoreRequest] = []
-    ended = threading.Event()
-
-    def hold_its_deletion(request: StoreRequest) -> int | None:
-        if request.method not in ("DELETE", "POST") or metadata.encode() not in request.path.encode() + request.body:
-            return None
-        issued.append(request)
-        ended.wait(PATIENCE_S)
-        return 500
-
-    frail.proxy.mischief = hold_its_deletion
-    frail.start_nodes(*settings)
-    Writer(frail).append("lost")
-    post(frail, f"{TABLE}/checkpoint")
-    wait_until(lambda: issued, "the deletion")
-    signal_nodes(frail, signal.SIGSTOP)
-    put_back(frail, backup)
-    assert metadata in backup
-
-    frail.proxy.ask_store(issued[0])
-
-    ended.set()
-    left = frail.keys("^objects/")
-    with the_fault():
-        assert metadata in left

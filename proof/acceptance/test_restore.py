@@ -1,5 +1,6 @@
-"""The manual's backup and restore, and what a cluster makes of one that was done wrongly."""
+"""What a restore leaves of the history that it undoes, and what nodes make of a bucket that was wound back in place."""
 
+import json
 import re
 import signal
 import subprocess
@@ -26,10 +27,12 @@ from repairs import (
     signal_nodes,
     stop_nodes,
 )
+from test_backup import NEW, VAULT, serve
 from test_buckets import fill
 from test_known_buckets import move_some_to_an_added_bucket
 
 TRASH_LISTS = r"^trash/.*\d$"
+OLD = "s3://lake/frail"
 
 
 def back_up_one_row(cluster: FrailCluster) -> dict[str, bytes]:
@@ -41,27 +44,37 @@ def back_up_one_row(cluster: FrailCluster) -> dict[str, bytes]:
     return copy(cluster)
 
 
-def test_a_ticket_from_before_a_restore_never_succeeds(frail: FrailCluster, tmp_path: Path) -> None:
-    backup = back_up_one_row(frail)
+def test_no_ticket_or_writer_outlives_a_restore(frail: FrailCluster, tmp_path: Path) -> None:
+    frail.start_nodes()
+    create(frail)
+    Writer(frail).append("kept")
+    frail.run("backup", "--to", VAULT)
     ticket = tmp_path / "ticket.json"
     # The second round restores the same backup again, and its ticket is from the first round's restored cluster.
-    frail.start_nodes()
     for attempt in range(2):
-        Writer(frail).append("lost")
+        survivor = Writer(frail)
+        survivor.append("lost")
         ticket.write_bytes(frail.run("seal", TABLE).stdout)
+        as_old_clients_have_it = post(frail, f"{TABLE}/seal")
+        as_old_clients_have_it.pop("origin", None)
         stop_nodes(frail)
 
-        put_back(frail, backup)
-        frail.run("accept-loss", "--restored", "--yes")
-        frail.run("verify")
+        frail.run("restore", "--from", VAULT, "--store", f"{NEW}{attempt}")
+        serve(frail, f"{NEW}{attempt}")
 
-        frail.start_nodes()
         Writer(frail).append(f"new {attempt}")
-        assert notes(frail) == ["kept", f"new {attempt}"]
+        assert survivor.attempt("stale").get("code") == "no_such_table"
         frail.run("checkpoint", TABLE)
         assert notes(frail) == ["kept", f"new {attempt}"]
         assert frail.count(TABLE, "--base-only") == 2
-        assert b"take a new checkpoint" in frail.run("checkpoint", "--resume", ticket, expect=1).stderr
+        assert b"no table" in frail.run("checkpoint", "--resume", ticket, expect=1).stderr
+        resumed = post(frail, f"{TABLE}/checkpoint", json.dumps(as_old_clients_have_it).encode())
+        assert resumed.get("code") == "no_such_table"
+
+
+def refusal_to_restore(cluster: FrailCluster) -> str:
+    report = cluster.run("restore", "--from", OLD, "--store", NEW, expect=1)
+    return (report.stdout + report.stderr).decode()
 
 
 def test_a_torn_copy_is_refused_by_name_and_is_not_healthy(frail: FrailCluster) -> None:
@@ -74,8 +87,8 @@ def test_a_torn_copy_is_refused_by_name_and_is_not_healthy(frail: FrailCluster) 
     delete(frail, set(frail.keys("^objects/")) - files)
     torn = copy(frail)
 
-    for flags in ([], ["--restored"]):
-        assert f"{TABLE} cannot be read: object " in frail.run("accept-loss", "--yes", *flags, expect=1).stderr.decode()
+    assert f"{TABLE} cannot be read: object " in frail.run("accept-loss", "--yes", expect=1).stderr.decode()
+    assert TABLE in refusal_to_restore(frail)
     assert copy(frail) == torn
 
     frail.start_nodes("--sweep-interval", "200ms")
@@ -98,8 +111,8 @@ def test_a_copy_that_lacks_one_file_of_a_base_table_is_refused_and_is_not_health
     torn = copy(frail)
     named = f"{TABLE} cannot be read: object {lacking} is missing"
 
-    for flags in ([], ["--restored"]):
-        assert named in frail.run("accept-loss", "--yes", *flags, expect=1).stderr.decode()
+    assert named in frail.run("accept-loss", "--yes", expect=1).stderr.decode()
+    assert lacking in refusal_to_restore(frail)
     assert copy(frail) == torn
 
     frail.start_nodes("--sweep-interval", "200ms")
@@ -108,19 +121,19 @@ def test_a_copy_that_lacks_one_file_of_a_base_table_is_refused_and_is_not_health
     frail.await_status("^healthy")
 
 
-def test_a_restore_that_stopped_half_way_is_refused_until_it_is_finished(frail: FrailCluster) -> None:
+def test_a_copy_that_stopped_half_way_is_not_restored_until_it_is_finished(frail: FrailCluster) -> None:
     backup = back_up_one_row(frail)
     for first_left_out in ("shards/000/", "shards/002/"):
         half = {key: content for key, content in backup.items() if key < first_left_out}
         put_back(frail, half)
 
-        refusal = frail.run("accept-loss", "--restored", "--yes", expect=1).stderr.decode()
-
-        assert "Shard 003 lacks positions" in refusal
+        assert "shard 003" in refusal_to_restore(frail)
         assert copy(frail) == half
     put_back(frail, backup)
-    frail.run("accept-loss", "--restored", "--yes")
-    assert frail.json("verify")["tables"] == 1
+    assert "`tidewater restore --from" in frail.run("accept-loss", "--restored", "--yes", expect=1).stderr.decode()
+    assert copy(frail) == backup
+    assert frail.json("restore", "--from", OLD, "--store", NEW)["rows"] == 1
+    assert frail.json("verify", "--store", NEW)["tables"] == 1
 
 
 def test_no_object_has_the_name_of_a_folder(frail: FrailCluster) -> None:
@@ -141,7 +154,7 @@ def test_an_owner_acknowledges_nothing_into_a_log_that_was_put_back(frail: Frail
 
     with suppress(TimeoutError):
         assert "code" in writer.attempt("never", patience=3)
-    frail.await_status("accept-loss")
+    frail.await_status("wound back.*tidewater restore.*accept-loss")
 
 
 def test_trash_that_a_lost_part_filed_deletes_nothing(frail: FrailCluster) -> None:
@@ -179,7 +192,38 @@ def test_trash_that_a_lost_part_filed_deletes_nothing(frail: FrailCluster) -> No
     assert notes(frail) == ["kept"]
 
 
-def test_a_writer_that_outlives_a_restore_is_fenced_by_the_next_open(frail: FrailCluster) -> None:
+def test_a_deletion_that_a_paused_node_had_sent_stops_accept_loss_and_misses_a_restore(frail: FrailCluster) -> None:
+    frail.start_nodes(*NO_PACKS, "--retention", "5s", "--sweep-interval", "200ms")
+    log = f"^shards/{create(frail)[0]}/log/"
+    writer = Writer(frail)
+    writer.append("kept")
+    metadata = post(frail, f"{TABLE}/checkpoint")["metadata_location"].partition("/frail/")[2]
+    kept = set(frail.keys(log))
+    sent: list[StoreRequest] = []
+
+    def keep_its_deletion(request: StoreRequest) -> int | None:
+        if request.method not in ("DELETE", "POST") or metadata.encode() not in request.path.encode() + request.body:
+            return None
+        sent.append(request)
+        return 503
+
+    frail.proxy.mischief = keep_its_deletion
+    commit(writer, "lost")
+    wait_until(lambda: sent, "the deletion")
+    signal_nodes(frail, signal.SIGSTOP)
+    delete(frail, set(frail.keys(log)) - kept)
+
+    assert b"cannot be called back" in frail.run("accept-loss", "--yes", expect=1).stderr
+    frail.run("restore", "--from", OLD, "--store", NEW, "--yes")
+    frail.proxy.ask_store(sent[0])
+
+    assert metadata not in frail.keys("^objects/")
+    frail.kill_nodes()
+    serve(frail, NEW)
+    assert notes(frail) == ["kept"]
+
+
+def test_a_writer_of_a_history_that_was_undone_unnoticed_is_fenced_by_the_next_open(frail: FrailCluster) -> None:
     backup = back_up_one_row(frail)
     frail.start_nodes()
     survivor = Writer(frail)
@@ -201,7 +245,7 @@ def commit(writer: Writer, note: str) -> int:
     return post(writer.cluster, f"{TABLE}/checkpoint")["snapshot_id"]
 
 
-def test_a_followers_position_names_no_other_rows_after_a_restore(frail: FrailCluster) -> None:
+def test_a_followers_position_names_no_other_rows_in_a_bucket_that_was_wound_back(frail: FrailCluster) -> None:
     frail.start_nodes()
     create(frail)
     commit(Writer(frail), "kept")
@@ -235,7 +279,7 @@ def test_verify_names_a_missing_data_file_beside_a_missing_history_segment(frail
     assert data.encode() in report.stdout + report.stderr
 
 
-def test_only_the_tickets_that_a_restore_undid_are_refused_with_no_step(frail: FrailCluster, tmp_path: Path) -> None:
+def test_only_the_tickets_that_were_undone_unnoticed_are_refused(frail: FrailCluster, tmp_path: Path) -> None:
     kept, undone = tmp_path / "kept.json", tmp_path / "undone.json"
 
     def seal(ticket: Path) -> bool:
@@ -295,10 +339,19 @@ def test_the_status_of_a_damaged_table_names_its_own_file(frail: FrailCluster) -
         assert [each for each in files.values() if each in frail.status(table)] == [file]
 
 
-def test_a_snapshot_from_before_a_restore_hides_nothing_however_far_its_log_had_come(frail: FrailCluster) -> None:
-    """An earlier restore of the same backup is the quick way for a log to come a million positions further."""
-    backup = back_up_one_row(frail)
-    frail.run("accept-loss", "--restored", "--yes")
+def back_up_as_if_short(cluster: FrailCluster) -> dict[str, bytes]:
+    """What a cluster is left with if its table's log loses all that follows, and only a mark shows that there was more."""
+    backup = back_up_one_row(cluster)
+    shard = cluster.json("manifest", TABLE, "--store", OLD)["tablets"][0]["shard"]
+    end = max(int(key.rpartition("/")[2]) for key in backup if key.startswith(f"shards/{shard}/log/"))
+    return {**backup, f"shards/{shard}/marks/{shard}/{end + 1:012}": b""}
+
+
+def test_a_snapshot_from_before_a_loss_hides_nothing_however_far_its_log_had_come(frail: FrailCluster) -> None:
+    """An earlier acceptance of the same loss is the quick way for a log to come a million positions further."""
+    backup = back_up_as_if_short(frail)
+    put_back(frail, backup)
+    frail.run("accept-loss", "--yes")
     frail.start_nodes("--pack-interval", "100ms")
     snapshots = f"^shards/{shards_of(frail)[0]}/snapshots/"
     writer = Writer(frail)
@@ -314,7 +367,7 @@ def test_a_snapshot_from_before_a_restore_hides_nothing_however_far_its_log_had_
     frail.kill_nodes()
     late = copy(frail, snapshots)
     put_back(frail, backup)
-    frail.run("accept-loss", "--restored", "--yes")
+    frail.run("accept-loss", "--yes")
     frail.start_nodes(*NO_PACKS)
     Writer(frail).append("new")
     stop_nodes(frail)
@@ -332,10 +385,10 @@ def pause(cluster: FrailCluster) -> None:
     signal_nodes(cluster, signal.SIGSTOP)
 
 
-def restore_under_paused_nodes(cluster: FrailCluster, backup: dict[str, bytes]) -> None:
+def accept_under_paused_nodes(cluster: FrailCluster, backup: dict[str, bytes]) -> None:
     while copy(cluster) != backup:
         put_back(cluster, backup)
-    cluster.run("accept-loss", "--restored", "--yes", "--endpoint", f"http://127.0.0.1:{cluster.proxy.store_port}")
+    cluster.run("accept-loss", "--yes", "--endpoint", f"http://127.0.0.1:{cluster.proxy.store_port}")
 
 
 def wake_and_expect_the_backup(cluster: FrailCluster) -> None:
@@ -352,15 +405,15 @@ def wake_and_expect_the_backup(cluster: FrailCluster) -> None:
 
 
 @pytest.mark.parametrize("snapshots_land", [False, True])
-def test_woken_nodes_forget_a_split_that_a_restore_undid(frail: FrailCluster, snapshots_land: bool) -> None:
-    backup = back_up_one_row(frail)
+def test_woken_nodes_forget_a_split_that_a_loss_undid(frail: FrailCluster, snapshots_land: bool) -> None:
+    backup = back_up_as_if_short(frail)
     frail.start_nodes(*NO_PACKS)
     (parent,) = shards_of(frail)
     frail.run("shard", "split", parent, "--yes")
     Writer(frail).append("undone")
     pause(frail)
     late = copy(frail, f"^shards/{parent}[ab]/snapshots/") if snapshots_land else {}
-    restore_under_paused_nodes(frail, backup)
+    accept_under_paused_nodes(frail, backup)
     for key, content in late.items():
         frail.on_object("PUT", key, content)
 
@@ -388,12 +441,12 @@ def pause_while_taking_children(cluster: FrailCluster, folder: str) -> str:
 
 
 @pytest.mark.parametrize("folder", ["snapshots", "log"])
-def test_a_node_that_was_paused_while_taking_a_child_does_not_serve_it_after_a_restore(
+def test_a_node_that_was_paused_while_taking_a_child_does_not_serve_it_after_a_loss(
     frail: FrailCluster, folder: str
 ) -> None:
-    backup = back_up_one_row(frail)
+    backup = back_up_as_if_short(frail)
     pause_while_taking_children(frail, folder)
-    restore_under_paused_nodes(frail, backup)
+    accept_under_paused_nodes(frail, backup)
 
     wake_and_expect_the_backup(frail)
 
@@ -409,7 +462,7 @@ def kill_accept_loss_at(cluster: FrailCluster, folder: str) -> None:
         return 503
 
     gate.mischief = refuse
-    command = cluster.spawn("accept-loss", "--restored", "--yes", "--endpoint", f"http://127.0.0.1:{gate.server_port}")
+    command = cluster.spawn("accept-loss", "--yes", "--endpoint", f"http://127.0.0.1:{gate.server_port}")
     try:
         assert reached.wait(PATIENCE_S)
     finally:
@@ -434,7 +487,7 @@ def wake_and_expect_no_owner(cluster: FrailCluster, shards: str) -> None:
 def test_a_node_that_wakes_before_accept_loss_has_ended_does_not_serve_an_undone_child(
     frail: FrailCluster, killed_at: str | None
 ) -> None:
-    backup = back_up_one_row(frail)
+    backup = back_up_as_if_short(frail)
     parent = pause_while_taking_children(frail, "snapshots")
     while copy(frail) != backup:
         put_back(frail, backup)
@@ -443,13 +496,15 @@ def test_a_node_that_wakes_before_accept_loss_has_ended_does_not_serve_an_undone
 
     wake_and_expect_no_owner(frail, f"{parent}[ab]")
 
-    if not killed_at:
-        assert b"not a whole backup" in frail.run("accept-loss", "--restored", "--yes", expect=1).stderr
-        put_back(frail, backup)
-    frail.run("accept-loss", "--yes", *([] if killed_at else ["--restored"]))
+    frail.run("accept-loss", "--yes")
+    frail.run("verify")
     frail.start_nodes()
     Writer(frail).append("new")
-    assert (shards_of(frail), notes(frail)) == ([parent], ["kept", "new"])
+    # The snapshots that the node has stored prove the split, and hold its rows, unless the parent has carried on without it.
+    if killed_at == "marks":
+        assert (shards_of(frail), notes(frail)) == ([parent], ["kept", "new"])
+    else:
+        assert (shards_of(frail)[0][:-1], notes(frail)) == (parent, ["kept", "new", "undone"])
 
 
 def test_a_node_that_was_paused_at_its_claim_does_not_serve_a_log_that_was_put_back(frail: FrailCluster) -> None:

@@ -21,7 +21,6 @@ import java.util.Map;
 import java.util.TreeMap;
 import java.util.concurrent.locks.LockSupport;
 import java.util.stream.Collectors;
-import java.util.stream.Stream;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
@@ -29,7 +28,10 @@ import picocli.CommandLine.Option;
 @Command(
         name = "accept-loss",
         header = "Give up log objects that the bucket has lost, so that their shards open again.",
-        description = "Stop every node first. What was written after the first lost object of a shard is given up.",
+        description = {
+            "Stop every node first. What was written after the first lost object of a shard is given up.",
+            "For a bucket that was wound back, or a copy of one, use `tidewater restore` instead."
+        },
         footer = "tidewater accept-loss --store \"$TIDEWATER_STORE\" --dry-run")
 public final class AcceptLossCommand extends Action {
     /** Over twice the time between an idle node's heartbeats, at the default failure timeout. */
@@ -41,17 +43,22 @@ public final class AcceptLossCommand extends Action {
     @Mixin
     private Consent consent;
 
-    @Option(
-            names = "--restored",
-            description = "The whole bucket was put back from a backup, which nothing in it shows.")
+    /** Whoever gives it has just put a backup in place of the bucket, and must not start nodes on that. */
+    @Option(names = "--restored", hidden = true)
     private boolean restored;
 
     @Override
     public Exit run(Terminal terminal) {
+        if (restored) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "a cluster is no longer restored in place. Start no node on this bucket, and make a new cluster from it"
+                            + " with `tidewater restore --from THIS_STORE --store NEW_STORE`");
+        }
         return store.read(terminal, objects -> {
             try {
                 Lake lake = IcebergLake.forOneReading(objects);
-                return run(new Repair(objects, lake::keysOf, restored, System.currentTimeMillis()), terminal);
+                return run(new Repair(objects, lake::keysOf, System.currentTimeMillis()), terminal);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
@@ -63,21 +70,12 @@ public final class AcceptLossCommand extends Action {
         Repair.Plan plan = salvage.plan();
         List<String> deeds = deedsOf(plan);
         // Shards that are shut must be able to open, whatever else is damaged.
-        if (!plan.unreadable().isEmpty()
-                && (deeds.isEmpty() || (restored && plan.barred().isEmpty()))) {
+        if (!plan.unreadable().isEmpty() && deeds.isEmpty()) {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,
                     "the bucket lacks objects that its logs name, as a copy does that was taken while nodes ran. Nothing"
-                            + " was changed. Put them back, restore another backup, or drop these tables."
+                            + " was changed. Put them back, make a new cluster with `tidewater restore`, or drop these tables."
                             + unreadable(plan));
-        }
-        if (restored && plan.barred().isEmpty() && !plan.isWhole()) {
-            throw new TidewaterException(
-                    ErrorCode.CORRUPT,
-                    "the bucket is not a whole backup: it was copied while nodes ran, or has not all been put back. Nothing"
-                            + " was changed. Finish the copy, or restore another backup. If there is none, run `accept-loss`"
-                            + " without --restored first."
-                            + gapsIn(plan));
         }
         if (deeds.isEmpty()) {
             return report(terminal, Map.of("accepted", plan.losses()), "No shard's log has lost anything.");
@@ -117,27 +115,12 @@ public final class AcceptLossCommand extends Action {
                             "positions " + (loss.kept() + 1) + " to " + loss.reached() + " of shard " + loss.shard())
                     .collect(Collectors.joining(", ", "give up ", "")));
         }
-        if (restored) {
-            deeds.add("void every token and ticket that was given out before the restore");
-        }
         plan.closed().forEach(shard -> deeds.add("record again that shard " + shard + " has split"));
         plan.unfenced().forEach(key -> deeds.add("replace the old claim " + key + ", which held no rows"));
         if (!plan.barred().isEmpty()) {
             deeds.add("finish a run that was cut short");
         }
         return deeds;
-    }
-
-    private static String gapsIn(Repair.Plan plan) {
-        return Stream.of(
-                        plan.losses().stream()
-                                .map(loss -> "Shard " + loss.shard() + " lacks positions " + (loss.kept() + 1) + " to "
-                                        + loss.reached() + "."),
-                        plan.closed().stream().map(shard -> "Shard " + shard + " lacks its split."),
-                        plan.tables().stream().map(table -> table + " is not whole."))
-                .flatMap(lines -> lines)
-                .map(line -> "\n  " + line)
-                .collect(Collectors.joining());
     }
 
     private static String effectsOf(Repair.Plan plan) {
@@ -147,6 +130,7 @@ public final class AcceptLossCommand extends Action {
         }
         if (!plan.losses().isEmpty()) {
             text.append("\n  Any table that only the lost objects knew of is gone too, and cannot be named.");
+            text.append("\n  If the bucket was wound back, or is a copy, do not go on: use `tidewater restore`.");
         }
         return text.append(unreadable(plan)).toString();
     }

@@ -14,8 +14,8 @@ public final class Keys {
     public static final String CLUSTER = "cluster";
     public static final String NODES = "nodes/";
     /**
-     * Copies of evidence, each under the number of its bucket. The name sorts before {@link #SHARDS}, so a restore that
-     * stops half way has put back the marks that show it.
+     * Copies of evidence, each under the number of its bucket. The name sorts before {@link #SHARDS}, so a copy that
+     * stops half way has the marks that show it.
      */
     public static final String MIRRORS = "mirrors/";
 

@@ -18,7 +18,7 @@ import java.util.function.Predicate;
 import java.util.stream.Stream;
 
 /**
- * Stores a log's objects, and notices when the store has lost earlier ones, as a bucket does that is restored under
+ * Stores a log's objects, and notices when the store has lost earlier ones, as a bucket does that is wound back under
  * running nodes. Put-if-absent cannot: the next position is free either way. So each write reads back part of the two
  * objects before it, of which the later may itself have landed just after the loss. That they exist is not enough, since
  * another's claim may have taken a lost position. One write at a time.

@@ -21,7 +21,8 @@ import org.jspecify.annotations.Nullable;
 /** One attempt to become a shard's owner: replay, claim, and make sure that the claim is real (rules R3 and R4). */
 public final class Takeover<S extends LogState> {
     public static final String AFTER_A_LOSS =
-            "Put the missing objects back, or stop every node and run `tidewater accept-loss`";
+            "If the bucket was wound back, or is a copy, make a new cluster from it with `tidewater restore`. Otherwise put"
+                    + " the missing objects back, or stop every node and run `tidewater accept-loss`";
 
     private static final Duration SECOND_THOUGHT = Duration.ofMillis(100);
 
@@ -55,7 +56,7 @@ public final class Takeover<S extends LogState> {
 
     public record FoundSplit<S>() implements Outcome<S> {}
 
-    /** The shard does not exist, since this ancestor has not split. A restore may have undone that. */
+    /** The shard does not exist, since this ancestor has not split. A loss may have undone that. */
     public record FoundNoSplit<S>(ShardId ancestor) implements Outcome<S> {}
 
     private final Environment env;
@@ -129,7 +130,7 @@ public final class Takeover<S extends LogState> {
         return outcome;
     }
 
-    /** A child's snapshot may have landed after a restore undid its split. An ancestor has then gone further than it has. */
+    /** A child's snapshot may have landed after a loss undid its split. An ancestor has then gone further than it has. */
     private CompletableFuture<Replay.Result<S>> unlessOutlived(CompletableFuture<Replay.Result<S>> loaded) {
         return loaded.handle((replayed, failure) -> {
                     if (failure != null && TidewaterException.from(failure).code() != ErrorCode.CORRUPT) {
@@ -224,7 +225,7 @@ public final class Takeover<S extends LogState> {
     }
 
     /**
-     * A claim also lands in a log that a restore has wound back, and in the empty folder of a child whose split it has
+     * A claim also lands in a log that has just been wound back, and in the empty folder of a child whose split that has
      * undone, where no snapshot overtakes it. So the log and a child's descent are judged again, by what is read after the claim.
      */
     private CompletableFuture<Outcome<S>> confirm(Replay.Result<S> claimed) {
@@ -250,8 +251,8 @@ public final class Takeover<S extends LogState> {
     }
 
     /**
-     * Fails unless each ancestor's own log shows its split, as none does from the moment that a restore has undone it. An
-     * ancestor whose bucket is down is passed over, but the parent only if the shard has been served before. A restore that
+     * Fails unless each ancestor's own log shows its split, as none does from the moment that a loss has undone it. An
+     * ancestor whose bucket is down is passed over, but the parent only if the shard has been served before. A loss that
      * undid an earlier split took the parent's log too.
      */
     private CompletableFuture<Void> readAncestry(S claimed) {
@@ -280,7 +281,7 @@ public final class Takeover<S extends LogState> {
     }
 
     /**
-     * Whether the store shows that the shard was served before the last of its claims, which a restore that undid it would
+     * Whether the store shows that the shard was served before the last of its claims, which a loss that undid it would
      * hide. A node that wakes can store claims again if it had not yet won, and a mark or records if it had, but not both.
      */
     private CompletableFuture<Boolean> wasServed(List<Long> claims, CompletableFuture<Boolean> marked) {

@@ -70,7 +70,7 @@ public final class Trimmer {
     }
 
     /**
-     * In a bucket that has been restored, a snapshot would hide the loss, and name objects that are gone. If another owner
+     * In a bucket that has been wound back, a snapshot would hide the loss, and name objects that are gone. If another owner
      * has filled the position since, it would replace that owner's rows too.
      */
     private CompletableFuture<?> requireLog(Snapshot snapshot) {

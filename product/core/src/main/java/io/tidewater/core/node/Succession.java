@@ -71,7 +71,7 @@ final class Succession {
             ShardId id = shard.id();
             Directory.Holder holder = directory.holderOf(id);
             if (map.isSplit(id)) {
-                shard.close("another node has split it, or a restore has undone the split that made it");
+                shard.close("another node has split it, or a loss has undone the split that made it");
             } else if (holder != null && holder.shard().epoch() > shard.epoch()) {
                 shard.close(holder.node().address() + " has claimed it");
             }

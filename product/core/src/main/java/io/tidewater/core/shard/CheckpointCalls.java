@@ -102,7 +102,7 @@ final class CheckpointCalls {
                         throw new TidewaterException(
                                 ErrorCode.BAD_TICKET,
                                 "the ticket was sealed before " + call.table()
-                                        + " was restored or lost part of its log,"
+                                        + " lost part of its log,"
                                         + " so its rows may be gone. Let writers resume, and take a new checkpoint");
                     }
                     List<Long> generations = generationsOf(tablet, call);
@@ -180,7 +180,7 @@ final class CheckpointCalls {
                 : merger.progressOf(tablet, rows.sealedThrough());
     }
 
-    /** The home seals first, so a restore that kept its seal kept every row that the ticket promises. */
+    /** The home seals first, so a loss that kept its seal kept every row that the ticket promises. */
     private boolean isCurrent(Tablet tablet, Call.Watch call) {
         String origin = call.origin();
         return tablet.numbering().includes(call.generations())

@@ -18,7 +18,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.OptionalLong;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.ConcurrentSkipListSet;
@@ -35,24 +34,13 @@ final class DamageScan {
     private final ObjectStore store;
     private final HighWaterMarks highWater;
     private final Map<String, Long> uploadEpochs;
-    private final long undoneBelow;
     private final List<DamagedLog> unsplit = new ArrayList<>();
     private final List<DamagedLog> unclosed = new ArrayList<>();
     private final List<Snapshot> closings = new ArrayList<>();
     private final List<LogObject> standIns = new ArrayList<>();
 
-    /**
-     * The evidence must be older than this reading, or a log that has only grown would look short.
-     *
-     * @param undoneBelow children that no log leads to, and that end below this position, were undone by a restore
-     */
-    DamageScan(
-            ObjectStore store,
-            List<ShardId> roots,
-            HighWaterMarks highWater,
-            Map<String, Long> uploadEpochs,
-            long undoneBelow) {
-        this.undoneBelow = undoneBelow;
+    /** The evidence must be older than this reading, or a log that has only grown would look short. */
+    DamageScan(ObjectStore store, List<ShardId> roots, HighWaterMarks highWater, Map<String, Long> uploadEpochs) {
         this.store = store;
         this.highWater = highWater;
         this.uploadEpochs = uploadEpochs;
@@ -78,13 +66,6 @@ final class DamageScan {
     Stream<DamagedLog> open() {
         return Stream.concat(unclosed.stream(), unsplit.stream())
                 .filter(left -> !left.isBarred() || !left.plugs().isEmpty());
-    }
-
-    /** When the last run that was told of a restore, and was cut short, barred a log. */
-    OptionalLong restoreTime() {
-        return Stream.concat(unclosed.stream(), unsplit.stream())
-                .flatMapToLong(DamagedLog::restoreTimes)
-                .max();
     }
 
     /** The snapshots that count as lost although something has their key. */
@@ -132,18 +113,17 @@ final class DamageScan {
         }
     }
 
-    /** A node that was paused through a restore leaves traces of the children that it knew, all from before the leap. */
+    /** A node that was paused through an accepted loss leaves traces of the children that it knew, all from before the leap. */
     private boolean hasOutlivedChildren(Manifest parent) {
-        long leap = Math.max(undoneBelow, Reconciler.wasMended(parent) ? parent.position() : 0);
         return !parent.isSplit()
-                && leap > 0
+                && Reconciler.wasMended(parent)
                 && parent.shard().children().stream()
                         .flatMap(child -> Stream.concat(
                                 Stream.of(highWater.reached(child)),
                                 await(store.list(Keys.SHARDS + child.name())).stream()
                                         .filter(key -> !key.endsWith("/"))
                                         .map(Keys::numberIn)))
-                        .allMatch(position -> position < leap);
+                        .allMatch(position -> position < parent.position());
     }
 
     private DamagedLog read(ShardId shard, Start start, long witnessed) {

@@ -14,7 +14,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.stream.Collectors;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -66,13 +65,9 @@ record DamagedLog(
      * A claim at the log's next position, with an epoch that does not follow. It deposes the owner like any other, but no
      * replay gets past it, so nobody can claim the shard until a snapshot covers it.
      */
-    LogObject bar(boolean restored, long nowMillis) {
+    LogObject bar(long nowMillis) {
         return new LogObject(
-                shard().name(),
-                reached + 1,
-                lastEpoch + Reconciler.LEAP,
-                nowMillis,
-                List.of(restored ? Bars.AFTER_A_RESTORE : Bars.AFTER_A_LOSS));
+                shard().name(), reached + 1, lastEpoch + Reconciler.LEAP, nowMillis, List.of(Bars.AFTER_A_LOSS));
     }
 
     /** Rule R3: a deposed owner could write where a fence has gone. No replay follows an epoch of 0. */
@@ -119,18 +114,6 @@ record DamagedLog(
         return !beyond.isEmpty()
                 && Bars.isBar(beyond.getLast())
                 && beyond.getLast().position() > reached;
-    }
-
-    /** Whether a run that was told of a restore has been cut short before this shard. */
-    boolean awaitsRestore() {
-        return isBarred() && beyond.getLast().records().contains(Bars.AFTER_A_RESTORE);
-    }
-
-    /** When a run that was told of a restore barred this log, once for each such bar that no snapshot covers. */
-    LongStream restoreTimes() {
-        return beyond.stream()
-                .filter(object -> object.records().contains(Bars.AFTER_A_RESTORE))
-                .mapToLong(LogObject::writtenAtMillis);
     }
 
     /** The tables that the objects beyond the hole speak of. */

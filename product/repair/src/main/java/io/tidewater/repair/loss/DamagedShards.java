@@ -25,7 +25,7 @@ public final class DamagedShards {
     public List<ShardReader.Remains> read(ShardId shard) {
         List<ShardId> root =
                 roots.stream().filter(first -> first.contains(shard.start())).toList();
-        return new DamageScan(store, root, evidence(), uploadEpochs, 0)
+        return new DamageScan(store, root, evidence(), uploadEpochs)
                 .unsplit().stream()
                         .filter(left -> shard.contains(left.shard().start()))
                         .map(left -> new ShardReader.Remains(

@@ -73,12 +73,7 @@ public final class Repair {
             Set<TableName> holed,
             Set<TableName> ahead,
             Set<TableName> stopped,
-            SortedMap<TableName, String> unreadable) {
-        /** Whether the logs are all there and agree, as those of one instant do. */
-        public boolean isWhole() {
-            return losses.isEmpty() && closed.isEmpty() && tables.isEmpty();
-        }
-    }
+            SortedMap<TableName, String> unreadable) {}
 
     private final ObjectStore store;
     private final BaseFiles baseFiles;
@@ -86,27 +81,12 @@ public final class Repair {
     private final long nowMillis;
     private final HighWaterMarks highWater;
     private final Map<String, Long> uploadEpochs;
-    private boolean restored;
 
-    /**
-     * Above 0 once a restore is known to have put back every split that stands. Children that turn up later, below this
-     * position, are a woken node's, which does not serve them.
-     */
-    private long undoneBelow;
-
-    /**
-     * @param keysOf reads every key that a version of a base table reaches
-     * @param restored whether the store was put back whole, so that every log may have lost an end that nothing shows
-     */
-    public Repair(
-            ObjectStore store,
-            Function<BaseTable, CompletableFuture<List<String>>> keysOf,
-            boolean restored,
-            long nowMillis) {
+    /** @param keysOf reads every key that a version of a base table reaches */
+    public Repair(ObjectStore store, Function<BaseTable, CompletableFuture<List<String>>> keysOf, long nowMillis) {
         this.store = store;
         this.baseFiles = new BaseFiles(store, keysOf);
         this.roots = new ShardMap(await(ClusterFile.open(store)).roots()).shards();
-        this.restored = restored;
         this.nowMillis = nowMillis;
         this.highWater = LogEvidence.positions(store, roots);
         this.uploadEpochs = LogEvidence.uploadEpochs(store, roots);
@@ -158,13 +138,9 @@ public final class Repair {
         if (!plan.unfenced().isEmpty()) {
             read().standIns().forEach(this::store);
         }
-        boolean wholeRestore = restored && plan.closed().isEmpty();
-        if (wholeRestore) {
-            undoneBelow = Math.max(undoneBelow, Reconciler.positionByClock(nowMillis));
-        }
         DamageScan remains;
-        if (restored || !plan.losses().isEmpty() || !plan.barred().isEmpty()) {
-            remains = barEveryLog(wholeRestore);
+        if (!plan.losses().isEmpty() || !plan.barred().isEmpty()) {
+            remains = barEveryLog();
             carryOn(remains, plan);
         } else {
             remains = read();
@@ -196,19 +172,9 @@ public final class Repair {
         return Keys.log(ShardId.parse(object.shard(), roots.size()), object.position());
     }
 
-    /** A restore is of the whole store, so one bar that tells of it speaks for the shards that its run did not reach. */
     private DamageScan read() {
-        var remains = new DamageScan(store, roots, highWater, uploadEpochs, undoneBelow);
-        long leap =
-                remains.restoreTime().stream().map(Reconciler::positionByClock).sum();
-        if (leap > undoneBelow) {
-            undoneBelow = leap;
-            return read();
-        }
-        restored |= remains.unsplit().stream().anyMatch(DamagedLog::awaitsRestore);
-        return heedOtherShards(remains.unsplit())
-                ? new DamageScan(store, roots, highWater, uploadEpochs, undoneBelow)
-                : remains;
+        var remains = new DamageScan(store, roots, highWater, uploadEpochs);
+        return heedOtherShards(remains.unsplit()) ? new DamageScan(store, roots, highWater, uploadEpochs) : remains;
     }
 
     /**
@@ -226,7 +192,7 @@ public final class Repair {
     }
 
     /** Ends with a reading in which every log is barred, so no node can have written since, however long it was paused. */
-    private DamageScan barEveryLog(boolean ofWholeRestore) {
+    private DamageScan barEveryLog() {
         while (true) {
             DamageScan remains = read();
             List<DamagedLog> open = remains.open().toList();
@@ -236,7 +202,7 @@ public final class Repair {
             for (DamagedLog left : open) {
                 // An owner that takes a gap first has changed what is left, and the next reading starts from there.
                 if (left.plugs().stream().allMatch(this::store) && !left.isBarred()) {
-                    bar(left.shard(), left.bar(ofWholeRestore, nowMillis));
+                    bar(left.shard(), left.bar(nowMillis));
                 }
             }
         }
@@ -269,11 +235,11 @@ public final class Repair {
         Reconciler mending = mend(shards);
         // The shards that lost go last, so that a later run still finds the reason to mend the others.
         List<Snapshot> states = shards.stream()
-                .sorted(Comparator.comparing(this::isWoundBack))
+                .sorted(Comparator.comparing(DamagedLog::isShort))
                 .map(left -> mending.stateOf(left.manifest(), left.reached() + 1, left.lastEpoch(), left.fences()))
                 .toList();
         List<String> trash =
-                review.unsafe(shards.stream().filter(this::isWoundBack).toList());
+                review.unsafe(shards.stream().filter(DamagedLog::isShort).toList());
 
         review.spare(trash);
         if (!plan.losses().isEmpty()) {
@@ -282,7 +248,7 @@ public final class Repair {
         copyAside(trash);
         await(store.delete(trash));
         states.forEach(this::save);
-        shards.stream().filter(this::isWoundBack).forEach(this::barAgain);
+        shards.stream().filter(DamagedLog::isShort).forEach(this::barAgain);
         // By these a node that wakes knows, even without a shard's bucket, that it has outlived any children of its
         // lost part.
         states.forEach(state -> await(highWater.keep(state.shard().name(), state.position())));
@@ -315,12 +281,11 @@ public final class Repair {
     private Reconciler mend(List<DamagedLog> shards) {
         return new Reconciler(
                 shards.stream().map(DamagedLog::manifest).toList(),
-                shards.stream().filter(this::isWoundBack).map(DamagedLog::shard).collect(Collectors.toSet()),
+                shards.stream()
+                        .filter(DamagedLog::isShort)
+                        .map(DamagedLog::shard)
+                        .collect(Collectors.toSet()),
                 nowMillis);
-    }
-
-    private boolean isWoundBack(DamagedLog left) {
-        return restored || left.isShort();
     }
 
     private SortedMap<TableName, String> unreadable(List<DamagedLog> shards) {

@@ -89,15 +89,13 @@ public final class TrashReview {
                         AT_ONCE, key -> read(key, woundBack).toList()))
                 .flatMap(List::stream)
                 .toList();
-        // A later history cannot let go of anything in a table without first letting go of what the manifest names.
-        boolean anyIsLater = lists.stream().anyMatch(Doubted::namesWhatIsInUse);
         return lists.stream()
                 .filter(list -> list.namesWhatIsInUse()
                         // A list that has yet to land cannot be judged.
                         || !TrashKey.permittedBy(list.key())
                                 .map(stored::contains)
                                 .orElse(true)
-                        || list.relatives().stream().anyMatch(left -> mayBeLater(list.filing(), left, anyIsLater)))
+                        || list.relatives().stream().anyMatch(left -> mayBeLater(list.filing(), left)))
                 .map(Doubted::key)
                 .toList();
     }
@@ -122,12 +120,11 @@ public final class TrashReview {
     }
 
     /** Whether the lost part may have filed it. An earlier release's key does not say where its log stood. */
-    private static boolean mayBeLater(TrashKey filing, DamagedLog left, boolean anyIsLater) {
+    private static boolean mayBeLater(TrashKey filing, DamagedLog left) {
         String name = left.shard().name();
         return (name.startsWith(filing.shard()) || filing.shard().startsWith(name))
                 && (filing.position() == 0
-                        ? anyIsLater || left.isShort()
-                        : filing.position() > left.manifest().position());
+                        || filing.position() > left.manifest().position());
     }
 
     private static Stream<String> usedBy(Tablet tablet) {

@@ -70,7 +70,7 @@ class MissingRowsTest {
     void withoutItTheShardIsRefusedUntilTheLossIsAccepted() {
         assertThatThrownBy(this::replay).hasMessageContaining(Keys.log(SHARD, 4) + " is missing");
 
-        var salvage = new Repair(store, _ -> CompletableFuture.completedFuture(List.of()), false, 0);
+        var salvage = new Repair(store, _ -> CompletableFuture.completedFuture(List.of()), 0);
         Repair.Plan plan = salvage.plan();
         assertThat(plan.holed()).containsExactly(TABLE.name());
         salvage.accept(plan);

@@ -95,7 +95,7 @@ class RepairTest {
         bucket.delete(List.of(Keys.log(home.shard(), 2)));
         var before = new TreeMap<>(bucket.objects());
 
-        Repair.Plan plan = salvage(store, false, NOW).plan();
+        Repair.Plan plan = planOf(store);
 
         assertThat(plan.losses()).containsExactly(new Repair.Loss(home.shard().name(), 1, 3));
         assertThat(plan.vanished()).containsExactly(NAME);
@@ -123,23 +123,26 @@ class RepairTest {
             assertThat(rowsAway()).isEqualTo(1);
             assertThat(stored(HOME).numbering()).isEqualTo(stored(AWAY).numbering());
             assertThat(stored(HOME).numbering().base()).isPositive();
-            assertThat(salvage(store, false, NOW).plan().barred()).isEmpty();
+            assertThat(planOf(store).barred()).isEmpty();
         }
         assertThat(survived).isGreaterThan(4);
     }
 
     @Test
-    void aPlainRunFinishesARestoreThatWasKilledAtItsSecondBar() {
-        var bars = new AtomicInteger();
-        var killed =
-                salvage(beforeEachWrite(() -> assertThat(bars.getAndIncrement()).isZero()), true, NOW);
-        assertThatThrownBy(() -> killed.accept(killed.plan()));
-        assertThat(salvage(store, false, NOW).plan().barred()).hasSize(1);
+    void aRestoreInPlaceThatTheLastReleaseLeftHalfDoneIsFinished() {
+        var bar = new LogObject(
+                home.shard().name(),
+                home.position() + 1,
+                Reconciler.LEAP,
+                NOW,
+                List.of(new LogRecord.Claim("accept-loss", "restore")));
+        bucket.put(Keys.log(home.shard(), bar.position()), Envelope.LOG.write(bar, 2));
+        assertThat(planOf(store).barred()).containsExactly(home.shard().name());
 
         accept(store);
 
-        new StoredCluster(store)
-                .forEachManifest(manifest -> assertThat(manifest.position()).isGreaterThan(Reconciler.LEAP));
+        assertThat(new StoredCluster(store).tables()).hasSize(1);
+        assertThat(rowsAway()).isEqualTo(1);
     }
 
     @Test
@@ -202,15 +205,15 @@ class RepairTest {
     }
 
     @Test
-    void aRestoreKeepsAnEarlierReleasesTrashUnlessSomeOfItNamesWhatIsInUse() {
-        String sound = trash(home.shard(), 0, "old");
-        restore(NOW);
-        assertThat(bucket.objects()).containsKey(sound);
-
+    void anEarlierReleasesTrashIsSetAsideIfItsShardHasLostAnything() {
+        String sound = Keys.trash(away.shard(), NOW, 1, 1);
         String unsound = Keys.trash(home.shard(), NOW, 1, 1);
-        bucket.put(unsound, Envelope.TRASH.write(new TrashList(List.of("metadata"))));
-        restore(NOW + 1);
-        assertThat(bucket.objects()).doesNotContainKeys(sound, unsound);
+        List.of(sound, unsound).forEach(key -> bucket.put(key, Envelope.TRASH.write(new TrashList(List.of("old")))));
+        loseTheHomesEnd();
+
+        accept(store);
+
+        assertThat(bucket.objects()).containsKey(sound).doesNotContainKey(unsound);
     }
 
     @Test
@@ -223,7 +226,7 @@ class RepairTest {
                 accept(beforeEachWrite(() -> assertThat(bucket.objects().keySet())
                         .noneMatch(key -> key.startsWith(Keys.snapshotsOf(away.shard()))))));
 
-        Repair.Plan rerun = salvage(store, false, NOW).plan();
+        Repair.Plan rerun = planOf(store);
 
         assertThat(rerun.ahead()).isEmpty();
         assertThat(rerun.stopped()).containsExactly(NAME);
@@ -251,7 +254,7 @@ class RepairTest {
     void aHomeThatLacksTheTableOfATabletHasLostItsEnd() {
         bucket.delete(List.of(Keys.log(home.shard(), home.position())));
 
-        assertThat(salvage(store, false, NOW).plan().losses())
+        assertThat(planOf(store).losses())
                 .containsExactly(new Repair.Loss(home.shard().name(), 1, 2));
     }
 
@@ -377,10 +380,11 @@ class RepairTest {
     }
 
     private void assertOnlyItsEndIsGivenUp(Manifest log) {
-        assertThat(salvage(store, false, NOW).plan().losses())
+        assertThat(planOf(store).losses())
                 .containsExactly(new Repair.Loss(log.shard().name(), log.position(), log.position() + 1));
         accept(store);
-        assertThat(salvage(store, true, NOW).plan().isWhole()).isTrue();
+        assertThat(planOf(store).losses()).isEmpty();
+        assertThat(planOf(store).tables()).isEmpty();
     }
 
     @Test
@@ -388,7 +392,7 @@ class RepairTest {
         var base = new BaseTable("objects/tables/0123456789abcdef-1/1-000-0-v.metadata.json", null, null, false);
         log(home, new LogRecord.Published(HOME, "metadata", base, List.of(), null, List.of(), List.of()));
 
-        assertThat(salvage(store, true, NOW).plan().unreadable()).containsEntry(NAME, "buckets/1");
+        assertThat(planOf(store).unreadable()).containsEntry(NAME, "buckets/1");
     }
 
     @Test
@@ -396,22 +400,17 @@ class RepairTest {
         var merge = new Merge(1, 1, 1, List.of(new DataFile("file", 1, 1, new byte[0])));
         log(away, new LogRecord.Seal(AWAY));
         log(away, new LogRecord.Merged(AWAY, merge, 0));
-        assertThat(salvage(store, true, NOW).plan().unreadable()).containsEntry(NAME, "file");
+        assertThat(planOf(store).unreadable()).containsEntry(NAME, "file");
 
         bucket.put("file", new byte[1]);
-        assertThat(salvage(store, true, NOW).plan().unreadable()).isEmpty();
+        assertThat(planOf(store).unreadable()).isEmpty();
 
         // Maintenance may now replace the file before the tablet has retired its merge.
         var base = new BaseTable("metadata", null, null, false);
         var spans = List.of(LogRecord.Span.of(merge));
         log(home, new LogRecord.Published(HOME, "metadata", base, spans, null, List.of(), List.of()));
         bucket.delete(List.of("file"));
-        assertThat(salvage(store, true, NOW).plan().unreadable()).isEmpty();
-    }
-
-    private void restore(long atMillis) {
-        var salvage = salvage(store, true, atMillis);
-        salvage.accept(salvage.plan());
+        assertThat(planOf(store).unreadable()).isEmpty();
     }
 
     @Test
@@ -463,7 +462,7 @@ class RepairTest {
         List.of(Keys.logOf(away.shard()), Keys.snapshotsOf(away.shard()), Keys.NODES)
                 .forEach(folder -> bucket.put(folder, new byte[0]));
 
-        assertThat(salvage(store, false, NOW).plan().losses()).isEmpty();
+        assertThat(planOf(store).losses()).isEmpty();
         assertThat(rowsAway()).isEqualTo(1);
     }
 
@@ -505,7 +504,7 @@ class RepairTest {
         append();
         String last = Keys.log(away.shard(), away.position());
         damage(last);
-        assertThat(salvage(store, false, NOW).plan().losses())
+        assertThat(planOf(store).losses())
                 .containsExactly(new Repair.Loss(away.shard().name(), away.position() - 1, away.position()));
 
         accept(store);
@@ -532,7 +531,7 @@ class RepairTest {
         String snapshot = saveAndTrim(away);
         damage(snapshot);
 
-        Repair.Plan plan = salvage(store, false, NOW).plan();
+        Repair.Plan plan = planOf(store);
         accept(store);
 
         assertThat(plan.losses()).containsExactly(new Repair.Loss(away.shard().name(), 1, away.position()));
@@ -555,7 +554,7 @@ class RepairTest {
         bucket.put(marker, new byte[40]);
         bucket.delete(List.of(away.snapshot().key()));
 
-        assertThat(salvage(store, false, NOW).plan().losses()).isEmpty();
+        assertThat(planOf(store).losses()).isEmpty();
         accept(store);
 
         assertThat(rowsAway()).isEqualTo(1);
@@ -594,11 +593,11 @@ class RepairTest {
     }
 
     private static Repair.Plan planOf(ObjectStore objects) {
-        return salvage(objects, false, NOW).plan();
+        return salvage(objects).plan();
     }
 
     private static void accept(ObjectStore objects) {
-        var salvage = salvage(objects, false, NOW);
+        var salvage = salvage(objects);
         salvage.accept(salvage.plan());
     }
 
@@ -658,7 +657,7 @@ class RepairTest {
         return new ShardMap(2).shardAt(HashSpace.positionOf(NAME, tablet.index()));
     }
 
-    private static Repair salvage(ObjectStore objects, boolean restored, long nowMillis) {
-        return new Repair(objects, _ -> CompletableFuture.completedFuture(List.of()), restored, nowMillis);
+    private static Repair salvage(ObjectStore objects) {
+        return new Repair(objects, _ -> CompletableFuture.completedFuture(List.of()), NOW);
     }
 }

@@ -19,17 +19,24 @@ import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
-/** A restore has undone a split, and a node that wakes during {@code accept-loss} stores a child's first snapshot. */
+/**
+ * A log has lost its split, and nothing is left of the children. A node that wakes during {@code accept-loss} stores a child's
+ * first snapshot. The split then stands if the command has yet to store the parent's new state, and otherwise stays undone.
+ */
 class UndoneChildTest {
     private static final long NOW = 1_800_000_000_000L;
     private static final List<ShardId> ROOTS = new ShardMap(2).shards();
@@ -40,59 +47,53 @@ class UndoneChildTest {
     private final MemoryBucket bucket = new MemoryBucket("s3://lake/test");
     private final ObjectStore store = new RetryingStore(bucket, timers);
     private final Manifest parent = new Manifest(Snapshot.empty(ROOTS.getLast()));
-    private final Map<String, byte[]> backup = new TreeMap<>();
+    private final Map<String, byte[]> remains = new TreeMap<>();
 
     @BeforeEach
-    void splitAfterABackup() {
+    void loseASplit() {
         await(ClusterFile.openOrCreate(store, ROOTS.size()));
         log(new LogRecord.Claim("http://node", "run"));
-        backup.putAll(bucket.objects());
+        remains.putAll(bucket.objects());
         log(new LogRecord.Split());
+        remains.put(Keys.mark(parent.shard().name(), parent.position()), new byte[0]);
     }
 
-    @Test
-    void theSplitStaysUndoneAtWhicheverWriteTheSnapshotLands() {
-        for (int write = 0; write < 6; write++) {
-            var left = new AtomicInteger(write);
-
-            restore(() -> {
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void oneHistoryIsLeftAtWhicheverWriteTheSnapshotLands(boolean thenKilled) {
+        var outcomes = new HashSet<List<ShardId>>();
+        var left = new AtomicInteger(-1);
+        for (int write = 0; left.get() < 0; write++) {
+            left.set(write);
+            var parentHadCarriedOn = new AtomicBoolean();
+            catchThrowable(() -> loseAndAccept(() -> {
                 if (left.getAndDecrement() == 0) {
+                    parentHadCarriedOn.set(bucket.objects().keySet().stream()
+                            .anyMatch(key -> key.startsWith(Keys.snapshotsOf(parent.shard()))));
                     wake();
                 }
-            });
+                assertThat(thenKilled && left.get() < 0).as("killed").isFalse();
+            }));
 
-            assertThat(left).hasValueLessThan(0);
-            assertThat(shards()).isEqualTo(ROOTS);
+            Repair again = salvage(store);
+            again.accept(again.plan());
+
+            Repair.Plan last = salvage(store).plan();
+            assertThat(List.of(last.losses(), last.closed(), last.barred())).allMatch(List::isEmpty);
+            if (parentHadCarriedOn.get()) {
+                assertThat(shards()).isEqualTo(ROOTS);
+            }
+            outcomes.add(shards());
         }
+        assertThat(outcomes).hasSize(2);
     }
 
     @Test
-    void theSplitStaysUndoneIfItLandsAfterARunWasKilled() {
-        boolean killed = true;
-        for (int writes = 1; killed; writes++) {
-            var left = new AtomicInteger(writes);
-            killed = catchThrowable(() ->
-                            restore(() -> assertThat(left.getAndDecrement()).isPositive()))
-                    != null;
-            wake();
-            var before = new TreeMap<>(bucket.objects());
-
-            Repair again = salvage(store, false);
-            Repair.Plan plan = again.plan();
-
-            assertThat(bucket.objects()).isEqualTo(before);
-            assertThat(plan.isWhole()).isTrue();
-            again.accept(plan);
-            assertThat(shards()).isEqualTo(ROOTS);
-        }
-    }
-
-    @Test
-    void aChildThatWasThereFromTheStartShowsATornCopy() {
+    void aChildThatWasThereFromTheStartShowsTheSplit() {
         putBack();
         wake();
 
-        assertThat(salvage(store, true).plan().closed())
+        assertThat(salvage(store).plan().closed())
                 .containsExactly(parent.shard().name());
     }
 
@@ -103,10 +104,10 @@ class UndoneChildTest {
 
     private void putBack() {
         bucket.delete(List.copyOf(bucket.objects().keySet()));
-        backup.forEach(bucket::put);
+        remains.forEach(bucket::put);
     }
 
-    private void restore(Runnable beforeEachWrite) {
+    private void loseAndAccept(Runnable beforeEachWrite) {
         putBack();
         var watched = (ObjectStore) Proxy.newProxyInstance(
                 getClass().getClassLoader(), new Class<?>[] {ObjectStore.class}, (_, method, arguments) -> {
@@ -117,7 +118,7 @@ class UndoneChildTest {
                     }
                     return method.invoke(store, arguments);
                 });
-        Repair salvage = salvage(watched, true);
+        Repair salvage = salvage(watched);
         salvage.accept(salvage.plan());
     }
 
@@ -133,7 +134,7 @@ class UndoneChildTest {
         parent.apply(object);
     }
 
-    private static Repair salvage(ObjectStore objects, boolean restored) {
-        return new Repair(objects, _ -> Futures.completed(List.of()), restored, NOW);
+    private static Repair salvage(ObjectStore objects) {
+        return new Repair(objects, _ -> Futures.completed(List.of()), NOW);
     }
 }

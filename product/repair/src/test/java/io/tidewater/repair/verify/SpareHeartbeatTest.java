@@ -60,8 +60,8 @@ class SpareHeartbeatTest {
     }
 
     @Test
-    void itIsNoWholeBackup() {
-        assertThat(new Repair(store, _ -> CompletableFuture.completedFuture(List.of()), true, 0)
+    void acceptLossNamesIt() {
+        assertThat(new Repair(store, _ -> CompletableFuture.completedFuture(List.of()), 0)
                         .plan()
                         .losses())
                 .containsExactly(new Repair.Loss("000", 0, 5));

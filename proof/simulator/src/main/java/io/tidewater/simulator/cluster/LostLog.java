@@ -52,7 +52,6 @@ public final class LostLog {
             var repair = new Repair(
                     store,
                     new ToyLake(store, Runnable::run, _ -> false)::keysOf,
-                    false,
                     Host.FIRST_WALL_MILLIS + world.nowNanos() / 1_000_000);
             Repair.Plan plan = repair.plan();
             if (plan.unreadable().isEmpty()) {

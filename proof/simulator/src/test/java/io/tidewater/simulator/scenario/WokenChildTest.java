@@ -25,8 +25,8 @@ import org.junitpioneer.jupiter.ExpectedToFail;
 import org.opentest4j.MultipleFailuresError;
 
 /**
- * A node sleeps through a restore that undoes a split, and wakes before {@code accept-loss}, cut off from the parent's
- * bucket. The stories are not closed, since the final checks know nothing of restores.
+ * A bucket is wound back in place, which undoes a split and every trace of it. A node sleeps through that, and wakes cut off from
+ * the parent's bucket. The stories are not closed, since the final checks assume a store that keeps what it has confirmed.
  */
 class WokenChildTest {
     private static final ShardId PARENT = ShardId.parse("001", 2);
@@ -78,7 +78,7 @@ class WokenChildTest {
     @Test
     @ExpectedToFail(
             value =
-                    "a second woken node sends the child's first claim again, and the child looks as if it had not been undone",
+                    "assumed away: with its first claim stored again too, nothing in reach shows that the child was undone",
             withExceptions = MultipleFailuresError.class)
     void norDoesOneWhoseFirstClaimLandsAgainToo() {
         serveChild();

@@ -191,7 +191,7 @@ public final class ClusterBuckets {
         return added.url();
     }
 
-    /** One's objects would be taken for the other's, and go with it when that is emptied for a restore. */
+    /** One's objects would be taken for the other's, and go with it when that is emptied. */
     private static void requireApart(BlockingBucket bucket, List<String> others) {
         for (String other : others) {
             if (!other.equals(bucket.url()) && (bucket.url().startsWith(other) || other.startsWith(bucket.url()))) {
@@ -220,7 +220,7 @@ public final class ClusterBuckets {
             if (trace.isPresent() && first.get(Keys.CLUSTER).isEmpty()) {
                 throw new TidewaterException(
                         ErrorCode.CORRUPT,
-                        ("object %s%s is missing, though %s%s shows that a cluster has run here. If a restore is under way,"
+                        ("object %s%s is missing, though %s%s shows that a cluster has run here. If a copy is under way,"
                                         + " let it end. If only that object is lost, put it back, or copy \"%s\" to its name")
                                 .formatted(first.url(), Keys.CLUSTER, bucket.url(), trace.get(), Identity.KEY));
             }
@@ -334,7 +334,7 @@ public final class ClusterBuckets {
     private static void requireOurs(BlockingBucket bucket, String place, Optional<Identity> identity) {
         if (!isMarked(bucket, place, identity)) {
             throw bucket.unfit("has no object \"stripe\", so it is not one of a cluster's buckets."
-                    + " Check its URL and its endpoint, and that it has been restored");
+                    + " Check its URL and its endpoint");
         }
     }
 

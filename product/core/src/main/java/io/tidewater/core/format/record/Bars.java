@@ -3,7 +3,9 @@ package io.tidewater.core.format.record;
 /** The claims by which {@code accept-loss} keeps every node from a shard until its repair is complete. */
 public final class Bars {
     public static final LogRecord.Claim AFTER_A_LOSS = new LogRecord.Claim("accept-loss", "loss");
-    public static final LogRecord.Claim AFTER_A_RESTORE = new LogRecord.Claim("accept-loss", "restore");
+
+    /** Only in format 2. */
+    private static final LogRecord.Claim AFTER_A_RESTORE = new LogRecord.Claim("accept-loss", "restore");
 
     private Bars() {}
 

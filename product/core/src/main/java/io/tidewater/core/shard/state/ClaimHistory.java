@@ -8,7 +8,7 @@ import java.util.Objects;
 import org.jspecify.annotations.Nullable;
 
 /**
- * The claims that led to a shard's state, its ancestors' included. A restored log fills the same positions again, but
+ * The claims that led to a shard's state, its ancestors' included. A log that is wound back fills the same positions again, but
  * under other claims, so a position and the claim that it was written under name one state for ever. That pair is an
  * <i>origin</i>, which a ticket carries.
  */

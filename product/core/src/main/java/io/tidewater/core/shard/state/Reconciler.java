@@ -148,7 +148,7 @@ public final class Reconciler {
         return new Snapshot(
                 mended.shard(),
                 lost ? Math.max(bar + LEAP, positionByClock(nowMillis)) : bar,
-                // Two restores of one backup must not give their uploads the same keys.
+                // An earlier repair may be lost without trace, and its uploads must not get the same keys.
                 lastEpoch + nowMillis % LEAP,
                 nextIncarnation(),
                 null,
@@ -171,10 +171,10 @@ public final class Reconciler {
     }
 
     /**
-     * A backup does not show how far its log went on, and a late snapshot from further on would hide all that follows the
-     * restore. No log keeps up with this count, even one that an earlier restore has moved up to it.
+     * Nothing need show how far a log went on, and a late snapshot from further on would hide all that follows the repair. No
+     * log keeps up with this count, even one that an earlier repair has moved up to it.
      */
-    public static long positionByClock(long nowMillis) {
+    private static long positionByClock(long nowMillis) {
         return Math.min(HIGHEST_BY_CLOCK, (nowMillis - FIRST_MILLIS) / MILLIS_PER_POSITION);
     }
 

@@ -3,7 +3,7 @@ package io.tidewater.core.shard.state;
 import io.tidewater.api.table.StreamState;
 
 /**
- * Tokens as clients hold them. The log's are a counter, which a restore winds back, so a client's also has a hash of the
+ * Tokens as clients hold them. The log's are a counter, which a loss winds back, so a client's also has a hash of the
  * writer that it was given to. They stay exact as doubles.
  */
 public final class WriterTokens {

@@ -3,7 +3,6 @@ package io.tidewater.core.control.buckets;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static org.assertj.core.api.SoftAssertions.assertSoftly;
 
 import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Envelope;
@@ -29,8 +28,6 @@ import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 import org.junit.jupiter.api.Test;
-import org.junitpioneer.jupiter.ExpectedToFail;
-import org.opentest4j.MultipleFailuresError;
 
 class ClusterBucketsTest {
     private static final byte[] DATA = {1};
@@ -332,13 +329,15 @@ class ClusterBucketsTest {
     }
 
     @Test
-    @ExpectedToFail(value = "It looks like one whose record was lost", withExceptions = MultipleFailuresError.class)
-    void norIsOneThatKeptItsFilesThroughARestore() {
+    void norIsOneOfTheClusterThatThisOneWasRestoredFrom() {
         run(first);
         buckets(first).admit("s3://added", List.of());
         added.put("objects/tables/ab-1/file", DATA).join();
+        var restored = new MemoryBucket("s3://restored");
+        run(restored);
 
-        assertSoftly(fault -> fault.assertThatThrownBy(() -> buckets(first).admit("s3://added", List.of())));
+        assertThatThrownBy(() -> buckets(restored).admit("s3://added", List.of()))
+                .hasMessageContaining("the store s3://added/");
     }
 
     private ClusterBuckets buckets(Bucket... given) {
