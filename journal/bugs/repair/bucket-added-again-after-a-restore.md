@@ -1,3 +1,5 @@
+Superseded by [no-restore-in-place](../../decisions/repair/no-restore-in-place.md).
+
 # A bucket that is added again after a restore can make a sound log look short
 
 **Found by** an independent model-run test of the fixes for restores. It is still open, and loses no row.

@@ -27,6 +27,6 @@ with 5 of 6 rows. The writer's next append got `offset_gap` and its ticket `bad_
 
 **What changed.** The loss can no longer spread to older rows ([K5](k5-trash-of-a-lost-part.md)), or let two writers share a token
 ([N6](n6-tokens-and-tickets-after-a-restore.md)). A writer that is still running gets `offset_gap`, and one that opens its stream gets the true offset.
-An operator who knows of the loss can run `accept-loss --restored`.
+An operator who knows of the loss can run `restore`. The guarantees now state it as an assumption.
 
 **Test.** `test_known_restores.py`, which is expected to fail.

@@ -1,3 +1,5 @@
+Superseded by [no-restore-in-place](../../decisions/repair/no-restore-in-place.md).
+
 # A killed `accept-loss --restored`, finished without the flag, left old tickets valid
 
 Found by an independent model-run test of the fix for [N6](n6-tokens-and-tickets-after-a-restore.md).

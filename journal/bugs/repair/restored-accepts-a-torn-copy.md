@@ -1,3 +1,5 @@
+Superseded by [no-restore-in-place](../../decisions/repair/no-restore-in-place.md).
+
 # `accept-loss --restored` accepted a torn copy, and dropped whole tables
 
 Found by an independent model-run test of the operator's tools.
