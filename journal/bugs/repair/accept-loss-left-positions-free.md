@@ -17,7 +17,10 @@ All count as fences, so no trim removes them. Deleting the old log instead would
 By reading, a late snapshot of the lost part could also cover the bar while the command runs, and let a node claim the old log. So the command bars that log again once the new
 state is stored. What such a node acknowledges in between is given up with the rest of the lost part.
 
+**Shards that seemed sound** used to carry on from their bar. When the tests of restores were rewritten for a plain loss, a woken owner of such a shard, whose own loss nothing showed,
+wrote just beyond the bar, and no replay got past that object. Every shard now leaps. A link in its lineage keeps tickets from the skipped positions from passing for kept ones.
+
 **Two smaller faults** were mended with it. A shard that had lost only the making of an empty tablet, or a home that had lost only a schema, did not count as short. And tablets
 of a table that was being dropped kept their tokens, which the simulator found too.
 
-**Tests.** The cases of `RepairTest` from `theOwnerOfALogThatOnlySeemedShortIsFencedToo` on.
+**Tests.** The cases of `RepairTest` from `theOwnerOfALogThatOnlySeemedShortIsFencedToo` on, and the woken nodes of `test_restore.py`.

@@ -248,7 +248,7 @@ public final class Repair {
         copyAside(trash);
         await(store.delete(trash));
         states.forEach(this::save);
-        shards.stream().filter(DamagedLog::isShort).forEach(this::barAgain);
+        shards.forEach(this::barAgain);
         // By these a node that wakes knows, even without a shard's bucket, that it has outlived any children of its
         // lost part.
         states.forEach(state -> await(highWater.keep(state.shard().name(), state.position())));

@@ -17,6 +17,7 @@ import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Reconciler;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
@@ -166,7 +167,11 @@ final class LogCheck {
         if (inventory.lastEpochOf(shard) > manifest.epoch()) {
             faults.add("the log of shard %s ends in epoch %d, but a later one has uploads", shard, manifest.epoch());
         }
-        if (shard.children().stream().anyMatch(this::hasSnapshot)) {
+        // A woken node may have stored the snapshot of a child whose split an accepted loss has undone.
+        long undoneBelow = Reconciler.wasMended(manifest) ? manifest.position() : 0;
+        if (shard.children().stream()
+                .flatMap(child -> inventory.under(Keys.snapshotsOf(child)).stream())
+                .anyMatch(key -> Keys.numberIn(key) >= undoneBelow)) {
             faults.add("the log of shard %s lacks the split that made its children", shard);
         }
     }

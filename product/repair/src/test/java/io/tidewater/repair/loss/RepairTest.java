@@ -329,6 +329,29 @@ class RepairTest {
     }
 
     @Test
+    void aLossThatNothingShowsInAnotherShardLeavesNoOwnerOrTicketEither() {
+        String keptOrigin = away.origin();
+        long kept = away.position();
+        IntStream.range(0, 3).forEach(_ -> append());
+        bucket.delete(LongStream.rangeClosed(kept + 1, away.position())
+                .mapToObj(position -> Keys.log(away.shard(), position))
+                .toList());
+        String undoneOrigin = away.origin();
+        loseTheHomesEnd();
+
+        accept(store);
+        append();
+
+        assertThat(rowsAway()).isEqualTo(1);
+        new StoredCluster(store).forEachManifest(manifest -> {
+            if (manifest.shard().equals(away.shard())) {
+                assertThat(manifest.descendsFrom(keptOrigin)).isTrue();
+                assertThat(manifest.descendsFrom(undoneOrigin)).isFalse();
+            }
+        });
+    }
+
+    @Test
     void shardsThatTwoRunsLeftInDifferentIncarnationsAreBroughtTogether() {
         loseTheHomesEnd();
         accept(store);

@@ -66,7 +66,7 @@ class UndoneChildTest {
         for (int write = 0; left.get() < 0; write++) {
             left.set(write);
             var parentHadCarriedOn = new AtomicBoolean();
-            catchThrowable(() -> loseAndAccept(() -> {
+            Throwable end = catchThrowable(() -> loseAndAccept(() -> {
                 if (left.getAndDecrement() == 0) {
                     parentHadCarriedOn.set(bucket.objects().keySet().stream()
                             .anyMatch(key -> key.startsWith(Keys.snapshotsOf(parent.shard()))));
@@ -74,6 +74,8 @@ class UndoneChildTest {
                 }
                 assertThat(thenKilled && left.get() < 0).as("killed").isFalse();
             }));
+
+            assertThat(end instanceof AssertionError).isEqualTo(thenKilled && left.get() < 0);
 
             Repair again = salvage(store);
             again.accept(again.plan());

@@ -8,6 +8,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.Bars;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
@@ -314,10 +315,9 @@ public final class Manifest implements LogState {
         }
     }
 
-    /** See {@link Reconciler}. */
-    void leap(long toPosition, long toEpoch) {
-        position = toPosition;
-        epoch = toEpoch;
+    /** For {@link Reconciler}: no ticket that was sealed after the present position is of this history. */
+    void disownLaterPositions(long nowMillis) {
+        lineage.add(position + 1, Bars.AFTER_A_LOSS, nowMillis);
     }
 
     /** For a reader that follows only some tables, and stores nothing of this state. */

@@ -133,21 +133,24 @@ public final class Reconciler {
     /**
      * The state from which a shard carries on, with no owner, once its log is barred at position {@code bar}. What mending
      * let go of is not garbage, since it may be the last copy of a row.
+     *
+     * <p>Every shard leaps. A store that has lost one log's end may have lost another's without trace, and that log's owner is
+     * then beyond its bar.
      */
     public Snapshot stateOf(Manifest manifest, long bar, long lastEpoch, List<Long> fences) {
-        boolean lost = woundBack.contains(manifest.shard());
-        if (lost) {
+        if (woundBack.contains(manifest.shard())) {
             // The lost part may have committed files that a base table in another shard holds, so the ledger no longer
             // proves any of that epoch's uploads to be orphans (rule R12).
             manifest.ledger().forgetCurrentEpoch();
         } else {
             manifest.ledger().endEpoch(nowMillis, !manifest.tablets().isEmpty());
         }
+        manifest.disownLaterPositions(nowMillis);
         Snapshot mended = manifest.snapshot();
         Garbage garbage = Objects.requireNonNull(earlierGarbage.get(manifest.shard()));
         return new Snapshot(
                 mended.shard(),
-                lost ? Math.max(bar + LEAP, positionByClock(nowMillis)) : bar,
+                Math.max(bar + LEAP, positionByClock(nowMillis)),
                 // An earlier repair may be lost without trace, and its uploads must not get the same keys.
                 lastEpoch + nowMillis % LEAP,
                 nextIncarnation(),
