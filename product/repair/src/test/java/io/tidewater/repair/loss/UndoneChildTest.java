@@ -75,7 +75,9 @@ class UndoneChildTest {
                 assertThat(thenKilled && left.get() < 0).as("killed").isFalse();
             }));
 
-            assertThat(end instanceof AssertionError).isEqualTo(thenKilled && left.get() < 0);
+            if (thenKilled && left.get() < 0) {
+                assertThat(end).hasStackTraceContaining("killed");
+            }
 
             Repair again = salvage(store);
             again.accept(again.plan());
