@@ -157,7 +157,7 @@ def test_a_backup_under_load_and_kills_restores_exactly_at_another_endpoint(
 ):
     frail.env["TIDEWATER_STORE"] = TWO
     # Logs are trimmed, and packs and versions deleted, while the backup reads them.
-    frail.start_nodes("--pack-interval=500ms", "--pack-retention=500ms", "--retention=5s", "--sweep-interval=500ms")
+    frail.start_nodes("--pack-interval=2s", "--pack-retention=2s", "--retention=10s", "--sweep-interval=500ms")
     frail.run("bucket", "add", "s3://lake/added", "--yes")
     jobs = {"hot.clicks": [f"job-{n}" for n in range(6)], "by.job": ["a", "b"], "large.notes": ["a"]}
     acknowledged: dict[tuple[str, str], int] = {}

@@ -22,8 +22,9 @@ from pyspark.sql import DataFrame, SparkSession
 from pyspark.sql.streaming.query import StreamingQuery
 
 from conftest import running
-from harness import CLEAN_ENV, PATIENCE_S, ROOT, SPARK_ENV, Cluster, DevCluster, iceberg_jars, wait_until
+from harness import CLEAN_ENV, PATIENCE_S, ROOT, SPARK_ENV, Cluster, DevCluster, answers, iceberg_jars, wait_for_start, wait_until
 from known import known, the_fault
+from ports import free_port
 
 HISTORY_S = 1
 
@@ -48,10 +49,14 @@ def spark(usual: Cluster, forgetful: Cluster) -> Iterator[SparkSession]:
         patch.setenv("PYSPARK_SUBMIT_ARGS", f"--master local[2] --jars {iceberg_jars()} pyspark-shell")
         with read_with_spark.start_spark() as session:
             for name, cluster in {"usual": usual, "forgetful": forgetful}.items():
-                session.conf.set(f"spark.sql.catalog.{name}", "org.apache.iceberg.spark.SparkCatalog")
-                for key, value in (properties_of(cluster) | {"type": "rest", "cache-enabled": "false"}).items():
-                    session.conf.set(f"spark.sql.catalog.{name}.{key}", value)
+                add_catalog(session, name, cluster)
             yield session
+
+
+def add_catalog(spark: SparkSession, name: str, cluster: Cluster) -> None:
+    spark.conf.set(f"spark.sql.catalog.{name}", "org.apache.iceberg.spark.SparkCatalog")
+    for key, value in (properties_of(cluster) | {"type": "rest", "cache-enabled": "false"}).items():
+        spark.conf.set(f"spark.sql.catalog.{name}.{key}", value)
 
 
 def properties_of(cluster: Cluster) -> dict[str, str]:
@@ -78,21 +83,44 @@ def copied(spark: SparkSession, folder: Path) -> list[int]:
     return sorted(row.n for row in rows.collect())
 
 
+def streamed(spark: SparkSession, table: str, folder: Path) -> list[int]:
+    rows = spark.readStream.format("iceberg").load(table)
+    sink = rows.writeStream.trigger(availableNow=True).option("checkpointLocation", str(folder / "state"))
+    sink.start(str(folder / "rows"), "parquet").awaitTermination()
+    return sorted(row.n for row in spark.read.parquet(str(folder / "rows")).collect())
+
+
 def test_spark_resumes_after_sixty_commits_and_a_new_stream_gets_every_row(
     usual: Cluster, spark: SparkSession, tmp_path: Path
 ) -> None:
-    def stream(folder: Path) -> list[int]:
-        rows = spark.readStream.format("iceberg").load("usual.history.spark")
-        sink = rows.writeStream.trigger(availableNow=True).option("checkpointLocation", str(folder / "state"))
-        sink.start(str(folder / "rows"), "parquet").awaitTermination()
-        return sorted(row.n for row in spark.read.parquet(str(folder / "rows")).collect())
-
     commit(usual, "history.spark", range(3))
-    assert stream(tmp_path / "old") == [*range(3)]
+    assert streamed(spark, "usual.history.spark", tmp_path / "old") == [*range(3)]
     commit(usual, "history.spark", range(3, 63))
 
-    assert stream(tmp_path / "old") == [*range(63)]
-    assert stream(tmp_path / "new") == [*range(63)]
+    assert streamed(spark, "usual.history.spark", tmp_path / "old") == [*range(63)]
+    assert streamed(spark, "usual.history.spark", tmp_path / "new") == [*range(63)]
+
+
+def test_a_new_stream_gets_every_row_of_a_restored_table(usual: Cluster, spark: SparkSession, tmp_path: Path) -> None:
+    commit(usual, "history.restored", range(20))
+    address, store = f"127.0.0.1:{free_port()}", usual.env["TIDEWATER_STORE"]
+    restored = Cluster()
+    restored.env = usual.env | {"TIDEWATER_URL": f"http://{address}", "TIDEWATER_STORE": f"{store}-restored"}
+    restored.run("restore", "--from", store)
+    node = restored.spawn("node", "--listen", address, "--dir", tmp_path / "node")
+    try:
+        wait_for_start([node], lambda: answers(f"http://{address}/readyz"), "the node")
+        add_catalog(spark, "restored", restored)
+        table = "restored.history.restored"
+        assert streamed(spark, table, tmp_path / "old") == [*range(20)]
+        commit(restored, "history.restored", range(20, 60))
+
+        assert streamed(spark, table, tmp_path / "old") == [*range(60)]
+        assert streamed(spark, table, tmp_path / "new") == [*range(60)]
+        assert spark.table(table).where("n < 10").count() == 10
+    finally:
+        node.kill()
+        node.wait()
 
 
 def test_pyiceberg_resumes_after_sixty_commits(usual: Cluster) -> None:

@@ -71,9 +71,19 @@ public final class ShardReader {
             if (salvaged != null) {
                 return Futures.completed(salvaged);
             }
-            return readToEnd()
-                    .thenApply(result -> List.of(requireWhole(result.state())))
+            return outlastTrims(List.of())
+.thenApply(result -> List.of(requireWhole(result.state())))
                     .exceptionallyCompose(this::salvage);
+        }
+
+        /** A replay gives up on a log that is trimmed under it time after time. That is only a busy shard, so this does not. */
+        private CompletableFuture<Replay.Result<Manifest>> outlastTrims(List<String> snapshotsBefore) {
+            return readToEnd()
+                    .exceptionallyCompose(failure -> !TidewaterException.from(failure).code().retryable()
+                            ? Futures.failed(failure)
+                            : store.list(Keys.snapshotsOf(shard))
+                                    .thenCompose(now ->
+                                            now.equals(snapshotsBefore) ? Futures.failed(failure) : outlastTrims(now)));
         }
 
         /** Rule R4. The log after a state is trimmed only once a snapshot beyond that state is stored. */

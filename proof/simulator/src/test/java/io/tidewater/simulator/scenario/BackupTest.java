@@ -7,7 +7,9 @@ import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.run.Backups;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.Host;
+import io.tidewater.simulator.world.StoreRequest;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.junit.jupiter.api.Test;
 
 /** Each restore here is held against all that the clients sent and were told. */
@@ -58,27 +60,28 @@ class BackupTest {
     }
 
     @Test
-    void aLogThatIsTrimmedBeforeItIsListedDoesNotPassForAShortOne() {
+    void aLogThatIsTrimmedUnderReplayAfterReplayIsReadInTheEnd() {
         try (var story = new Story()) {
-            story.write(1);
-            story.cleanUp();
             var backups = Backups.calm(story.cluster);
-            var snapshots =
-                    story.hold(request -> request.puts() && request.key().contains("/snapshots/"));
-            story.write(2);
-            story.write(2);
             var host = new Host(story.world, "backup");
-            var log = story.hold(
-                    request -> request.sender().equals(host) && request.key().contains("/log/"));
+            Predicate<StoreRequest> readsLog =
+                    request -> request.sender().equals(host) && request.key().endsWith("/log/");
+            var listing = story.hold(readsLog);
             CompletableFuture<?> backedUp = backups.backUp(host);
-            story.untilHit(log);
-
-            snapshots.lift();
-            story.pass(2);
-            log.lift();
+            for (int trims = 0; trims < 12; trims++) {
+                story.untilHit(listing);
+                host.pause();
+                story.write(1);
+                story.cleanUp();
+                listing.lift();
+                story.pass(1);
+                listing = story.hold(readsLog);
+                host.wake();
+            }
+            listing.lift();
 
             story.await(backedUp);
-            assertThat(story.await(backups.restore()).get(ORDERS).rows()).hasSize(6);
+            assertThat(story.await(backups.restore()).get(ORDERS).rows()).hasSize(24);
         }
     }
 
