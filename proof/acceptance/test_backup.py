@@ -351,6 +351,8 @@ def test_a_profile_signs_for_the_backup_alone(frail: FrailCluster, tmp_path: Pat
     assert frail.json("restore", "--from", VAULT, "--from-profile", "far", "--store", NEW)["rows"] == 3
 
     assert signers == {(True, "other", "eu-north-1"), (False, KEY_ID, "us-east-1")}
+    frail.proxy.mischief = lambda request: 403 if "vault" in request.path else None
+    assert VAULT in refusal(frail, "backup", "--to", VAULT)
 
 
 def test_wrong_prefixes_are_refused_and_left_alone(frail: FrailCluster):

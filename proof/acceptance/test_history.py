@@ -22,7 +22,18 @@ from pyspark.sql import DataFrame, SparkSession
 from pyspark.sql.streaming.query import StreamingQuery
 
 from conftest import running
-from harness import CLEAN_ENV, PATIENCE_S, ROOT, SPARK_ENV, Cluster, DevCluster, answers, iceberg_jars, wait_for_start, wait_until
+from harness import (
+    CLEAN_ENV,
+    PATIENCE_S,
+    ROOT,
+    SPARK_ENV,
+    Cluster,
+    DevCluster,
+    answers,
+    iceberg_jars,
+    wait_for_start,
+    wait_until,
+)
 from known import known, the_fault
 from ports import free_port
 

@@ -54,7 +54,7 @@ public final class BackupCommand extends Action {
         return store.read(terminal, cluster -> {
             try (S3Store s3 = S3Store.openAs(profile, to, endpoint != null ? endpoint : store.firstEndpoint(terminal));
                     var job = new Job(terminal)) {
-                ObjectStore backup = job.storeOn(s3.stripes().getFirst());
+                ObjectStore backup = job.reach(s3.stripes().getFirst());
                 Workshop shop = job.workshop(cluster);
                 Runs.Run run = job.await(shop, Backup.run(Sources.wholeCluster(cluster, shop), cluster, backup, shop));
                 var report = new Report(

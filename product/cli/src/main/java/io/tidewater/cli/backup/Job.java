@@ -10,9 +10,11 @@ import io.tidewater.cli.terminal.Units;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.copy.IcebergCopier;
 import io.tidewater.repair.copy.Workshop;
+import io.tidewater.store.BlockingBucket;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.ObjectStore;
 import io.tidewater.store.RetryingStore;
+import io.tidewater.store.StoreProbe;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -37,6 +39,12 @@ final class Job implements AutoCloseable {
 
     ObjectStore storeOn(Bucket bucket) {
         return new RetryingStore(bucket, loop);
+    }
+
+    /** The same for a bucket that is to be written, after a first request that tells a wrong name or key from an outage. */
+    ObjectStore reach(Bucket bucket) {
+        new BlockingBucket(bucket).firstKeys(StoreProbe.KEY);
+        return storeOn(bucket);
     }
 
     Workshop workshop(ObjectStore store) {

@@ -82,7 +82,7 @@ public final class RestoreCommand extends Action {
                 var job = new Job(terminal)) {
             var to = new Destination(
                     job.storeOn(new StripedBucket(target.stripes(), ShardStriping.INSTANCE, target::beside)),
-                    target.stripes().stream().map(job::storeOn).toList());
+                    target.stripes().stream().map(job::reach).toList());
             Workshop shop = job.workshop(to.store());
             Source source = Sources.any(origin.stripes(), origin::beside, shop);
             Restore.Outcome outcome = job.await(

@@ -72,18 +72,20 @@ public final class ShardReader {
                 return Futures.completed(salvaged);
             }
             return outlastTrims(List.of())
-.thenApply(result -> List.of(requireWhole(result.state())))
+                    .thenApply(result -> List.of(requireWhole(result.state())))
                     .exceptionallyCompose(this::salvage);
         }
 
         /** A replay gives up on a log that is trimmed under it time after time. That is only a busy shard, so this does not. */
         private CompletableFuture<Replay.Result<Manifest>> outlastTrims(List<String> snapshotsBefore) {
             return readToEnd()
-                    .exceptionallyCompose(failure -> !TidewaterException.from(failure).code().retryable()
-                            ? Futures.failed(failure)
-                            : store.list(Keys.snapshotsOf(shard))
-                                    .thenCompose(now ->
-                                            now.equals(snapshotsBefore) ? Futures.failed(failure) : outlastTrims(now)));
+                    .exceptionallyCompose(
+                            failure -> !TidewaterException.from(failure).code().retryable()
+                                    ? Futures.failed(failure)
+                                    : store.list(Keys.snapshotsOf(shard))
+                                            .thenCompose(now -> now.equals(snapshotsBefore)
+                                                    ? Futures.failed(failure)
+                                                    : outlastTrims(now)));
         }
 
         /** Rule R4. The log after a state is trimmed only once a snapshot beyond that state is stored. */
