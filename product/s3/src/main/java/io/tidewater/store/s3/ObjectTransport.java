@@ -1,5 +1,9 @@
 package io.tidewater.store.s3;
 
+import java.lang.management.ManagementFactory;
+import com.sun.management.UnixOperatingSystemMXBean;
+import java.util.function.IntSupplier;
+import java.util.Set;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -57,7 +61,10 @@ import org.jspecify.annotations.Nullable;
  */
 final class ObjectTransport implements AutoCloseable {
     /** About what a node has in flight in a burst. Each costs a request in four seconds, and saves a handshake. */
-    private static final int WARM_FOR_BULK = 256;
+    private static final int WARM_FOR_BULK = 768;
+
+    /** No more uploads than this are sent to one bucket at a time. */
+    private static final int WARM_FOR_A_BUCKET = 256;
 
     private static final int WARM_FOR_PROMPT = 16;
 
@@ -71,11 +78,13 @@ final class ObjectTransport implements AutoCloseable {
     private final int bulkCount = Math.clamp(Runtime.getRuntime().availableProcessors() / 2, 1, 8);
     private final EventLoopGroup bulkLoops = loops(bulkCount, new DefaultThreadFactory("store-bulk", true));
     private final Map<URI, Host> hosts = new ConcurrentHashMap<>();
+    private final Set<URI> buckets = ConcurrentHashMap.newKeySet();
     private final @Nullable Path authorities;
     private final Bootstrap sockets;
     private final DnsNameResolver resolver;
     private @Nullable SslContext tls;
     private volatile boolean keepsWarm;
+    private volatile int affordable;
 
     /** The connections to one scheme, host and port. */
     final class Host {
@@ -85,8 +94,8 @@ final class ObjectTransport implements AutoCloseable {
         private Host(URI url) {
             boolean secure = url.getScheme().equals("https");
             var origin = new Origin(url, sockets, secure ? tls() : null, resolver);
-            prompt = pool(promptLoop.next(), origin, secure ? WARM_FOR_PROMPT : 0);
-            bulk = Stream.generate(() -> pool(bulkLoops.next(), origin, secure ? WARM_FOR_BULK / bulkCount : 0))
+            prompt = pool(promptLoop.next(), origin, () -> secure ? WARM_FOR_PROMPT : 0);
+            bulk = Stream.generate(() -> pool(bulkLoops.next(), origin, () -> secure ? warmForBulk() / bulkCount : 0))
                     .limit(bulkCount)
                     .toList();
         }
@@ -129,7 +138,9 @@ final class ObjectTransport implements AutoCloseable {
         this.resolver = names.build();
     }
 
+    /** {@code url} is a bucket's. */
     Host hostOf(URI url) {
+        buckets.add(url);
         return hosts.computeIfAbsent(URI.create(url.getScheme() + "://" + url.getRawAuthority()), Host::new);
     }
 
@@ -139,6 +150,10 @@ final class ObjectTransport implements AutoCloseable {
 
     /** From now on, hosts that use TLS have connections ready for a burst. */
     void keepWarm() {
+        // Idle connections must leave descriptors for clients.
+        affordable = ManagementFactory.getOperatingSystemMXBean() instanceof UnixOperatingSystemMXBean unix
+                ? Math.clamp(unix.getMaxFileDescriptorCount() / 4, 0, WARM_FOR_BULK)
+                : WARM_FOR_BULK;
         keepsWarm = true;
     }
 
@@ -149,8 +164,12 @@ final class ObjectTransport implements AutoCloseable {
         bulkLoops.shutdownGracefully(0, 0, TimeUnit.SECONDS);
     }
 
-    private ConnectionPool pool(EventLoop loop, Origin origin, int warmOverAllHosts) {
-        return new ConnectionPool(loop, origin, () -> keepsWarm ? Math.ceilDiv(warmOverAllHosts, hosts.size()) : 0);
+    private int warmForBulk() {
+        return Math.min(affordable, WARM_FOR_A_BUCKET * buckets.size());
+    }
+
+    private ConnectionPool pool(EventLoop loop, Origin origin, IntSupplier warmOverAllHosts) {
+        return new ConnectionPool(loop, origin, () -> keepsWarm ? Math.ceilDiv(warmOverAllHosts.getAsInt(), hosts.size()) : 0);
     }
 
     /** The request is made on the loop, since its checksum and signature are most of its cost to the caller. */
