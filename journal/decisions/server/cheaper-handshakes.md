@@ -1,4 +1,4 @@
-This entry describes commit 6928d7d3, which was never released. Its code and figures are of that commit, and not of the main line.
+This entry describes commit 6928d7d3, which was never released. Its code and figures are of that commit, and not of the main line. [A later entry](../speed/porting-the-store-and-handshake-work.md) says which parts were ported.
 
 # Cheaper handshakes
 

@@ -1,9 +1,6 @@
 package io.tidewater.store.s3;
 
-import java.lang.management.ManagementFactory;
 import com.sun.management.UnixOperatingSystemMXBean;
-import java.util.function.IntSupplier;
-import java.util.Set;
 import io.netty.bootstrap.Bootstrap;
 import io.netty.channel.ChannelOption;
 import io.netty.channel.EventLoop;
@@ -32,6 +29,7 @@ import io.tidewater.api.time.ExecutorScheduler;
 import io.tidewater.store.Transfer;
 import java.io.IOException;
 import java.io.InputStream;
+import java.lang.management.ManagementFactory;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -43,11 +41,13 @@ import java.security.cert.X509Certificate;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.RejectedExecutionException;
 import java.util.concurrent.ThreadFactory;
 import java.util.concurrent.TimeUnit;
+import java.util.function.IntSupplier;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 import javax.net.ssl.TrustManagerFactory;
@@ -169,7 +169,8 @@ final class ObjectTransport implements AutoCloseable {
     }
 
     private ConnectionPool pool(EventLoop loop, Origin origin, IntSupplier warmOverAllHosts) {
-        return new ConnectionPool(loop, origin, () -> keepsWarm ? Math.ceilDiv(warmOverAllHosts.getAsInt(), hosts.size()) : 0);
+        return new ConnectionPool(
+                loop, origin, () -> keepsWarm ? Math.ceilDiv(warmOverAllHosts.getAsInt(), hosts.size()) : 0);
     }
 
     /** The request is made on the loop, since its checksum and signature are most of its cost to the caller. */
