@@ -592,7 +592,7 @@ components:
         stall: {$ref: '#/components/schemas/Stall'}
     RoutesReply:
       type: object
-      required: [result, routes, nodes]
+      required: [result, routes, nodes, runs]
       properties:
         result: {const: routes}
         routes: {type: array, items: {$ref: '#/components/schemas/Route'}}
