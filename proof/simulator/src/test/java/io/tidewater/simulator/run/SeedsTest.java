@@ -16,10 +16,11 @@ import org.junit.jupiter.params.provider.ValueSource;
 /** The fixed set of seeds. {@code scripts/simulate} runs any others. */
 class SeedsTest {
     private static final int SEEDS = 1_000;
+    private static final int THREADS = Math.clamp(Runtime.getRuntime().availableProcessors() / 4, 2, 8);
 
     @Test
     void everyPromiseHoldsAndEveryRareBranchRuns() {
-        Campaign campaign = Campaign.run(1, SEEDS, 2, 1, _ -> {});
+        Campaign campaign = Campaign.run(1, SEEDS, THREADS, 1, _ -> {});
 
         assertThat(campaign.failures().stream().map(RandomRun.Result::describeFailure))
                 .isEmpty();
