@@ -12,12 +12,15 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [Rows after a takeover](decisions/log/cold-takeover.md) Where does a new owner get its rows? (superseded in part)
 - [The heir follows the log](decisions/log/following-the-log.md) How is a takeover kept short?
+- [Levels: an envelope names the lowest version that holds its contents](decisions/log/levels.md)
 - [The log holds commands, and applying them decides](decisions/log/log-of-commands.md) Why is a record judged when it is applied?
 - [What earlier designs teach about retries, abandonment and fences](decisions/log/prior-designs.md) What did Lance and SlateDB learn about retries and fences?
 - [Shards per node](decisions/log/shards-per-node.md) How many logs should a node have?
 - [A log that has lost its end](decisions/log/short-logs.md) How is a log that has lost its end noticed?
 - [Splitting shards](decisions/log/splits.md) How does a shard split under load?
-- [Upgrading from format 1, and letting the next change roll](decisions/log/upgrading.md) Why does the upgrade from format 1 not roll?
+- [Stored records have types of their own](decisions/log/stored-types.md)
+- [The upgrade to format 3 stops every node once, and claims every shard](decisions/log/upgrade-to-format-3.md)
+- [Upgrading from format 1, and letting the next change roll](decisions/log/upgrading.md)
 
 ### A shard's streams, packs and merges
 
@@ -40,6 +43,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Fewer PUTs for a merge](decisions/table/fewer-puts.md) Can a commit take under four PUTs?
 - [Keeping hours of snapshots without paying for them at each commit](decisions/table/history-by-time.md) How are hours of snapshots kept cheaply?
 - [Publishing background merges lazily](decisions/table/lazy-publishing.md) Why do background merges share a version? (superseded)
+- [Every change to a base table is a `TableChange`, and one path rewrites files](decisions/table/one-door-for-changes.md)
 - [Removing rows](decisions/table/removing-rows.md) (of an unreleased commit)
 - [The rows since a receipt](decisions/table/rows-since-a-receipt.md) (of an unreleased commit)
 - [Schema drift](decisions/table/schema-drift.md) (of an unreleased commit)
@@ -73,6 +77,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Rows, Parquet and Iceberg
 
+- [Compaction copies large row groups](decisions/lake/copying-row-groups.md)
 - [Commits built in memory](decisions/lake/iceberg-commits.md) Why are commits built in memory?
 - [Large scans against Iceberg's own reader](decisions/lake/large-scans.md) Is a scan as quick as Iceberg's reader? (superseded in part)
 - [Writing and reading Parquet pages ourselves](decisions/lake/parquet-writer.md) Why our own Parquet writer?
@@ -83,6 +88,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 - [Reading the catalog and the tables against Iceberg's specifications](decisions/readers/reading-the-specifications.md) Do the catalog and the tables follow Iceberg's specifications?
 - [Writing for the readers that exist](decisions/readers/stock-readers.md) What makes Spark, Polars or PyIceberg miss rows?
+- [Readers wait, once, for the files that they would misread](decisions/readers/waiting-for-rewrites.md)
 
 ### Clients
 
@@ -109,6 +115,9 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### Backups, restores and lost objects
 
 - [A trash list is either emptied or spared, by one put-if-absent](decisions/repair/a-trash-list-has-one-fate.md)
+- [A backup reads the logs as a standby does, and keeps tables](decisions/repair/backup-reads-the-logs.md)
+- [`accept-loss --restored` is gone, and which of its guards stay](decisions/repair/no-restore-in-place.md)
+- [A restore makes a new cluster](decisions/repair/restore-makes-a-new-cluster.md)
 
 ### Speed
 
@@ -123,10 +132,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The first burst](decisions/speed/first-burst.md) Why is a first burst slow, and what still keeps it over 1 s?
 - [The first release's figures](decisions/speed/first-release.md) What did release 0.1.0 do? (superseded)
 - [Against buffered Iceberg](decisions/speed/iceberg-peer.md) How does buffered Iceberg compare?
+- [The optimizing compiler stays at nice 10: under SCHED_IDLE it stops the whole node](decisions/speed/idle-compiler.md)
 - [Against Kafka with the Iceberg sink](decisions/speed/kafka-peer.md) How does Kafka with the Iceberg sink compare?
+- [What the signer, the store's thread, AWS-LC, the warm-up and more warm connections each gain](decisions/speed/porting-the-store-and-handshake-work.md)
 - [Reading after a burst](decisions/speed/reading-after-a-burst.md) What does it cost when every job then reads?
 - [Where the remaining time goes](decisions/speed/remaining-time.md) Why did that release miss some targets? (superseded)
+- [Python's small appends skip Arrow, and its wide ones check each column once](decisions/speed/small-appends-in-python.md)
 - [Where the steady CPU goes](decisions/speed/steady-cpu.md) Where does the CPU go between bursts?
+- [A log object is compressed only when a sample shows that it pays](decisions/speed/uncompressed-log.md)
 
 ### Testing
 
@@ -145,6 +158,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Soaking months into an hour](decisions/testing/soak.md) Does anything grow with time?
 - [The soak as deployed](decisions/testing/soak-as-deployed.md) (of an unreleased commit)
 - [Reading the code against the specifications](decisions/testing/spec-review.md) Does the code follow the specifications?
+- [Tests in tiers, side by side](decisions/testing/tests-in-tiers.md) Why did the tests take 23 minutes, and what shortens them without dropping a check?
 - [Checking deletes, positions and the new append path](decisions/testing/third-review.md) (of an unreleased commit)
 
 ## Bugs
@@ -255,6 +269,8 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Stock readers
 
+- [Older files never gained a struct's fields past the first few hundred](bugs/readers/added-struct-fields-were-left-out.md)
+- [Spark's `.changes` missed rows, and our follower doubled them](bugs/readers/changes-missed-rows.md)
 - [The fix for N31 swells the manifests of very wide tables of decimals](bugs/readers/decimal-bounds-swell-manifests.md)
 - [DuckDB's filters on a receipt missed rows that hold NaN or -0.0](bugs/readers/duckdb-filters-lose-nan.md)
 - [A job that ran a DuckDB `LIMIT` on a receipt never exited](bugs/readers/duckdb-limit-hangs-the-exit.md)
@@ -414,12 +430,13 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [With every node down, no example alert paged](bugs/server/total-outage-pages-nobody.md)
 - [A node that nobody could reach was ready and healthy, and inherited shards](bugs/server/unreachable-node-looks-healthy.md)
 - [Unread replies held up every other large reply of their token](bugs/server/unread-replies-hold-up-the-token.md)
+- [A node closed the connection after an unreadable request, and did not say so](bugs/server/unreadable-request-closes-unannounced.md)
 
 ### Backups, restores and lost objects
 
 - [`accept-loss` left lost positions free, and a former owner wrote there](bugs/repair/accept-loss-left-positions-free.md)
 - [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](bugs/repair/bar-passes-for-own-object.md)
-- [A bucket that is added again after a restore can make a sound log look short](bugs/repair/bucket-added-again-after-a-restore.md)
+- [A bucket that is added again after a restore can make a sound log look short](bugs/repair/bucket-added-again-after-a-restore.md) (superseded)
 - [A call between shards outlived the history that made it](bugs/repair/calls-between-shards-were-not-fenced.md)
 - [One damaged object stopped `accept-loss`](bugs/repair/damage-stops-accept-loss.md)
 - [K1: an owner acknowledged appends into a bucket that was restored under it](bugs/repair/k1-writes-into-a-restored-bucket.md)
@@ -428,7 +445,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [K4: after `accept-loss` a writer that resumed as told stored rows twice](bugs/repair/k4-rows-that-offsets-forgot.md)
 - [K5: trash that a lost part of a log had filed deleted files in use](bugs/repair/k5-trash-of-a-lost-part.md)
 - [K7: a backup that was copied while nodes ran left every table unreadable, and was called healthy](bugs/repair/k7-torn-backups.md)
-- [A killed `accept-loss --restored`, finished without the flag, left old tickets valid](bugs/repair/killed-restore-finished-plainly.md)
+- [A killed `accept-loss --restored`, finished without the flag, left old tickets valid](bugs/repair/killed-restore-finished-plainly.md) (superseded)
 - [A paused node's snapshot could land beyond a restored log](bugs/repair/late-snapshot-beyond-the-leap.md)
 - [`table locations` and `manifest --store` read a log that was known to be short](bugs/repair/locations-of-a-short-log.md)
 - [After a loss that only another shard showed, new rows vanished and a live file was deleted](bugs/repair/loss-that-only-another-shard-shows.md)
@@ -446,7 +463,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A clean restore of an old backup left its trash for ever, as the "last copy" of rows](bugs/repair/old-trash-called-last-copy.md)
 - [A node that was paused during its second reading of a permit deleted live files](bugs/repair/pause-in-a-permits-second-reading.md)
 - [A trash list that landed while its permit was being dropped left its garbage for ever](bugs/repair/permit-dropped-under-a-late-list.md)
-- [`accept-loss --restored` accepted a torn copy, and dropped whole tables](bugs/repair/restored-accepts-a-torn-copy.md)
+- [`accept-loss --restored` accepted a torn copy, and dropped whole tables](bugs/repair/restored-accepts-a-torn-copy.md) (superseded)
 - [`verify` found faults that were none](bugs/repair/verify-finds-false-faults.md)
 - [`verify` read none of a table's data while a history segment was missing](bugs/repair/verify-stops-at-a-history-segment.md)
 - [A node that was paused while taking a child served it after a restore had undone the split](bugs/repair/woken-node-claims-an-undone-child.md)
