@@ -61,6 +61,17 @@ class ConversionTest {
         assertThatThrownBy(() -> Inputs.drain(reader)).hasMessageStartingWith("row 4, column \"v\"");
     }
 
+    @Test
+    void anIndexWithoutANameIsLeftOutOnlyIfItNumbersTheRows() {
+        Schema target = Schema.parse("v long");
+        RowBatch numbered = RowBatch.builder(Schema.parse("v long, __index_level_0__ long")).addRow(5, 2).build();
+        RowBatch labelled = RowBatch.builder(Schema.parse("v long, __index_level_0__ string")).addRow(5, "north").build();
+
+        assertThat(Conversion.byName(numbered, target).rows()).hasToString("[{v=5}]");
+        assertThat(Conversion.byName(numbered, numbered.schema())).isEqualTo(numbered);
+        assertThatThrownBy(() -> Conversion.byName(labelled, target)).hasMessageContaining("reset_index()");
+    }
+
     private static RowBatch convert(String from, String value, String to) throws IOException {
         RowBatch source = Inputs.read(FileFormat.JSONL, "{\"v\": " + value + "}", Schema.parse("v " + from));
         return Conversion.byName(source, Schema.parse("v " + to));

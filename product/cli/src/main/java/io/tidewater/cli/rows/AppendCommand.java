@@ -46,7 +46,10 @@ public final class AppendCommand extends ClientAction {
     /** How long a load that is stopped waits to hear of the batches that it has sent. */
     private static final Duration LAST_WAIT = Duration.ofSeconds(3);
 
-    private static final int LONGEST_SHOWN = 64 << 10;
+    /** What may await acknowledgement. It fits the survivor space that the launcher gives a load, so it is never promoted. */
+private static final int BUFFER_BYTES = 32 << 20;
+
+private static final int LONGEST_SHOWN = 64 << 10;
 
     private record Result(TableName table, long rows, long rowsAlreadyStored) {}
 
@@ -198,7 +201,7 @@ public final class AppendCommand extends ClientAction {
         }
 
         private StreamWriter open() {
-            return session.await(session.streams().open(definition, name, StreamOptions.defaults()));
+            return session.await(session.streams().open(definition, name, StreamOptions.defaults().withBufferBytes(BUFFER_BYTES)));
         }
 
         private Consumer<Encoded> sender(StreamWriter writer, @Nullable String cursor, long total) {
