@@ -1,5 +1,7 @@
 # Ctrl-C on a pipeline stored half a line of CSV as a row
 
+Superseded by [the rule for a last line](half-a-piped-line.md).
+
 **Found by** an independent model-run test of the command line.
 
 **How it showed.** In 7 of 12 runs of `curl URL | tidewater append`, the last row had an amount such as 123456 for 1234567890123. The command counted it as loaded, so following its advice kept it.

@@ -13,8 +13,8 @@ error and with wrong values. The rule for each case is the value that the writer
 | durations, intervals and periods | bare numbers | refused | Any unit that we chose would be a guess. Arrow input already refused them. |
 | a folder such as `dt=2026-09-01` | nulls | the value, in every format | |
 
-A folder fills only the rows that have no value of their own. Letting the folder always win, as Spark does, would turn a
-`ts` column under `ts=2026-09-01` into midnights. Asking whether the file has the column is not possible for JSON Lines, where
+A folder fills only the rows that lack the column: [at first it replaced nulls too](../../bugs/loading/folder-replaces-nulls.md). Letting the folder always win, as Spark does, would turn a
+`ts` column under `ts=2026-09-01` into midnights. In JSON Lines
 each row decides. A folder for which the table has no column gives a note and no refusal, since `/data/run=5/` need not
 be a partition.
 

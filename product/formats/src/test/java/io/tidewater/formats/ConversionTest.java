@@ -64,8 +64,12 @@ class ConversionTest {
     @Test
     void anIndexWithoutANameIsLeftOutOnlyIfItNumbersTheRows() {
         Schema target = Schema.parse("v long");
-        RowBatch numbered = RowBatch.builder(Schema.parse("v long, __index_level_0__ long")).addRow(5, 2).build();
-        RowBatch labelled = RowBatch.builder(Schema.parse("v long, __index_level_0__ string")).addRow(5, "north").build();
+        RowBatch numbered = RowBatch.builder(Schema.parse("v long, __index_level_0__ long"))
+                .addRow(5, 2)
+                .build();
+        RowBatch labelled = RowBatch.builder(Schema.parse("v long, __index_level_0__ string"))
+                .addRow(5, "north")
+                .build();
 
         assertThat(Conversion.byName(numbered, target).rows()).hasToString("[{v=5}]");
         assertThat(Conversion.byName(numbered, numbered.schema())).isEqualTo(numbered);

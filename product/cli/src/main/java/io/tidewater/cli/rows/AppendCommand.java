@@ -47,9 +47,9 @@ public final class AppendCommand extends ClientAction {
     private static final Duration LAST_WAIT = Duration.ofSeconds(3);
 
     /** What may await acknowledgement. It fits the survivor space that the launcher gives a load, so it is never promoted. */
-private static final int BUFFER_BYTES = 32 << 20;
+    private static final int BUFFER_BYTES = 32 << 20;
 
-private static final int LONGEST_SHOWN = 64 << 10;
+    private static final int LONGEST_SHOWN = 64 << 10;
 
     private record Result(TableName table, long rows, long rowsAlreadyStored) {}
 
@@ -201,7 +201,8 @@ private static final int LONGEST_SHOWN = 64 << 10;
         }
 
         private StreamWriter open() {
-            return session.await(session.streams().open(definition, name, StreamOptions.defaults().withBufferBytes(BUFFER_BYTES)));
+            return session.await(session.streams()
+                    .open(definition, name, StreamOptions.defaults().withBufferBytes(BUFFER_BYTES)));
         }
 
         private Consumer<Encoded> sender(StreamWriter writer, @Nullable String cursor, long total) {
