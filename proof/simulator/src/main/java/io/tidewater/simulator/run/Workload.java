@@ -273,7 +273,7 @@ final class Workload {
             case TABLE_EXISTS -> action == Action.CREATE;
             case SCHEMA_CONFLICT -> action == Action.ADD_COLUMN;
             // An open whose answer was lost is fenced if another writer opens before it is repeated.
-            case STREAM_FENCED -> action == Action.APPEND || hadRival || losses.hasStoppedStreams(table);
+            case STREAM_FENCED -> action == Action.APPEND || hadRival || undone || losses.hasStoppedStreams(table);
             // A reader that outlasts the retention period, or cannot reach the store, fails loudly.
             case UNAVAILABLE -> action == Action.SCAN || action == Action.SCAN_BASE;
             default -> false;
