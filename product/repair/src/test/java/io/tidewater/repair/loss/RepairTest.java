@@ -351,6 +351,19 @@ class RepairTest {
         });
     }
 
+    @ParameterizedTest
+    @ValueSource(booleans = {false, true})
+    void noTokenOfAShortenedLogIsValidOrGivenAgain(boolean beingDropped) {
+        if (beingDropped) {
+            log(home, new LogRecord.Drop(HOME));
+        }
+        bucket.put(Keys.mark(away.shard().name(), away.position() + 1), new byte[0]);
+
+        accept(store);
+
+        assertThat(stored(AWAY).streams().stateOf(STREAM).orElseThrow().token()).isGreaterThan(Reconciler.LEAP);
+    }
+
     @Test
     void shardsThatTwoRunsLeftInDifferentIncarnationsAreBroughtTogether() {
         loseTheHomesEnd();
