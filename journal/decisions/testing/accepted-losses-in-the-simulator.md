@@ -16,4 +16,6 @@ put back. Splits and snapshots are never lost, and a scan that spans a loss is n
 [the unfenced calls](../../bugs/repair/calls-between-shards-were-not-fenced.md) in 1,200 seeds that all had the fault, so those have scenarios.
 
 **Wrong checks on the way.** A base table may go back when its home loses a version, though no row is lost. And a tablet acknowledges rows for a table whose drop it has yet to hear
-of, which nothing had to account for until a loss could undo the drop.
+of, which nothing had to account for until a loss could undo the drop. An open that spans a loss may be fenced, since the token that it replaces has changed.
+
+With the fault forced on, seeds 5,001 to 6,200 then passed: 1,786 accepted losses, 1,045 batches given up, and two refusals for a deletion under way.
