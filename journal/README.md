@@ -103,8 +103,10 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 ### The command line and loading files
 
 - [Starting a command in 0.4 s on a JVM](decisions/loading/command-start-up.md) How does a JVM command start quickly?
+- [What a large load by the command line costs, and how it was cut](decisions/loading/cost-of-a-load.md)
 - [Inferring a table from a text file](decisions/loading/inferring-schemas.md) How are a text file's types chosen?
 - [What a file says outside its columns](decisions/loading/outside-the-columns.md) What does a file say outside its columns?
+- [Loading what pandas saves by default, without guessing](decisions/loading/what-pandas-saves.md)
 
 ### The node's port, threads and monitoring
 
@@ -140,6 +142,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Python's small appends skip Arrow, and its wide ones check each column once](decisions/speed/small-appends-in-python.md)
 - [Where the steady CPU goes](decisions/speed/steady-cpu.md) Where does the CPU go between bursts?
 - [A log object is compressed only when a sample shows that it pays](decisions/speed/uncompressed-log.md)
+- [WebSocket frames, read and written in place](decisions/speed/websocket-in-place.md) What does our own framing gain over Netty's, and what does it cost?
 
 ### Testing
 
@@ -367,11 +370,14 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [An Arrow stream that was cut between two messages loaded in part](bugs/loading/arrow-stream-cut-between-messages.md)
 - [`append -` crashed when standard input was closed](bugs/loading/closed-standard-input.md)
 - [Ctrl-C on a pipeline stored half a line of CSV as a row](bugs/loading/ctrl-c-stores-half-a-line.md)
+- [`00501` became 501, since Parquet's null type was read as its storage](bugs/loading/declared-types-misread.md)
 - [A data set's description had Parquet files refused as an Iceberg table's](bugs/loading/description-taken-for-iceberg.md)
 - [Escaping the dots in Parquet's names changed exports, and made PyIceberg read nulls](bugs/loading/escaped-dots-went-too-far.md)
 - [PyIceberg's `in` missed a file in which a float column was all zeros](bugs/loading/file-of-zeros.md)
+- [A folder's name replaced a file's own nulls, even from above the working folder](bugs/loading/folder-replaces-nulls.md)
 - [The fixes for wrong loads refused five kinds of sound input](bugs/loading/good-inputs-refused.md)
 - [A gzip file that was cut to no bytes loaded as no rows](bugs/loading/gzip-cut-to-nothing.md)
+- [Half a line from a producer that died was stored as a row](bugs/loading/half-a-piped-line.md)
 - [An Arrow append by HTTP stored null for a pandas index](bugs/loading/http-arrow-drops-a-range-index.md)
 - [Arrow or Parquet files that were joined loaded in part](bugs/loading/joined-files-load-in-part.md)
 - [Smaller faults of loading, from a tester's leads](bugs/loading/loading-leads.md)
