@@ -26,7 +26,6 @@ import java.net.http.HttpResponse;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
-import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 
 /** A deliberately broken server: a real node behind a proxy that changes its calls and replies. */
@@ -64,8 +63,8 @@ final class FaultyNode implements Service, AutoCloseable {
     public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {}
 
     @Override
-    public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
-        return () -> transport
+    public CompletableFuture<? extends Reply> answer(Call<?> call) {
+        return transport
                 .send(nodeUrl, List.of(changeCall.apply(call)))
                 .thenApply(replies -> changeReply.apply(call, replies.getFirst()));
     }

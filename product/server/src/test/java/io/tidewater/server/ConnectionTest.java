@@ -5,6 +5,7 @@ import static io.tidewater.server.TestCluster.eventually;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
@@ -65,6 +66,14 @@ class ConnectionTest {
             job.sendRaw(2, 9, "{\"op\": \"" + "x".repeat(60_000) + "\"}");
             job.send(new Frame.Append(6, 9, 0, 1, null, new byte[0]));
             assertThat(job.failure().message()).startsWith("there is no op").hasSizeLessThan(1_000);
+
+            job.send(new Frame.Append(6, 0, -1, 1, null, new byte[0]));
+            assertThat(job.failure().message()).isEqualTo("offset is -1, and must be at least 0");
+            job.send(new Frame.Append(6, 0, 0, 1, "x".repeat(Limits.MAX_CURSOR_BYTES + 1), new byte[0]));
+            assertThat(((Frame.Answer) job.next()).reply())
+                    .isInstanceOfSatisfying(
+                            Reply.Failure.class,
+                            failure -> assertThat(failure.message()).startsWith("cursor is longer than the limit"));
 
             job.send(new Frame.Append(7, 0, 0, 1, "first", Http.rows(0, 3).getBytes(UTF_8)));
             assertThat(job.next()).isEqualTo(new Frame.Answer(7, new Reply.Appended(3)));

@@ -2,19 +2,26 @@ package io.tidewater.core.connection;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.runtime.Binding;
+import io.tidewater.core.runtime.Sender;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** What answers one connection's calls, with its sender's rights. Thread-safe. */
 public interface Service {
     /** Throws if the sender may not make this call, or if it is wrong in itself. */
     void check(Call<?> call);
 
+    /** Starts a call that is no append. May throw. Cancelling the future abandons the call. */
+    CompletableFuture<? extends Reply> answer(Call<?> call);
+
     /**
-     * Does the work that needs no order, such as checking an append's rows, and gives what starts the call. Either may
-     * throw. Cancelling the future abandons the call.
+     * Checks an append's batch, which needs no order, and gives what starts the append. Either may throw. Its stream has
+     * passed {@link #check}. Unless overridden, the append is answered like any other call.
      */
-    Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call);
+    default Runnable prepare(Binding binding, Call.Append append, Sender sender) {
+        return () -> answer(append)
+                .whenComplete((reply, thrown) -> sender.answer(thrown == null ? reply : Reply.Failure.of(thrown)));
+    }
 
     /**
      * An append of this many bytes, to a stream that has passed {@link #check}, has found no room. {@code letIn} completes when it stops waiting: with true if it is let

@@ -8,7 +8,9 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Deadlines;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.runtime.Sender;
 import io.tidewater.protocol.frame.Frame;
 import io.tidewater.protocol.frame.FrameReader;
 import io.tidewater.protocol.frame.Pipe;
@@ -18,7 +20,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeUnit;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -65,12 +66,18 @@ public final class Session {
         RUNNING
     }
 
-    private static final class Unanswered {
+    private final class Unanswered implements Sender {
         final int id;
         final Budget.Share share;
         Stage stage = Stage.AWAITED;
         long dueNanos;
         int bytes;
+
+        volatile boolean dropped;
+
+        /** The table, for an append. */
+        @Nullable
+        TableName appendsTo;
 
         /** Its frame has begun. */
         boolean arriving;
@@ -88,6 +95,16 @@ public final class Session {
         Unanswered(int id, Budget.Share share) {
             this.id = id;
             this.share = share;
+        }
+
+        @Override
+        public void answer(Reply outcome) {
+            sessions.post(() -> ended(this, outcome));
+        }
+
+        @Override
+        public boolean hasLeft() {
+            return dropped;
         }
 
         void stopWaiting(boolean goesOn) {
@@ -109,7 +126,7 @@ public final class Session {
         this.sessions = sessions;
         this.pipe = pipe;
         this.service = service;
-        this.streams = new StreamNumbers(service);
+        this.streams = new StreamNumbers(service, sessions.port.clients());
         this.heardNanos = sessions.loop.nanoTime();
     }
 
@@ -146,7 +163,7 @@ public final class Session {
             Unanswered granted = unanswered.get(id);
             // The frame has a header and a cursor besides the rows that were asked for.
             if (granted == null || granted.stage != Stage.AWAITED || bytes > granted.bytes + FrameReader.SMALL_BYTES) {
-                granted = admit(id, sessions.port.clients(), this, bytes);
+                granted = admit(id, sessions.port.clients().shareOf(this), bytes);
             }
             granted.arriving = true;
             return true;
@@ -211,29 +228,30 @@ public final class Session {
             // A ping that was refused would make its sender think that it is cut off.
             entry = call instanceof Call.Ping
                     ? register(request.id(), budget.shareOf(this))
-                    : admit(request.id(), budget, this, request.bytes());
+                    : admit(request.id(), budget.shareOf(this), request.bytes());
         }
         begin(entry, call);
-        if (call instanceof Call.Append append && isBehindAnother(append)) {
-            appendAside(entry, append);
-            return;
+        if (call instanceof Call.Append append) {
+            service.check(append);
+            start(entry, new Binding(append), append, isBehindAnother(append));
+        } else {
+            await(entry, service.answer(call));
         }
-        await(entry, call, service.prepare(call).get());
     }
 
     private void ask(Frame.Ask ask) {
-        Call.Append shared = streams.get(ask.stream()).shared();
+        StreamNumbers.Bound stream = streams.get(ask.stream());
         if (ask.bytes() < 0 || ask.bytes() > Limits.MAX_REQUEST_BYTES) {
             throw new TidewaterException(
                     ErrorCode.LIMIT_EXCEEDED, "a call may have at most " + Limits.MAX_REQUEST_BYTES + " bytes");
         }
-        Unanswered entry = admit(ask.id(), sessions.port.clients(), shared.table(), 0);
+        Unanswered entry = admit(ask.id(), stream.tab.share(), 0);
         entry.stage = Stage.ASKING;
         entry.bytes = ask.bytes();
         boolean granted = entry.share.ask(
                 ask.bytes(),
                 () -> sessions.post(() -> {
-                    if (isCurrent(entry)) {
+                    if (!entry.dropped) {
                         entry.stage = Stage.AWAITED;
                         entry.dueNanos = sessions.loop.nanoTime() + DEADLINE_NANOS;
                         send(new Frame.Go(entry.id));
@@ -241,7 +259,7 @@ public final class Session {
                 }));
         if (!granted) {
             entry.letIn = Futures.pending();
-            service.waits(shared, ask.bytes(), entry.letIn);
+            service.waits(stream.shared(), ask.bytes(), entry.letIn);
         }
     }
 
@@ -252,25 +270,35 @@ public final class Session {
         int bytes = frame.rows().length;
         Unanswered entry;
         try {
-            entry = known != null && known.stage == Stage.AWAITED && bytes <= known.bytes
-                    ? known
-                    : admit(frame.id(), sessions.port.clients(), call.table(), bytes);
-            entry.share.passTo(call.table());
+            if (known != null && known.stage == Stage.AWAITED && bytes <= known.bytes) {
+                entry = known;
+                entry.share.passTo(call.table());
+            } else {
+                entry = admit(frame.id(), stream.tab.share(), bytes);
+            }
         } catch (TidewaterException noRoom) {
             service.waits(stream.shared(), bytes, Futures.completed(false));
             throw noRoom;
         }
         begin(entry, call);
-        if (bytes > FrameReader.SMALL_BYTES || isBehindAnother(call)) {
-            appendAside(entry, call);
-            return;
+        boolean aside = bytes > FrameReader.SMALL_BYTES || isBehindAnother(call);
+        if (!aside) {
+            if (company == null) {
+                company = new Company();
+            }
+            entry.company = company;
+            company.unanswered++;
         }
-        if (company == null) {
-            company = new Company();
+        start(entry, stream.binding, call, aside);
+    }
+
+    private void start(Unanswered entry, Binding binding, Call.Append call, boolean aside) {
+        entry.appendsTo = call.table();
+        if (aside) {
+            appendAside(entry, binding, call);
+        } else {
+            service.prepare(binding, call, entry).run();
         }
-        entry.company = company;
-        company.unanswered++;
-        await(entry, call, service.prepare(call).get());
     }
 
     private boolean isBehindAnother(Call.Append call) {
@@ -278,17 +306,15 @@ public final class Session {
     }
 
     /** Large batches are checked side by side on other threads, and still start in their stream's order. */
-    private void appendAside(Unanswered entry, Call.Append call) {
+    private void appendAside(Unanswered entry, Binding binding, Call.Append call) {
         var stream = new StreamId(call.table(), call.stream());
-        CompletableFuture<Supplier<CompletableFuture<? extends Reply>>> prepared =
-                Futures.supplyAsync(() -> service.prepare(call), sessions.port.bulk());
+        CompletableFuture<Runnable> prepared =
+                Futures.supplyAsync(() -> service.prepare(binding, call, entry), sessions.port.bulk());
         CompletableFuture<?> started = Futures.allOf(lastStarts.getOrDefault(stream, Futures.done()), prepared)
                 .handleAsync(
                         (_, _) -> {
-                            if (isCurrent(entry)) {
-                                guard(
-                                        entry.id,
-                                        () -> await(entry, call, prepared.join().get()));
+                            if (!entry.dropped) {
+                                guard(entry.id, () -> prepared.join().run());
                             }
                             return null;
                         },
@@ -297,8 +323,8 @@ public final class Session {
         started.thenRun(() -> lastStarts.remove(stream, started));
     }
 
-    private Unanswered admit(int id, Budget budget, Object owner, int bytes) {
-        Unanswered entry = register(id, budget.shareOf(owner).from(sender));
+    private Unanswered admit(int id, Budget.Share share, int bytes) {
+        Unanswered entry = register(id, share.from(sender));
         entry.share.addCalls(1);
         entry.share.addBytes(bytes);
         entry.bytes = bytes;
@@ -320,18 +346,19 @@ public final class Session {
         entry.dueNanos = heardNanos + DEADLINE_NANOS + TimeUnit.MILLISECONDS.toNanos(Deadlines.waitMillis(call));
     }
 
-    private void await(Unanswered entry, Call<?> call, CompletableFuture<? extends Reply> reply) {
+    private static void await(Unanswered entry, CompletableFuture<? extends Reply> reply) {
         entry.reply = reply;
-        reply.whenComplete((value, thrown) -> sessions.post(() -> {
-            Reply outcome = thrown == null ? value : Reply.Failure.of(thrown);
-            if (call instanceof Call.Append append) {
-                boolean refused = outcome instanceof Reply.Failure failure && failure.code() == ErrorCode.BUSY;
-                sessions.port.clients().note(append.table(), entry.bytes, refused);
-            }
-            if (isCurrent(entry)) {
-                answer(entry, outcome);
-            }
-        }));
+        reply.whenComplete((value, thrown) -> entry.answer(thrown == null ? value : Reply.Failure.of(thrown)));
+    }
+
+    private void ended(Unanswered entry, Reply outcome) {
+        if (entry.appendsTo != null) {
+            boolean refused = outcome instanceof Reply.Failure failure && failure.code() == ErrorCode.BUSY;
+            sessions.port.clients().note(entry.appendsTo, entry.bytes, refused);
+        }
+        if (!entry.dropped) {
+            answer(entry, outcome);
+        }
     }
 
     private void refuse(int id, Throwable why) {
@@ -350,13 +377,9 @@ public final class Session {
         }
     }
 
-    @SuppressWarnings("ReferenceEquality") // An id may have been used again.
-    private boolean isCurrent(Unanswered entry) {
-        return unanswered.get(entry.id) == entry;
-    }
-
     private void drop(@Nullable Unanswered entry) {
         if (entry != null) {
+            entry.dropped = true;
             unanswered.remove(entry.id);
             entry.share.release();
             entry.stopWaiting(false);

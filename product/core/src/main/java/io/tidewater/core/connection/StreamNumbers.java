@@ -4,6 +4,7 @@ import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.protocol.frame.Frame;
 import java.util.Arrays;
@@ -14,12 +15,13 @@ final class StreamNumbers {
     /** A refusal may quote all of a binding, and is kept for as long as the connection lasts. */
     private static final int LONGEST_REFUSAL = 512;
 
-    private static final int BINDING_BYTES = 400;
+    private static final int BINDING_BYTES = 560;
 
     /** Enough for most jobs, which then do not depend on what other connections keep. */
-    private static final int FREE_BYTES = 16 << 10;
+    private static final int FREE_BYTES = 22 << 10;
 
     private final Service service;
+    private final Budget appends;
     private Budget.@Nullable Share share;
     private long bytes;
     private long chargedUpTo = FREE_BYTES;
@@ -29,9 +31,13 @@ final class StreamNumbers {
 
     static final class Bound {
         private final Call.Append shared;
+        final Binding binding;
+        final Budget.Tab tab;
 
-        private Bound(Call.Append shared) {
+        private Bound(Call.Append shared, Budget appends) {
             this.shared = shared;
+            this.binding = new Binding(shared);
+            this.tab = appends.openTab(shared.table());
         }
 
         Call.Append shared() {
@@ -54,7 +60,8 @@ final class StreamNumbers {
         }
     }
 
-    StreamNumbers(Service service) {
+    StreamNumbers(Service service, Budget appends) {
+        this.appends = appends;
         this.service = service;
     }
 
@@ -76,6 +83,7 @@ final class StreamNumbers {
     }
 
     void release() {
+        Arrays.stream(bound).forEach(StreamNumbers::close);
         bound = new Object[0];
         if (share != null) {
             share.release();
@@ -93,10 +101,12 @@ final class StreamNumbers {
             spoil(number, Reply.Failure.of(wrong));
             return;
         }
-        put(number, new Bound(shared));
+        requireValid(number);
+        put(number, new Bound(shared, appends));
     }
 
     void spoil(int number, Reply.Failure why) {
+        requireValid(number);
         String message = why.message();
         put(
                 number,
@@ -115,14 +125,24 @@ final class StreamNumbers {
         };
     }
 
-    private void put(int number, Object value) {
+    private static void requireValid(int number) {
         if (number < 0 || number >= Frame.STREAM_NUMBERS) {
             throw new TidewaterException(ErrorCode.BAD_REQUEST, "stream numbers end at " + Frame.STREAM_NUMBERS);
         }
+    }
+
+    private static void close(@Nullable Object value) {
+        if (value instanceof Bound stream) {
+            stream.tab.close();
+        }
+    }
+
+    private void put(int number, Object value) {
         if (number >= bound.length) {
             bound = Arrays.copyOf(bound, Math.min(Frame.STREAM_NUMBERS, 2 * number + 2));
         }
         bytes += sizeOf(value) - sizeOf(bound[number]);
+        close(bound[number]);
         bound[number] = value;
     }
 

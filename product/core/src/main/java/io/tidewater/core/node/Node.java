@@ -19,11 +19,15 @@ import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.pool.Pools;
 import io.tidewater.core.rows.RowChecker;
+import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.runtime.KnownTablet;
+import io.tidewater.core.runtime.Sender;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.shard.Delivery;
 import io.tidewater.core.shard.NodeServices;
 import io.tidewater.core.shard.Request;
 import io.tidewater.protocol.routing.Caller;
@@ -34,7 +38,6 @@ import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import org.jspecify.annotations.Nullable;
 import org.slf4j.LoggerFactory;
@@ -120,36 +123,30 @@ public final class Node {
      * call's other fields against the stated limits.
      */
     public CompletableFuture<Reply> handle(Call<?> call) {
-        return prepare(call).get();
+        CompletableFuture<Reply> reply = Futures.pending();
+        Sender sender = Sender.of(reply);
+        if (call instanceof Call.Append append) {
+            prepare(new Binding(append), append, sender).run();
+        } else {
+            inbox.runNow(taskFor(call, sender, () -> dispatch(call, reply)));
+        }
+        return reply;
     }
 
-    /** The same in two steps. The first checks an append's rows, and may run beside that of the batch before. */
-    public Supplier<CompletableFuture<Reply>> prepare(Call<?> call) {
-        CompletableFuture<Reply> reply = Futures.pending();
-        LogRecord.Append checked;
+    /**
+     * The same for an append, in two steps. This one checks its rows, and may run beside that of the batch before. It
+     * gives what starts the append.
+     */
+    public Runnable prepare(Binding binding, Call.Append call, Sender sender) {
         try {
-            checked = call instanceof Call.Append append
-                    ? checker.checkIfKnown(append, pools.schemas().of(RowChecker.refOf(append)))
-                    : null;
+            KnownTablet tablet = binding.tablet(pools.schemas()::find);
+            LogRecord.Append checked = tablet == null ? null : checker.checkIfKnown(call, tablet);
+            var delivery = new Delivery(call, binding.position(), tablet, checked, sender);
+            return () -> inbox.runSoon(
+                    taskFor(call, sender, () -> controller().shardRouter().accept(delivery)));
         } catch (RuntimeException e) {
-            refuse(reply, e);
-            return () -> reply;
+            return () -> refuse(sender, e);
         }
-        Runnable task = () -> {
-            try {
-                dispatch(call, checked, reply);
-            } catch (RuntimeException e) {
-                refuse(reply, e);
-            }
-        };
-        return () -> {
-            if (call instanceof Call.Append) {
-                inbox.runSoon(task);
-            } else {
-                inbox.runNow(task);
-            }
-            return reply;
-        };
     }
 
     /** Throws unless the call may be taken from a connection that another node has opened, from that address. */
@@ -221,13 +218,23 @@ public final class Node {
         return counters;
     }
 
-    private void dispatch(Call<?> call, LogRecord.@Nullable Append checked, CompletableFuture<Reply> reply) {
-        if (!started) {
-            throw new TidewaterException(ErrorCode.UNAVAILABLE, "node " + address + " is starting");
-        }
-        membership.called(call);
+    private Runnable taskFor(Call<?> call, Sender sender, Runnable step) {
+        return () -> {
+            try {
+                if (!started) {
+                    throw new TidewaterException(ErrorCode.UNAVAILABLE, "node " + address + " is starting");
+                }
+                membership.called(call);
+                step.run();
+            } catch (RuntimeException e) {
+                refuse(sender, e);
+            }
+        };
+    }
+
+    private void dispatch(Call<?> call, CompletableFuture<Reply> reply) {
         switch (call) {
-            case Call.Routed<?> routed -> controller().shardRouter().accept(new Request(routed, checked, reply));
+            case Call.Routed<?> routed -> controller().shardRouter().accept(new Request(routed, reply));
             case Call.GetRoutes routes -> controller().answer(routes, reply);
             case Call.GetStatus _ -> reply.complete(controller().clusterStatus());
             case Call.ConvertRows _ ->
@@ -266,11 +273,11 @@ public final class Node {
                 (_, failure) -> reply.complete(failure == null ? new Reply.Done() : Reply.Failure.of(failure)));
     }
 
-    private static void refuse(CompletableFuture<Reply> reply, RuntimeException why) {
+    private static void refuse(Sender sender, RuntimeException why) {
         if (!(why instanceof TidewaterException)) {
             LoggerFactory.getLogger(Node.class).error("a call failed", why);
         }
-        reply.complete(Reply.Failure.of(why));
+        sender.answer(Reply.Failure.of(why));
     }
 
     /** A process that dies resets its connections, and a ping now finds that nothing listens there. */

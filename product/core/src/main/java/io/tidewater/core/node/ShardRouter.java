@@ -3,13 +3,14 @@ package io.tidewater.core.node;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.runtime.Timing;
+import io.tidewater.core.shard.Arrival;
+import io.tidewater.core.shard.Delivery;
 import io.tidewater.core.shard.Request;
 import io.tidewater.core.shard.Shard;
 import java.util.ArrayList;
@@ -35,7 +36,7 @@ final class ShardRouter {
     private final ShardMap map;
     private final Claims claims;
     private final Function<ShardId, Route> routes;
-    private final Map<ShardId, List<Request>> held = new HashMap<>();
+    private final Map<ShardId, List<Arrival>> held = new HashMap<>();
 
     ShardRouter(
             String address,
@@ -52,17 +53,17 @@ final class ShardRouter {
         this.routes = routes;
     }
 
-    void accept(Request request) {
-        if (request.reply().isDone()) {
+    void accept(Arrival arrival) {
+        if (arrival.sender().hasLeft()) {
             return;
         }
-        ShardId id = map.shardAt(request.call().position());
+        ShardId id = map.shardAt(arrival.position());
         switch (claims.stateOf(id)) {
-            case null -> sendBack(request);
-            case Claims.Serving(Shard shard) when shard.isOpen() -> serve(shard, request);
+            case null -> sendBack(arrival);
+            case Claims.Serving(Shard shard) when shard.isOpen() -> serve(shard, arrival);
             case Claims.Refused(TidewaterException cause)
-            when !cause.code().retryable() -> request.reply().complete(Reply.Failure.of(cause));
-            case Claims.Serving _, Claims.Refused _, Claims.Taking _, Claims.Leaving _ -> hold(id, request);
+            when !cause.code().retryable() -> arrival.sender().answer(Reply.Failure.of(cause));
+            case Claims.Serving _, Claims.Refused _, Claims.Taking _, Claims.Leaving _ -> hold(id, arrival);
         }
     }
 
@@ -78,48 +79,70 @@ final class ShardRouter {
         takeHeld(id).forEach(this::accept);
     }
 
-    private void serve(Shard shard, Request request) {
-        Futures.done().thenCompose(_ -> shard.serve(request)).whenComplete((reply, failure) -> {
-            if (failure == null) {
-                request.reply().complete(reply);
-            } else if (TidewaterException.from(failure).code() == ErrorCode.MOVED) {
-                loop.execute(() -> cutShort(request));
-            } else if (request.reply().complete(Reply.Failure.of(failure))
-                    && TidewaterException.from(failure).code() == ErrorCode.INTERNAL) {
-                LOG.error("a {} call failed", request.call().getClass().getSimpleName(), failure);
+    private void serve(Shard shard, Arrival arrival) {
+        try {
+            CompletableFuture<Reply> served = switch (arrival) {
+                case Delivery append -> shard.append(append);
+                case Request request -> shard.serve(request);
+            };
+            served.whenComplete((reply, failure) -> {
+                if (failure == null) {
+                    arrival.sender().answer(reply);
+                } else {
+                    fail(arrival, failure);
+                }
+            });
+        } catch (RuntimeException | Error e) {
+            // As in any later stage of the call, it fails alone and does not stop the loop.
+            fail(arrival, e);
+        }
+    }
+
+    private void fail(Arrival arrival, Throwable why) {
+        ErrorCode code = TidewaterException.from(why).code();
+        if (code == ErrorCode.MOVED) {
+            loop.execute(() -> cutShort(arrival));
+        } else if (!arrival.sender().hasLeft()) {
+            if (code == ErrorCode.INTERNAL) {
+                Call<?> call = switch (arrival) {
+                    case Delivery append -> append.call();
+                    case Request request -> request.call();
+                };
+                LOG.error("a {} call failed", call.getClass().getSimpleName(), why);
             }
-        });
+            arrival.sender().answer(Reply.Failure.of(why));
+        }
     }
 
     /**
      * A call that the log's end cut short starts again, unless it is an append. That may be stored, and if a second copy
      * were refused, its sender would conclude that it is not.
      */
-    private void cutShort(Request request) {
-        if (request.call() instanceof Call.Append) {
-            sendBack(request);
+    private void cutShort(Arrival arrival) {
+        if (arrival instanceof Delivery) {
+            sendBack(arrival);
         } else {
-            accept(request);
+            accept(arrival);
         }
     }
 
-    private void sendBack(Request request) {
-        ShardId shard = map.shardAt(request.call().position());
+    private void sendBack(Arrival arrival) {
+        ShardId shard = map.shardAt(arrival.position());
         Route route = routes.apply(shard);
         boolean elsewhere = route.address() != null && !address.equals(route.address());
-        request.reply()
-                .complete(new Reply.Failure(
+        arrival.sender()
+                .answer(new Reply.Failure(
                         ErrorCode.MOVED,
                         "shard " + shard + (elsewhere ? " is at " + route.address() : " has no owner yet"),
                         elsewhere ? 0 : timing.tick().toMillis(),
                         elsewhere ? route : null));
     }
 
-    private void hold(ShardId id, Request request) {
+    private void hold(ShardId id, Arrival arrival) {
         if (!held.containsKey(id)) {
             loop.schedule(timing.failureTimeout().multipliedBy(HOLD_TIMEOUTS), () -> giveUp(id));
         }
-        held.computeIfAbsent(id, _ -> new ArrayList<>()).add(request);
+        held.computeIfAbsent(id, _ -> new ArrayList<>()).add(arrival);
     }
 
     private void giveUp(ShardId id) {
@@ -127,10 +150,10 @@ final class ShardRouter {
                 ? ": " + refused.cause().getMessage()
                 : "";
         var replaying = Reply.Failure.of(ErrorCode.REPLAYING, "shard " + id + " is changing owner" + why);
-        takeHeld(id).forEach(late -> late.reply().complete(replaying));
+        takeHeld(id).forEach(late -> late.sender().answer(replaying));
     }
 
-    private List<Request> takeHeld(ShardId id) {
+    private List<Arrival> takeHeld(ShardId id) {
         return Objects.requireNonNullElse(held.remove(id), List.of());
     }
 }

@@ -13,6 +13,7 @@ import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedDigest;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.port.RowDecoder;
+import io.tidewater.core.runtime.KnownTablet;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -35,8 +36,9 @@ public final class RowChecker {
     }
 
     /** The checked record, or nothing if only the tablet's owner can tell its schema or its rows grow too much. */
-    public LogRecord.@Nullable Append checkIfKnown(Call.Append call, List<Schema> known) {
-        return call.schemaId() >= 0 && call.schemaId() < known.size() ? checkIfCheap(call, known) : null;
+    public LogRecord.@Nullable Append checkIfKnown(Call.Append call, KnownTablet tablet) {
+        List<Schema> known = tablet.schemas();
+        return call.schemaId() >= 0 && call.schemaId() < known.size() ? checkIfCheap(call, tablet.ref(), known) : null;
     }
 
     /** Whether a record from {@link #checkIfKnown} is right for a table that may have had a float widened since. */
@@ -52,23 +54,23 @@ public final class RowChecker {
         }
 
         return call.format() == RowFormat.NATIVE || call.rows().length <= MOST_BYTES_ON_LOOP
-                ? checkIfCheap(call, tableSchemas)
+                ? checkIfCheap(call, refOf(call), tableSchemas)
                 : null;
     }
 
     /** Lets the rows grow to the stated limit, which can take a few hundred megabytes and a second. */
     public LogRecord.Append checkInFull(Call.Append call, List<Schema> tableSchemas) {
-        return check(call, tableSchemas, Limits.MAX_DECOMPRESSED_BYTES);
+        return check(call, refOf(call), tableSchemas, Limits.MAX_DECOMPRESSED_BYTES);
     }
 
     public static TabletRef refOf(Call.Append call) {
         return new TabletRef(call.table(), call.tableId(), call.tablet());
     }
 
-    private LogRecord.@Nullable Append checkIfCheap(Call.Append call, List<Schema> tableSchemas) {
+    private LogRecord.@Nullable Append checkIfCheap(Call.Append call, TabletRef ref, List<Schema> tableSchemas) {
         long allowance = LEAST_ALLOWANCE_BYTES + (long) USUAL_GROWTH * call.rows().length;
         try {
-            return check(call, tableSchemas, (int) Math.min(allowance, MOST_ALLOWANCE_BYTES));
+            return check(call, ref, tableSchemas, (int) Math.min(allowance, MOST_ALLOWANCE_BYTES));
         } catch (TidewaterException e) {
             if (e.code() == ErrorCode.LIMIT_EXCEEDED && call.format() != RowFormat.NATIVE) {
                 return null;
@@ -89,7 +91,7 @@ public final class RowChecker {
         return wouldRound ? newest : call.schemaId();
     }
 
-    private LogRecord.Append check(Call.Append call, List<Schema> tableSchemas, int limitBytes) {
+    private LogRecord.Append check(Call.Append call, TabletRef ref, List<Schema> tableSchemas, int limitBytes) {
         int schemaId = schemaIdFor(call, tableSchemas);
         Schema schema = tableSchemas.get(schemaId);
         byte[] batch = call.rows();
@@ -109,7 +111,7 @@ public final class RowChecker {
                     "this batch has a cursor and no rows, so it needs a sequence of 1 or more to put it in order");
         }
         return new LogRecord.Append(
-                refOf(call),
+                ref,
                 call.stream(),
                 call.token(),
                 call.offset(),

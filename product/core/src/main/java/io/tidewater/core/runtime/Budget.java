@@ -37,7 +37,7 @@ public final class Budget {
     private final Map<Object, Account> accounts = new HashMap<>();
     private final SequencedSet<Account> waiting = new LinkedHashSet<>();
     private final SequencedMap<Object, Long> earnedSinceRefusal = new LinkedHashMap<>();
-    private final Map<Object, Sender> senders = new HashMap<>();
+    private final Map<Object, Spender> senders = new HashMap<>();
     private long bytes;
 
     /** What single calls hold beyond half of the budget. It takes no room from owners that hold little. */
@@ -51,14 +51,43 @@ public final class Budget {
         final Object owner;
         final Deque<Share> asks = new ArrayDeque<>(0);
         long bytes;
+        int tabs;
 
         Account(Object owner) {
             this.owner = owner;
         }
+
+        boolean isUnused() {
+            return tabs == 0 && bytes == 0 && asks.isEmpty();
+        }
+    }
+
+    /** Keeps an owner's account until it is closed, so that its shares need not look it up. */
+    public final class Tab {
+        private final Account account;
+
+        private Tab(Account account) {
+            this.account = account;
+        }
+
+        /** As {@link #shareOf} gives. */
+        public Share share() {
+            var share = new Share(account.owner);
+            share.account = account;
+            return share;
+        }
+
+        /** Call it once. Shares keep what they hold. */
+        public void close() {
+            synchronized (Budget.this) {
+                account.tabs--;
+                forgetIfUnused(account);
+            }
+        }
     }
 
     /** There is one for each token. */
-    private static final class Sender {
+    private static final class Spender {
         long bytes;
         long calls;
     }
@@ -93,6 +122,18 @@ public final class Budget {
     /** A share that holds nothing yet. Owners are told apart by {@code equals}. */
     public Share shareOf(Object owner) {
         return new Share(owner);
+    }
+
+    public synchronized Tab openTab(Object owner) {
+        Account account = accounts.computeIfAbsent(owner, Account::new);
+        account.tabs++;
+        return new Tab(account);
+    }
+
+    private void forgetIfUnused(Account account) {
+        if (account.isUnused()) {
+            accounts.remove(account.owner, account);
+        }
     }
 
     /** Notes how an owner's append ended: stored, or refused for now. */
@@ -159,7 +200,7 @@ public final class Budget {
     /** What one call or request holds. A method that finds no room fails as {@link ErrorCode#BUSY}. */
     public final class Share {
         private Object owner;
-        private @Nullable Sender sender;
+        private @Nullable Spender sender;
         private @Nullable Account account;
         private @Nullable Runnable onGrant;
         private long asked;
@@ -174,7 +215,7 @@ public final class Budget {
         /** Says whose token this is. Call it first. Senders are told apart by {@code equals}, and never forgotten. */
         public Share from(@Nullable Object token) {
             synchronized (Budget.this) {
-                sender = token == null ? null : senders.computeIfAbsent(token, _ -> new Sender());
+                sender = token == null ? null : senders.computeIfAbsent(token, _ -> new Spender());
                 return this;
             }
         }
@@ -289,7 +330,7 @@ public final class Budget {
         }
 
         private Account open() {
-            if (account == null || (account.bytes == 0 && account.asks.isEmpty())) {
+            if (account == null || account.isUnused()) {
                 account = accounts.computeIfAbsent(owner, Account::new);
             }
             return account;
@@ -328,10 +369,10 @@ public final class Budget {
                 if (onGrant != null) {
                     own.asks.remove(this);
                 }
-                if (own.bytes == 0 && own.asks.isEmpty()) {
-                    accounts.remove(own.owner, own);
+                if (!waiting.isEmpty() && own.bytes == 0 && own.asks.isEmpty()) {
                     waiting.remove(own);
                 }
+                forgetIfUnused(own);
                 account = null;
             }
         }

@@ -2,14 +2,22 @@ package io.tidewater.core.shard;
 
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.Sender;
 import java.util.concurrent.CompletableFuture;
-import org.jspecify.annotations.Nullable;
 
 /**
- * A routed call on its way to a shard.
+ * Any routed call but an append, on its way to a shard.
  *
- * @param checked an append's record, if its rows have been checked already
  * @param reply cancelled if the caller goes away
  */
-public record Request(Call.Routed<?> call, LogRecord.@Nullable Append checked, CompletableFuture<Reply> reply) {}
+public record Request(Call.Routed<?> call, CompletableFuture<Reply> reply) implements Arrival {
+    @Override
+    public long position() {
+        return call.position();
+    }
+
+    @Override
+    public Sender sender() {
+        return Sender.of(reply);
+    }
+}

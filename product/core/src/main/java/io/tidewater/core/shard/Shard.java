@@ -27,6 +27,7 @@ import io.tidewater.core.shard.merge.MergeTrigger;
 import io.tidewater.core.shard.merge.Merger;
 import io.tidewater.core.shard.pack.Packer;
 import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.Views;
 import io.tidewater.core.table.PublishWaiters;
 import io.tidewater.core.table.Publisher;
@@ -150,6 +151,14 @@ public final class Shard {
         return reinstaller.before(request.call(), () -> dispatch(request));
     }
 
+    /** The same for an append. A tablet that is here and has the append's schema cannot be behind its home. */
+    public CompletableFuture<Reply> append(Delivery append) {
+        Tablet atHand = streams.tabletAtHand(append);
+        return atHand != null
+                ? streams.append(append, atHand)
+                : reinstaller.before(append.call(), () -> streams.append(append, null));
+    }
+
     /** Either side may be the one that slept through {@code accept-loss}. If this one did, its write fails and tells it so. */
     private CompletableFuture<Reply> refuseOtherIncarnation() {
         return log().barrier(ShardLog.Pace.GATHER)
@@ -161,7 +170,7 @@ public final class Shard {
 
     private CompletableFuture<Reply> dispatch(Request request) {
         return switch (request.call()) {
-            case Call.Append call -> streams.append(call, request.checked());
+            case Call.Append _ -> throw new IllegalArgumentException("an append comes as a delivery");
             case Call.OpenStream call -> streams.open(call, request.reply());
             case Call.ListStreams call -> streams.list(call);
             case Call.DeleteStream call -> streams.delete(call);

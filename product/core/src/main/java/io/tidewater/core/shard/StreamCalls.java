@@ -110,26 +110,38 @@ final class StreamCalls {
                 .thenApply(Replies::of);
     }
 
-    /** @param checked the record, if the rows were checked before the call reached the loop */
-    CompletableFuture<Reply> append(Call.Append call, LogRecord.@Nullable Append checked) {
-        load.offered(call.position(), checked == null ? call.rows().length : checked.batch().length);
-        return lookup.expected(
-                        RowChecker.refOf(call),
-                        tablet -> call.schemaId() <= tablet.definition().schemaId())
-                .thenCompose(tablet -> {
-                    String refusal = backpressure.refusalFor(tablet);
-                    if (refusal != null) {
-                        return Futures.completed(refuse(refusal));
-                    }
-                    // A batch stays behind its stream's earlier ones, wherever they are.
-                    boolean holds = checked != null
-                            && RowChecker.stillHolds(
-                                    checked, call, tablet.definition().schemas());
-                    LogRecord.Append record = holds ? checked : checkOnLoop(call, tablet);
-                    return record == null || decodeQueue.holdsStreamOf(call)
-                            ? appendSlowly(call, tablet)
-                            : log(record, tablet);
-                });
+    /** The append's tablet, if it is known without a look-up to be here and to have the append's schema. */
+    @Nullable
+    Tablet tabletAtHand(Delivery append) {
+        Tablet tablet = schemas.tabletOf(append.tablet());
+        return tablet != null && hasSchemaOf(append.call(), tablet) ? tablet : null;
+    }
+
+    /** @param atHand from {@link #tabletAtHand} */
+    CompletableFuture<Reply> append(Delivery append, @Nullable Tablet atHand) {
+        Call.Append call = append.call();
+        LogRecord.Append checked = append.checked();
+        load.offered(append.position(), checked == null ? call.rows().length : checked.batch().length);
+        return atHand != null
+                ? admit(call, checked, atHand)
+                : lookup.expected(RowChecker.refOf(call), tablet -> hasSchemaOf(call, tablet))
+                        .thenCompose(tablet -> admit(call, checked, tablet));
+    }
+
+    private static boolean hasSchemaOf(Call.Append call, Tablet tablet) {
+        return call.schemaId() <= tablet.definition().schemaId();
+    }
+
+    private CompletableFuture<Reply> admit(Call.Append call, LogRecord.@Nullable Append checked, Tablet tablet) {
+        String refusal = backpressure.refusalFor(tablet);
+        if (refusal != null) {
+            return Futures.completed(refuse(refusal));
+        }
+        boolean holds = checked != null
+                && RowChecker.stillHolds(checked, call, tablet.definition().schemas());
+        LogRecord.Append record = holds ? checked : checkOnLoop(call, tablet);
+        // A batch stays behind its stream's earlier ones, wherever they are.
+        return record == null || decodeQueue.holdsStreamOf(call) ? appendSlowly(call, tablet) : log(record, tablet);
     }
 
     private LogRecord.@Nullable Append checkOnLoop(Call.Append call, Tablet tablet) {

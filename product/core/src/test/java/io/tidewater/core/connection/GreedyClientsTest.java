@@ -16,7 +16,6 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -145,8 +144,8 @@ class GreedyClientsTest {
         public void check(Call<?> call) {}
 
         @Override
-        public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
-            return () -> CompletableFuture.completedFuture(new Reply.Appended(1));
+        public CompletableFuture<? extends Reply> answer(Call<?> call) {
+            return CompletableFuture.completedFuture(new Reply.Appended(1));
         }
 
         @Override

@@ -33,11 +33,9 @@ public final class CallRules {
         switch (call) {
             case Call.Append append -> {
                 stream(append.tableId(), append.stream());
-                within("offset", append.offset(), 0, MAX_COUNTER);
-                within("sequence", append.sequence(), 0, Long.MAX_VALUE);
                 within("token", append.token(), 0, Long.MAX_VALUE);
                 within("schema_id", append.schemaId(), 0, Integer.MAX_VALUE);
-                cursor(append.cursor());
+                checkBatch(append);
             }
             case Call.OpenStream open -> {
                 stream(open.tableId(), open.stream());
@@ -92,6 +90,13 @@ public final class CallRules {
             case Call.ReadTablet read -> tableId(read.tableId());
             default -> {}
         }
+    }
+
+    /** The part of {@link #check} for the fields in which one binding's appends differ. */
+    static void checkBatch(Call.Append append) {
+        within("offset", append.offset(), 0, MAX_COUNTER);
+        within("sequence", append.sequence(), 0, Long.MAX_VALUE);
+        cursor(append.cursor());
     }
 
     private static void stream(String tableId, String stream) {

@@ -4,6 +4,8 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.node.Node;
+import io.tidewater.core.runtime.Binding;
+import io.tidewater.core.runtime.Sender;
 import io.tidewater.formats.RowConverter;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.server.access.Grant;
@@ -64,24 +66,29 @@ public final class Gateway {
             }
 
             @Override
-            public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
-                if (peer != null) {
-                    node.checkPeer(peer, call);
-                }
-                if (call instanceof Call.Append) {
-                    check(call);
-                    long began = System.nanoTime();
-                    Supplier<CompletableFuture<Reply>> start = node.prepare(call);
-                    return () -> latencies.observe(call, began, start.get());
-                }
+            public Runnable prepare(Binding binding, Call.Append append, Sender sender) {
+                checkPeer(append);
+                CallRules.checkBatch(append);
+                return node.prepare(binding, append, latencies.observeAppend(sender));
+            }
+
+            @Override
+            public CompletableFuture<? extends Reply> answer(Call<?> call) {
+                checkPeer(call);
                 if (direct || isPartialListing(call, grant) || !node.relaying().isForAnother(call)) {
-                    return () -> submit(call, grant, true);
+                    return submit(call, grant, true);
                 }
                 check(call);
-                return () -> describes.send(
+                return describes.send(
                         call,
                         node.relaying().ownerOf(call),
                         () -> node.relaying().passOn(call));
+            }
+
+            private void checkPeer(Call<?> call) {
+                if (peer != null) {
+                    node.checkPeer(peer, call);
+                }
             }
         };
     }

@@ -1,18 +1,20 @@
 package io.tidewater.simulator.cluster;
 
+import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.connection.Service;
 import io.tidewater.core.connection.Session;
 import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.node.Node;
+import io.tidewater.core.runtime.Binding;
 import io.tidewater.core.runtime.Budget;
+import io.tidewater.core.runtime.Sender;
 import io.tidewater.protocol.frame.Pipe;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.Network;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
 /** What the server puts in front of a node, without its tokens: sessions, their budgets, and relaying. */
@@ -53,12 +55,32 @@ final class NodePort implements Network.Port {
             }
 
             @Override
-            public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
+            public CompletableFuture<? extends Reply> answer(Call<?> call) {
+                network.arrived(sender, host, call);
+                return !direct && node.relaying().isForAnother(call)
+                        ? node.relaying().passOn(call)
+                        : network.answer(host, call, node::handle);
+            }
+
+            @Override
+            public Runnable prepare(Binding binding, Call.Append append, Sender waiting) {
+                CompletableFuture<Reply> observed = Futures.pending();
+                Runnable start = node.prepare(binding, append, new Sender() {
+                    @Override
+                    public void answer(Reply reply) {
+                        observed.complete(reply);
+                        waiting.answer(reply);
+                    }
+
+                    @Override
+                    public boolean hasLeft() {
+                        return waiting.hasLeft();
+                    }
+                });
                 return () -> {
-                    network.arrived(sender, host, call);
-                    return !direct && node.relaying().isForAnother(call)
-                            ? node.relaying().passOn(call)
-                            : network.answer(host, call, node::handle);
+                    network.arrived(sender, host, append);
+                    network.answer(host, append, _ -> observed);
+                    start.run();
                 };
             }
         };

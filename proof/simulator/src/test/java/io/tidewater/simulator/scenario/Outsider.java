@@ -19,7 +19,6 @@ import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.store.RetryingStore;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Supplier;
 
 /** A real node on a story's network that runs on another store, and that no auditor watches. */
 final class Outsider implements AutoCloseable {
@@ -80,8 +79,8 @@ final class Outsider implements AutoCloseable {
         public void waits(Call.Append stream, int bytes, CompletableFuture<Boolean> letIn) {}
 
         @Override
-        public Supplier<CompletableFuture<? extends Reply>> prepare(Call<?> call) {
-            return () -> node.handle(call);
+        public CompletableFuture<? extends Reply> answer(Call<?> call) {
+            return node.handle(call);
         }
     }
 }

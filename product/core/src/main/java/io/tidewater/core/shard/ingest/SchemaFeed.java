@@ -1,8 +1,10 @@
 package io.tidewater.core.shard.ingest;
 
 import io.tidewater.core.lease.SchemaCache;
+import io.tidewater.core.runtime.KnownTablet;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
+import org.jspecify.annotations.Nullable;
 
 /** Keeps the node's copies of a shard's schemas in step with its manifest. Runs on the loop. */
 public final class SchemaFeed {
@@ -17,8 +19,13 @@ public final class SchemaFeed {
 
     public void remember(Tablet tablet) {
         if (!tablet.isDropped()) {
-            cache.remember(tablet.ref(), tablet.definition().schemas());
+            cache.remember(tablet.ref(), tablet.definition().schemas(), tablet);
         }
+    }
+
+    /** What the manifest would find under that name, if it was this shard that made the tablet known. */
+    public @Nullable Tablet tabletOf(@Nullable KnownTablet known) {
+        return known != null && cache.stateOf(known) instanceof Tablet tablet && !tablet.isDropped() ? tablet : null;
     }
 
     /** Called after each log object. */

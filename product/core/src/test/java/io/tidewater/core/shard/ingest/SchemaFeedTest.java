@@ -6,6 +6,8 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.Call;
+import io.tidewater.api.wire.RowFormat;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
@@ -13,6 +15,8 @@ import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.lease.SchemaCache;
 import io.tidewater.core.pool.KnownSchemas;
+import io.tidewater.core.runtime.Binding;
+import io.tidewater.core.runtime.KnownTablet;
 import io.tidewater.core.shard.state.Manifest;
 import java.util.List;
 import java.util.stream.IntStream;
@@ -52,6 +56,45 @@ class SchemaFeedTest {
         assertThat(IntStream.range(0, TABLES).filter(this::isRemembered)).isEmpty();
     }
 
+    @Test
+    void aBindingFollowsItsTabletToTheShardsNextTimeHere() {
+        var first = new Manifest(Snapshot.empty(SHARD));
+        SchemaCache lease = known.lease();
+        feed = new SchemaFeed(first, lease);
+        create(first, 0);
+        Binding binding = bind(0);
+        KnownTablet before = binding.tablet(known::find);
+        assertThat(feed.tabletOf(before)).isSameAs(first.named(name(0), 0));
+        assertThat(binding.tablet(_ -> null)).as("with no look-up").isSameAs(before);
+
+        var second = new Manifest(first.snapshot());
+        var next = new SchemaFeed(second, known.lease());
+        assertThat(next.tabletOf(before)).as("the earlier owner's tablet").isNull();
+        lease.close();
+
+        assertThat(feed.tabletOf(before)).isNull();
+        assertThat(next.tabletOf(binding.tablet(known::find))).isSameAs(second.named(name(0), 0));
+    }
+
+    @Test
+    void aBindingLosesATabletThatIsDropped() {
+        var manifest = new Manifest(Snapshot.empty(SHARD));
+        feed = new SchemaFeed(manifest, known.lease());
+        create(manifest, 0);
+        Binding binding = bind(0);
+        KnownTablet before = binding.tablet(known::find);
+
+        log(manifest, new LogRecord.Drop(new TabletRef(name(0), id(0), 0)));
+
+        assertThat(feed.tabletOf(before)).isNull();
+        assertThat(binding.tablet(known::find)).isNull();
+    }
+
+    private static Binding bind(int table) {
+        return new Binding(
+                new Call.Append(name(table), id(table), 0, "s", 1, 0, 0, 0, null, RowFormat.NATIVE, new byte[0]));
+    }
+
     private void create(Manifest manifest, int table) {
         var definition = new TableDefinition(name(table), id(table), 1, List.of(Schema.parse("id long")), List.of());
         log(manifest, new LogRecord.Create(definition, new BaseTable("v0", null, null, false), 0));
@@ -60,7 +103,7 @@ class SchemaFeedTest {
     }
 
     private boolean isRemembered(int table) {
-        return !known.of(new TabletRef(name(table), id(table), 0)).isEmpty();
+        return known.find(new TabletRef(name(table), id(table), 0)) != null;
     }
 
     private void log(Manifest manifest, LogRecord record) {

@@ -1,0 +1,27 @@
+package io.tidewater.core.runtime;
+
+import io.tidewater.api.wire.Reply;
+import java.util.concurrent.CompletableFuture;
+
+/** Whoever waits for a call's reply. Appends are too many to have a future each. Any thread may use it. */
+public interface Sender {
+    /** A refusal is a {@link Reply.Failure}. */
+    void answer(Reply reply);
+
+    /** Whether it has stopped waiting. */
+    boolean hasLeft();
+
+    static Sender of(CompletableFuture<Reply> future) {
+        return new Sender() {
+            @Override
+            public void answer(Reply reply) {
+                future.complete(reply);
+            }
+
+            @Override
+            public boolean hasLeft() {
+                return future.isDone();
+            }
+        };
+    }
+}

@@ -1,0 +1,21 @@
+package io.tidewater.core.shard;
+
+import io.tidewater.api.wire.Call;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.runtime.KnownTablet;
+import io.tidewater.core.runtime.Sender;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * An append on its way to a shard.
+ *
+ * @param tablet present if the node served it when the append came
+ * @param checked its record, if its rows have been checked already
+ */
+public record Delivery(
+        Call.Append call,
+        long position,
+        @Nullable KnownTablet tablet,
+        LogRecord.@Nullable Append checked,
+        Sender sender)
+        implements Arrival {}
