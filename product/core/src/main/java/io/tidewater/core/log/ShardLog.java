@@ -54,6 +54,7 @@ public final class ShardLog {
     private final Deque<Entry> waiting = new ArrayDeque<>();
     private final CompletableFuture<Void> closed = Futures.pending();
     private final List<Runnable> afterEachObject = new ArrayList<>();
+    private Runnable fetch = () -> {};
     private LongConsumer meter = _ -> {};
     private List<Entry> sending = List.of();
     private Scheduler.@Nullable Timer wakeUp;
@@ -171,6 +172,11 @@ public final class ShardLog {
         afterEachObject.add(action);
     }
 
+    /** Runs the action just before each object is made up. Records that it submits share the write. */
+    public void beforeEachWrite(Runnable action) {
+        fetch = action;
+    }
+
     /** Names who is told whenever {@link #heldBytes} changes. */
     public void onHeldBytes(LongConsumer listener) {
         meter = listener;
@@ -234,6 +240,9 @@ public final class ShardLog {
     }
 
     private void flush() {
+        // What the fetch submits needs no flush but this one.
+        flushQueued = true;
+        fetch.run();
         flushQueued = false;
         if (wakeUp != null) {
             wakeUp.cancel();

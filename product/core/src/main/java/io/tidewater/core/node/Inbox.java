@@ -8,11 +8,16 @@ import java.util.concurrent.atomic.AtomicBoolean;
 
 /**
  * Hands calls to the loop in the order of their arrival. Waking a thread costs more than serving an append, which will
- * wait for its log object anyway, so appends are handed over a few milliseconds' worth at a time. That saves
- * a fifth of the request path (journal/decisions/clients/one-connection.md). Thread-safe.
+ * wait for its log object anyway. So appends linger, and a log fetches them just before it writes
+ * (journal/decisions/speed/porting-the-append-path.md). Thread-safe.
  */
 final class Inbox {
     private static final Duration LINGER = Duration.ofMillis(3);
+
+    /** While {@link #CROWD} calls come in this time, the loop looks only this often, and nobody has to wake it. */
+    private static final Duration CROWDED_LINGER = Duration.ofMillis(20);
+
+    private static final int CROWD = 32;
 
     /** Timers and stored log objects get their turn between the parts of a flood. */
     private static final int MOST_IN_A_TURN = 256;
@@ -22,7 +27,12 @@ final class Inbox {
     private final AtomicBoolean dueNow = new AtomicBoolean();
     private final AtomicBoolean dueSoon = new AtomicBoolean();
 
+    // Confined to the loop.
+    private long countedFromNanos;
+    private long counted;
+
     Inbox(Scheduler loop) {
+        this.countedFromNanos = loop.nanoTime();
         this.loop = loop;
     }
 
@@ -33,26 +43,54 @@ final class Inbox {
 
     void runSoon(Runnable task) {
         tasks.add(task);
-        if (dueSoon.compareAndSet(false, true)) {
-            loop.schedule(LINGER, () -> drain(dueSoon));
+        if (!dueSoon.get() && dueSoon.compareAndSet(false, true)) {
+            loop.schedule(LINGER, this::look);
         }
     }
 
-    private void wake() {
-        if (dueNow.compareAndSet(false, true)) {
-            loop.execute(() -> drain(dueNow));
-        }
-    }
-
-    private void drain(AtomicBoolean due) {
-        due.set(false);
+    /** Runs what is waiting. On the loop. */
+    void drain() {
         for (int i = 0; i < MOST_IN_A_TURN; i++) {
             Runnable task = tasks.poll();
             if (task == null) {
                 return;
             }
+            counted++;
             task.run();
         }
         wake();
+    }
+
+    private void look() {
+        drain();
+        if (isCrowded()) {
+            loop.schedule(CROWDED_LINGER, this::look);
+        } else {
+            dueSoon.set(false);
+            // A task that came since the last drain has counted on this look.
+            drain();
+        }
+    }
+
+    /** Judges by a whole period, so that a few calls which come together are no crowd. */
+    private boolean isCrowded() {
+        long now = loop.nanoTime();
+        long periods = (now - countedFromNanos) / CROWDED_LINGER.toNanos();
+        if (periods == 0) {
+            return false;
+        }
+        boolean crowded = counted / periods >= CROWD;
+        countedFromNanos = now;
+        counted = 0;
+        return crowded;
+    }
+
+    private void wake() {
+        if (dueNow.compareAndSet(false, true)) {
+            loop.execute(() -> {
+                dueNow.set(false);
+                drain();
+            });
+        }
     }
 }

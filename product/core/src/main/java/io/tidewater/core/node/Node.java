@@ -85,7 +85,7 @@ public final class Node {
             }
         });
         this.pools = new Pools(settings, env);
-        this.services = new NodeServices(env, settings, counters, router, new Stalls(env.loop()));
+        this.services = new NodeServices(env, settings, counters, router, new Stalls(env.loop()), inbox::drain);
     }
 
     /** Joins the cluster in the store, or creates it. The node then takes its share of the shards by itself. */

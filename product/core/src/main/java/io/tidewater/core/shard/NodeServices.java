@@ -6,5 +6,10 @@ import io.tidewater.core.runtime.Settings;
 import io.tidewater.core.runtime.Stalls;
 import io.tidewater.protocol.routing.Caller;
 
-/** What a node hands to each of its shards, besides leases. Each may be called from any thread. */
-public record NodeServices(Environment env, Settings settings, Counters counters, Caller caller, Stalls stalls) {}
+/**
+ * What a node hands to each of its shards, besides leases.
+ *
+ * @param fetchCalls delivers the calls that are waiting for the loop. It must run there, and the others on any thread
+ */
+public record NodeServices(
+        Environment env, Settings settings, Counters counters, Caller caller, Stalls stalls, Runnable fetchCalls) {}

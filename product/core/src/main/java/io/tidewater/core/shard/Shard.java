@@ -78,6 +78,7 @@ public final class Shard {
         load = new OfferedLoad(node.env().loop());
         waiting = new WaitingAppends(node.env().loop(), load);
         context.log().onClose(leases::close);
+        context.log().beforeEachWrite(node.fetchCalls());
         new StateQuota(context, leases.state()).start();
 
         var waiters = new PublishWaiters(context.log());

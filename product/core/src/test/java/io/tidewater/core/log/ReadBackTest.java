@@ -79,6 +79,16 @@ class ReadBackTest {
     }
 
     @Test
+    void whatIsFetchedBeforeAWriteSharesIt() {
+        log.beforeEachWrite(() -> log.submit(new LogRecord.Ration(7L), ShardLog.Pace.GATHER));
+
+        write(1);
+
+        assertThat(manifest.rationBytes()).isEqualTo(7);
+        assertThat(manifest.position()).isEqualTo(2);
+    }
+
+    @Test
     void aWriteDoesNotWaitBehindScansEvenAfterATrim() {
         write(3);
         trim();
