@@ -34,6 +34,9 @@ public final class Generations {
     /** The generations after the merged ones. The open one is here only once it has rows. */
     private final List<Unmerged> unmerged = new ArrayList<>();
 
+    /** What {@link #findOpen} last found. Whatever closes or releases a generation clears it. */
+    private @Nullable Unmerged filling;
+
     private long retiredThrough;
     private long open;
     private long bytes;
@@ -90,7 +93,7 @@ public final class Generations {
     }
 
     public long openBytes() {
-        Unmerged generation = find(open);
+        Unmerged generation = findOpen();
         return generation == null ? 0 : generation.bytes;
     }
 
@@ -146,7 +149,7 @@ public final class Generations {
     }
 
     private Unmerged grow(int rows, int moreBytes, long atMillis) {
-        Unmerged generation = find(open);
+        Unmerged generation = findOpen();
         if (generation == null) {
             generation = new Unmerged(atMillis);
             unmerged.add(generation);
@@ -158,8 +161,9 @@ public final class Generations {
 
     /** An empty generation stays open, so that seals that come together share one. */
     void seal() {
-        if (find(open) != null) {
+        if (findOpen() != null) {
             open++;
+            filling = null;
         }
     }
 
@@ -233,6 +237,15 @@ public final class Generations {
             account(-generation.bytes, -sizeOf(generation.logged));
         }
         generations.clear();
+        filling = null;
+    }
+
+    /** Every append asks, and finding it by its number would touch four more objects. */
+    private @Nullable Unmerged findOpen() {
+        if (filling == null) {
+            filling = find(open);
+        }
+        return filling;
     }
 
     private @Nullable Unmerged find(long number) {

@@ -15,9 +15,11 @@ import io.tidewater.core.format.snapshot.StreamEntry.LastBatch;
 import io.tidewater.core.format.snapshot.StreamEntry.Place;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** One tablet's streams, and the checks that make each batch count once (rule R2). */
@@ -44,10 +46,14 @@ public final class Streams {
 
     record Refused(Outcome.Refused failure) implements Verdict {}
 
-    private final TreeMap<String, StreamEntry> entries = new TreeMap<>();
+    private final TreeMap<String, LiveStream> entries = new TreeMap<>();
     private final FormerWriters formerWriters;
     private long lastToken;
     private long entryBytes;
+
+    // Most tablets have one writer, whose appends all carry the same string, so it need not even be read.
+    private @Nullable String lastName;
+    private @Nullable LiveStream last;
 
     public Streams(List<StreamEntry> saved, List<SavedTablet.FormerWriter> formerWriters, long lastToken) {
         saved.forEach(this::put);
@@ -65,28 +71,27 @@ public final class Streams {
     }
 
     public List<StreamState> states() {
-        return entries.values().stream().map(Streams::stateOf).toList();
+        return copies().map(Streams::stateOf).toList();
     }
 
     /** With their {@link WriterTokens} as clients hold them. */
     public List<StreamState> shownStates() {
-        return entries.values().stream()
-                .map(entry -> WriterTokens.shown(stateOf(entry), entry.writer()))
+        return copies().map(entry -> WriterTokens.shown(stateOf(entry), entry.writer()))
                 .toList();
     }
 
     /** The counter that a client's token stands for. Any other is left as it is, for the log to judge. */
     public long counterOf(String stream, long token) {
-        StreamEntry entry = entries.get(stream);
-        return entry != null && WriterTokens.shown(entry.token(), entry.writer()) == token ? entry.token() : token;
+        LiveStream entry = appendedTo(stream);
+        return entry != null && entry.shownToken() == token ? entry.token() : token;
     }
 
     public Optional<StreamState> stateOf(String stream) {
-        return Optional.ofNullable(entries.get(stream)).map(Streams::stateOf);
+        return Optional.ofNullable(copyOf(stream)).map(Streams::stateOf);
     }
 
     public List<StreamEntry> entries() {
-        return List.copyOf(entries.values());
+        return copies().toList();
     }
 
     /** Fences every writer, and leaves out the next {@code skipped} tokens. See {@link Reconciler}. */
@@ -111,7 +116,8 @@ public final class Streams {
                 .findFirst()
                 .orElseThrow();
         entries().forEach(this::stop);
-        stop(entries.getOrDefault(standIn, new StreamEntry(standIn, STOPPER, 0, 0, 0, new Place(0, 0), null, null)));
+        stop(Objects.requireNonNullElse(
+                copyOf(standIn), new StreamEntry(standIn, STOPPER, 0, 0, 0, new Place(0, 0), null, null)));
     }
 
     private void stop(StreamEntry entry) {
@@ -120,22 +126,22 @@ public final class Streams {
 
     /** The rows that the offsets vouch for. A stopped stream's offset vouches for none. */
     public long acknowledgedRows() {
-        return entries.values().stream()
-                .filter(entry -> !isStopped(entry))
+        return copies().filter(entry -> !isStopped(entry))
                 .mapToLong(StreamEntry::nextOffset)
                 .sum();
     }
 
     public boolean anyStopped() {
-        return entries.values().stream().anyMatch(Streams::isStopped);
+        return copies().anyMatch(Streams::isStopped);
     }
 
     /** Why a writer that resumed this stream from its offset might skip or double rows, if it might. */
     public Optional<String> whyStopped(TableName table, String stream) {
-        StreamEntry entry = entries.get(stream);
+        StreamEntry entry = copyOf(stream);
         Optional<StreamEntry> stopped = entry != null
                 ? Optional.of(entry).filter(Streams::isStopped)
                 : entries.subMap(STAND_IN, STAND_IN + Character.MAX_VALUE).values().stream()
+                        .map(LiveStream::entry)
                         .filter(Streams::isStopped)
                         .findFirst();
         return stopped.map(cause -> "stream \"" + stream + "\" of " + table + " was stopped by accept-loss, because "
@@ -152,7 +158,7 @@ public final class Streams {
 
     /** The streams may not grow past {@code ration} bytes. */
     Outcome open(LogRecord.Open open, long atMillis, long ration) {
-        StreamEntry old = entries.get(open.stream());
+        StreamEntry old = copyOf(open.stream());
         if (old != null && old.writer().equals(open.writer())) {
             return new Outcome.Opened(stateOf(old));
         }
@@ -198,7 +204,7 @@ public final class Streams {
     }
 
     Outcome delete(LogRecord.Delete delete, long atMillis) {
-        StreamEntry entry = entries.get(delete.stream());
+        StreamEntry entry = copyOf(delete.stream());
         if (entry != null && entry.token() != delete.token()) {
             return refuse(
                     ErrorCode.STREAM_FENCED,
@@ -208,6 +214,7 @@ public final class Streams {
         }
         if (entry != null) {
             entries.remove(entry.name());
+            forgetLast();
             entryBytes -= sizeOf(entry);
             formerWriters.add(entry.name(), entry.writer(), atMillis, entries.size());
         }
@@ -216,7 +223,7 @@ public final class Streams {
 
     /** Checks the token, then the offset, and moves the stream on if the batch is fresh. */
     Verdict append(LogRecord.Append append, long ration) {
-        StreamEntry entry = entries.get(append.stream());
+        LiveStream entry = appendedTo(append.stream());
         if (entry == null) {
             return new Refused(
                     refuse(ErrorCode.NO_SUCH_STREAM, append, append.stream(), "was deleted or never opened"));
@@ -238,29 +245,19 @@ public final class Streams {
         if (append.rows() == 0 && place.isBefore(entry.savedAt())) {
             return new Duplicate();
         }
-        boolean saves = append.cursor() != null;
-        if (sizeOf(append.cursor()) > sizeOf(entry.cursor()) && sizeBytes() >= ration) {
-            return new Refused(noRoom(append, entry.name()));
+        String cursor = append.cursor();
+        long growth = cursor == null ? 0 : cursorBytes(cursor.length()) - cursorBytes(entry.cursorLength());
+        if (growth > 0 && sizeBytes() >= ration) {
+            return new Refused(noRoom(append, append.stream()));
         }
-        put(new StreamEntry(
-                entry.name(),
-                entry.writer(),
-                entry.token(),
-                entry.epoch(),
-                Math.max(end, entry.nextOffset()),
-                saves ? place : entry.savedAt(),
-                saves ? append.cursor() : entry.cursor(),
-                append.rows() == 0 ? entry.lastBatch() : lastBatchOf(append)));
+        entryBytes += growth;
+        entry.take(append, place);
         return new Fresh();
     }
 
-    private static @Nullable LastBatch lastBatchOf(LogRecord.Append append) {
-        SavedDigest digest = append.digest();
-        return digest == null ? null : new LastBatch(append.rows(), append.schemaId(), digest);
-    }
-
     /** A batch that lies wholly below the next offset is a repeat, unless its rows are proven to be others. */
-    private static Verdict repeated(LogRecord.Append append, StreamEntry entry) {
+    private static Verdict repeated(LogRecord.Append append, LiveStream stream) {
+        StreamEntry entry = stream.entry();
         if (!contradicts(append, entry)) {
             return new Duplicate();
         }
@@ -296,9 +293,33 @@ public final class Streams {
                         new Range(offset + rows - 1, 1), digest.lastRow());
     }
 
+    @SuppressWarnings({"ReferenceEquality", "StringEquality"}) // An equal string only costs the look-up.
+    private @Nullable LiveStream appendedTo(String stream) {
+        if (stream != lastName) {
+            last = entries.get(stream);
+            lastName = stream;
+        }
+        return last;
+    }
+
+    private void forgetLast() {
+        lastName = null;
+        last = null;
+    }
+
+    private @Nullable StreamEntry copyOf(String stream) {
+        LiveStream live = entries.get(stream);
+        return live == null ? null : live.entry();
+    }
+
+    private Stream<StreamEntry> copies() {
+        return entries.values().stream().map(LiveStream::entry);
+    }
+
     private void put(StreamEntry entry) {
-        StreamEntry old = entries.put(entry.name(), entry);
-        entryBytes += sizeOf(entry) - (old == null ? 0 : sizeOf(old));
+        LiveStream old = entries.put(entry.name(), new LiveStream(entry));
+        entryBytes += sizeOf(entry) - (old == null ? 0 : sizeOf(old.entry()));
+        forgetLast();
     }
 
     private static StreamState stateOf(StreamEntry entry) {
@@ -310,12 +331,16 @@ public final class Streams {
     }
 
     private static long sizeOf(StreamEntry entry) {
-        return ENTRY_BYTES + entry.name().length() + entry.writer().length() + sizeOf(entry.cursor());
+        String cursor = entry.cursor();
+        return ENTRY_BYTES
+                + entry.name().length()
+                + entry.writer().length()
+                + cursorBytes(cursor == null ? 0 : cursor.length());
     }
 
     /** A short cursor is part of what every stream is charged. */
-    private static long sizeOf(@Nullable String cursor) {
-        return cursor == null ? 0 : (long) cursor.length() / CURSOR_STEP * CURSOR_STEP;
+    private static long cursorBytes(int length) {
+        return (long) length / CURSOR_STEP * CURSOR_STEP;
     }
 
     private Outcome.Refused noRoom(LogRecord.OfTablet record, String stream) {
@@ -327,11 +352,11 @@ public final class Streams {
                         + sizeBytes() + " bytes. Delete the streams that are finished");
     }
 
-    private static Refused misplaced(ErrorCode code, LogRecord.Append append, StreamEntry entry) {
+    private static Refused misplaced(ErrorCode code, LogRecord.Append append, LiveStream entry) {
         return new Refused(refuse(
                 code,
                 append,
-                entry.name(),
+                append.stream(),
                 "continues at offset " + entry.nextOffset() + ", but the batch has " + append.rows()
                         + " rows from offset " + append.offset()));
     }

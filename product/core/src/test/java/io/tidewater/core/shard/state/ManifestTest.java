@@ -62,6 +62,29 @@ class ManifestTest {
         assertThat(rows().unmerged()).extracting(Generation::rows).containsExactly(10L);
     }
 
+    /** One object, so that nothing is read back from a snapshot between the records. */
+    @Test
+    void whatATabletRemembersOfItsLastAppendDoesNotOutliveAnOpenADeleteOrASeal() {
+        List<LogRecord> records = List.of(
+                append(1, 0, 10),
+                new LogRecord.Open(CLICKS, "s", "writer-2", 0),
+                append(1, 10, 1),
+                append(2, 10, 2),
+                new LogRecord.Seal(CLICKS),
+                append(2, 12, 3),
+                new LogRecord.Delete(CLICKS, "s", 2),
+                append(2, 15, 4));
+
+        List<Outcome> outcomes =
+                manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, manifest.epoch(), 0, records));
+
+        assertThat(outcomes)
+                .filteredOn(Outcome.Refused.class::isInstance)
+                .extracting(outcome -> ((Outcome.Refused) outcome).code())
+                .containsExactly(ErrorCode.STREAM_FENCED, ErrorCode.NO_SUCH_STREAM);
+        assertThat(rows().unmerged()).extracting(Generation::rows).containsExactly(12L, 3L);
+    }
+
     @Test
     void aLateRepeatOfAnEmptyBatchDoesNotMoveTheCursorBack() {
         var first = new LogRecord.Append(CLICKS, "s", 1, 0, 1, 0, "first", 0, new byte[0], null);

@@ -1,0 +1,79 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.SavedDigest;
+import io.tidewater.core.format.snapshot.StreamEntry;
+import io.tidewater.core.format.snapshot.StreamEntry.LastBatch;
+import io.tidewater.core.format.snapshot.StreamEntry.Place;
+import org.jspecify.annotations.Nullable;
+
+/** A {@link StreamEntry} that changes in place, so that an append touches this object and no other. */
+final class LiveStream {
+    private final String name;
+    private final String writer;
+    private final long token;
+    private final long shownToken;
+    private final long epoch;
+    private long nextOffset;
+    private long savedOffset;
+    private long savedSequence;
+    private @Nullable String cursor;
+    private int cursorLength;
+    private @Nullable LastBatch lastBatch;
+
+    LiveStream(StreamEntry saved) {
+        name = saved.name();
+        writer = saved.writer();
+        token = saved.token();
+        shownToken = WriterTokens.shown(token, writer);
+        epoch = saved.epoch();
+        nextOffset = saved.nextOffset();
+        saveCursor(saved.cursor(), saved.savedAt());
+        lastBatch = saved.lastBatch();
+    }
+
+    /** A copy, which other threads may read. */
+    StreamEntry entry() {
+        return new StreamEntry(name, writer, token, epoch, nextOffset, savedAt(), cursor, lastBatch);
+    }
+
+    long token() {
+        return token;
+    }
+
+    /** See {@link WriterTokens}. */
+    long shownToken() {
+        return shownToken;
+    }
+
+    long nextOffset() {
+        return nextOffset;
+    }
+
+    Place savedAt() {
+        return new Place(savedOffset, savedSequence);
+    }
+
+    int cursorLength() {
+        return cursorLength;
+    }
+
+    /** Moves on by a fresh batch, which ends at this place. */
+    void take(LogRecord.Append append, Place place) {
+        nextOffset = Math.max(place.offset(), nextOffset);
+        if (append.cursor() != null) {
+            saveCursor(append.cursor(), place);
+        }
+        if (append.rows() != 0) {
+            SavedDigest digest = append.digest();
+            lastBatch = digest == null ? null : new LastBatch(append.rows(), append.schemaId(), digest);
+        }
+    }
+
+    private void saveCursor(@Nullable String saved, Place place) {
+        cursor = saved;
+        cursorLength = saved == null ? 0 : saved.length();
+        savedOffset = place.offset();
+        savedSequence = place.sequence();
+    }
+}
