@@ -101,7 +101,7 @@ public final class Shard {
         var views = new Views(manifest, node.env().store(), context.log()::readableUntilMillis);
         reinstaller = new Reinstaller(context);
         tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
-        streams = new StreamCalls(context, lookup, node, leases, mergeTrigger, load);
+        streams = new StreamCalls(context, lookup, leases, mergeTrigger, load);
         checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks);
     }
 

@@ -50,13 +50,7 @@ final class StreamCalls {
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
 
-    StreamCalls(
-            ShardContext context,
-            Lookup lookup,
-            NodeServices node,
-            Leases leases,
-            MergeTrigger mergeTrigger,
-            OfferedLoad load) {
+    StreamCalls(ShardContext context, Lookup lookup, Leases leases, MergeTrigger mergeTrigger, OfferedLoad load) {
         this.context = context;
         this.lookup = lookup;
         this.checker = new RowChecker(context.env().decoder());
