@@ -10,7 +10,7 @@ shard from the first lost position on, or the table has holes. From then on it m
 
 **What is left out.** The command runs in one step, followed by two seconds in which nothing runs. Without those, a write whose read-back passed just before the loss would be
 acknowledged just after the command, which no real command is quick enough for. `RepairTest` kills and races it at each write instead. A loss that would leave a table unreadable is
-put back. Splits and snapshots are never lost, and a scan that spans a loss is not judged.
+put back. Splits and snapshots are never lost. A scan that spans a loss may hold rows that were given up, but [must hold all others](../../bugs/repair/scan-across-an-accepted-loss.md).
 
 **What it found.** [Free positions below the bar](../../bugs/repair/accept-loss-left-positions-free.md), and tokens that survived in a table that was being dropped. It did *not* find
 [the unfenced calls](../../bugs/repair/calls-between-shards-were-not-fenced.md) in 1,200 seeds that all had the fault, so those have scenarios.

@@ -10,6 +10,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.protocol.routing.Caller;
+import io.tidewater.core.shard.state.GenerationNumbering;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -56,6 +57,12 @@ public record ScanPlan(Reply.Table table, List<DataFile> merged, List<Generation
                         "table \"" + table.definition().name() + "\" was dropped during the scan");
             }
             long covered = table.receipt().published().get(tablet.tablet());
+            // The base table would seem to cover every generation of the tablet.
+            if (GenerationNumbering.isRenumbered(covered, tablet.openGeneration())) {
+                throw new TidewaterException(
+                        ErrorCode.UNAVAILABLE,
+                        "a loss was accepted during the scan of " + table.definition().name() + ": run it again");
+            }
             if (covered < tablet.retiredThrough()) {
                 throw new IllegalStateException(table.definition().name() + " tablet " + tablet.tablet()
                         + " retired generation " + tablet.retiredThrough() + ", but its base table ends at " + covered);

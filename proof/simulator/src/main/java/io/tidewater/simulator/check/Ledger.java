@@ -70,12 +70,11 @@ public final class Ledger {
         if (batch.isLost() || batch.isSurelyStored()) {
             return;
         }
-        if (mayBeDropped(batch.session.tableId)) {
-            // Its tablet had yet to hear of the drop. Only an accepted loss can bring the table back, with or without
-            // it.
-            batch.acknowledgedAt = NEVER;
-        } else {
+        if (!mayBeDropped(batch.session.tableId)) {
             world.fail(Promise.AcknowledgedRowsAppearOnce.broken(batch + " was acknowledged, but is not stored"));
+        } else if (losses.touchedSince(batch.session.tableId, batch.session.began)) {
+            // Its tablet had yet to hear of a drop. The loss may have brought the table back, with or without it.
+            batch.acknowledgedAt = NEVER;
         }
     }
 
@@ -101,6 +100,9 @@ public final class Ledger {
             batch.readFromBaseAt = NEVER;
             if (batch.rows == 0) {
                 batch.lostAt = batch.acknowledgedAt >= firstLostStep ? world.steps() : batch.lostAt;
+            } else if (batch.storedAt == NEVER) {
+                // If it was acknowledged, that was after a drop which the loss has undone.
+                batch.acknowledgedAt = NEVER;
             } else if (batch.isSurelyStored() && !held.get(batch.number)) {
                 if (!mayBeDropped(tableId) && !mayGo.test(batch.session.opened.name(), batch.storedAt)) {
                     world.fail(
@@ -112,12 +114,11 @@ public final class Ledger {
         }
     }
 
-    /** The rows that a successful scan gave. One that spans an accepted loss may have read either history. */
+    /** The rows that a successful scan gave. One that spans an accepted loss may also hold rows that were given up. */
     public void scanned(String tableId, long began, long[] ids) {
-        if (losses.touchedSince(tableId, began)) {
-            return;
-        }
-        BitSet held = readBy("a scan", tableId, ids);
+        BitSet held = losses.touchedSince(tableId, began)
+                ? batchesIn(tableId, ids, "a scan across a loss")
+                : readBy("a scan", tableId, ids);
         require(Promise.AcknowledgedRowsAppearOnce, tableId, held, batch -> batch.acknowledgedAt < began, "a scan");
         require(Promise.ReadsNeverGoBack, tableId, held, batch -> batch.readAt < began, "a scan");
     }
@@ -125,6 +126,7 @@ public final class Ledger {
     /** The rows of a version of the base table, which was asked for at the step {@code began}. */
     public void scannedBase(String tableId, long began, long[] ids) {
         if (losses.touchedSince(tableId, began)) {
+            batchesIn(tableId, ids, "the base table across a loss");
             return;
         }
         BitSet held = readBy("the base table", tableId, ids);

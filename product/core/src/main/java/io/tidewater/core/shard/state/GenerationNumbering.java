@@ -20,6 +20,11 @@ public record GenerationNumbering(long base) {
         return new GenerationNumbering(Math.max(base + LEAST_STEP, nowMillis * PER_MILLISECOND));
     }
 
+    /** Whether a shown generation is so far above another that it can only be from a later numbering. */
+    public static boolean isRenumbered(long shown, long shownBefore) {
+        return shown - shownBefore >= LEAST_STEP / 2;
+    }
+
     /** 0 says that a tablet never had rows, which means the same in every numbering. */
     public long shown(long generation) {
         return generation == 0 ? 0 : base + generation;
