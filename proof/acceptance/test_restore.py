@@ -60,10 +60,12 @@ def test_no_ticket_or_writer_outlives_a_restore(frail: FrailCluster, tmp_path: P
         stop_nodes(frail)
 
         frail.run("restore", "--from", VAULT, "--store", f"{NEW}{attempt}")
+        frail.run("verify", "--store", f"{NEW}{attempt}")
         serve(frail, f"{NEW}{attempt}")
 
         Writer(frail).append(f"new {attempt}")
         assert survivor.attempt("stale").get("code") == "no_such_table"
+        assert notes(frail) == ["kept", f"new {attempt}"]
         frail.run("checkpoint", TABLE)
         assert notes(frail) == ["kept", f"new {attempt}"]
         assert frail.count(TABLE, "--base-only") == 2

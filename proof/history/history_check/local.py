@@ -46,8 +46,6 @@ def main() -> int:
         settings += ["merges-per-version=6"] if quick else []  # so that look-ups meet merges without a version
     if quick and not old_build:
         settings.append("rewrite-wait=1s")  # or a schema change would take half of --most-wait
-    if quick and not old_build:
-        settings.append("rewrite-wait=1s")  # so that readers also meet rewrites that they have given up waiting for
     if quick and not options.flood:
         settings.append("workers=3")  # so that checkpoints queue
     shape = Shape(

@@ -9,8 +9,8 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.protocol.routing.Caller;
 import io.tidewater.core.shard.state.GenerationNumbering;
+import io.tidewater.protocol.routing.Caller;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
@@ -61,7 +61,8 @@ public record ScanPlan(Reply.Table table, List<DataFile> merged, List<Generation
             if (GenerationNumbering.isRenumbered(covered, tablet.openGeneration())) {
                 throw new TidewaterException(
                         ErrorCode.UNAVAILABLE,
-                        "a loss was accepted during the scan of " + table.definition().name() + ": run it again");
+                        "a loss was accepted during the scan of "
+                                + table.definition().name() + ": run it again");
             }
             if (covered < tablet.retiredThrough()) {
                 throw new IllegalStateException(table.definition().name() + " tablet " + tablet.tablet()

@@ -77,6 +77,8 @@ class UndoneChildTest {
 
             if (thenKilled && left.get() < 0) {
                 assertThat(end).hasStackTraceContaining("killed");
+            } else if (end != null) {
+                assertThat(end).hasMessageContainingAll("the bucket changed meanwhile", "is run again");
             }
 
             Repair again = salvage(store);
