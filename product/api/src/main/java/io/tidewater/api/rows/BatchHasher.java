@@ -9,6 +9,7 @@ import java.lang.invoke.MethodHandles;
 import java.lang.invoke.VarHandle;
 import java.nio.ByteOrder;
 import java.util.zip.CRC32C;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Works out a {@link BatchDigest} from an encoded batch, in place. Each hash is a sum, over the values that are not null, of
@@ -20,8 +21,26 @@ final class BatchHasher {
     /** 2^64 over the golden ratio, whose small multiples lie far apart. */
     private static final long STRIDE = 0x9E3779B97F4A7C15L;
 
-    /** A column's slots, of which those before {@code firstEnd} are the first row's, and from {@code lastStart} the last's. */
-    private record Slots(int count, int firstEnd, int lastStart, boolean ordered) {}
+    /**
+     * A column's slots, of which those before {@code firstEnd} are the first row's, and from {@code lastStart} the last's.
+     *
+     * @param paths inside a map, which is the same in any order of its entries, each slot's place: a hash of the way to it,
+     *     by keys and by indexes in lists. Elsewhere a slot's place is its number.
+     */
+    @SuppressWarnings("ArrayRecordComponent")
+    private record Slots(int count, int firstEnd, int lastStart, int @Nullable [] paths) {
+        long place(int slot) {
+            if (paths == null) {
+                return slot * STRIDE;
+            }
+            // The last row's paths start afresh, as the first row's do, so they are set apart here.
+            return (slot >= lastStart && slot >= firstEnd ? ~paths[slot] : paths[slot]) * STRIDE;
+        }
+
+        long placeInLastRow(int slot) {
+            return (paths == null ? slot - lastStart : paths[slot]) * STRIDE;
+        }
+    }
 
     private static final class Sums {
         long all;
@@ -40,9 +59,9 @@ final class BatchHasher {
 
     BatchDigest hash(Schema schema) {
         int rows = in.readVarint();
-        var slots = new Slots(rows, 1, rows - 1, true);
+        var slots = new Slots(rows, 1, rows - 1, null);
         for (Field field : schema.fields()) {
-            hash(field, slots, false);
+            hash(field, slots, false, false);
         }
         return new BatchDigest(
                 join(exact.all, floating.all),
@@ -50,20 +69,22 @@ final class BatchHasher {
                 join(exact.lastRow, floating.lastRow));
     }
 
-    private void hash(Field field, Slots slots, boolean parentHasNulls) {
+    private void hash(Field field, Slots slots, boolean parentHasNulls, boolean isKey) {
         Type type = field.type();
         Type.Kind kind = type.kind();
         Layout layout = Layout.of(type);
         int nulls = in.readNulls(!field.required() || parentHasNulls, slots.count());
         boolean hasLengths = layout == Layout.REPEATED || (layout == Layout.BYTES && !Layout.isWide(type));
-        BatchInput lengths = hasLengths ? in.from(in.position()) : in;
+        int lengthsAt = in.position();
+        BatchInput lengths = hasLengths ? in.from(lengthsAt) : in;
         if (hasLengths) {
             in.sumLengths(countPresent(nulls, slots.count()));
         }
 
         Sums sums = layout == Layout.FLOATS || layout == Layout.DOUBLES ? floating : exact;
         long seed = mix(field.id());
-        long stride = slots.ordered() ? STRIDE : 0;
+        // A floating-point key stays out of its value's path, since a widening may change it.
+        int[] keyedPaths = isKey && sums == exact ? slots.paths() : null;
         int items = 0;
         int firstItems = 0;
         int lastItems = 0;
@@ -73,27 +94,51 @@ final class BatchHasher {
             }
             int length = hasLengths ? lengths.readVarint() : 0;
             long value = seed + (layout == Layout.BYTES ? nextBytes(kind, length) : next(layout, length));
-            sums.all += mix(value + slot * stride);
+            long placed = mix(value + slots.place(slot));
+            sums.all += placed;
             items += length;
             if (slot < slots.firstEnd()) {
-                sums.firstRow += mix(value + slot * stride);
+                sums.firstRow += placed;
                 firstItems += length;
             }
             if (slot >= slots.lastStart()) {
-                sums.lastRow += mix(value + (slot - slots.lastStart()) * stride);
+                sums.lastRow += mix(value + slots.placeInLastRow(slot));
                 lastItems += length;
+            }
+            if (keyedPaths != null) {
+                keyedPaths[slot] = (int) mix(value + keyedPaths[slot] * STRIDE);
             }
         }
 
         if (type.isNested()) {
-            // A map is the same in any order of its entries.
-            Slots inner = layout == Layout.STRUCTS
-                    ? slots
-                    : new Slots(items, firstItems, items - lastItems, slots.ordered() && kind == Type.Kind.LIST);
+            boolean isMap = kind == Type.Kind.MAP;
+            Slots inner = slots;
+            if (layout == Layout.REPEATED) {
+                int[] paths =
+                        isMap || slots.paths() != null ? pathsOfItems(slots, nulls, lengthsAt, items, isMap) : null;
+                inner = new Slots(items, firstItems, items - lastItems, paths);
+            }
+            boolean keyIsNext = isMap;
             for (Field child : type.children()) {
-                hash(child, inner, layout == Layout.STRUCTS && nulls != NO_NULLS);
+                hash(child, inner, layout == Layout.STRUCTS && nulls != NO_NULLS, keyIsNext);
+                keyIsNext = false;
             }
         }
+    }
+
+    /** The entries of one map all get the same path here. Each one's key is mixed in as the keys are read. */
+    private int[] pathsOfItems(Slots slots, int nulls, int lengthsAt, int items, boolean isMap) {
+        BatchInput lengths = in.from(lengthsAt);
+        int[] paths = new int[items];
+        int item = 0;
+        for (int slot = 0; slot < slots.count(); slot++) {
+            int length = in.isNull(nulls, slot) ? 0 : lengths.readVarint();
+            long place = slot >= slots.lastStart() ? slots.placeInLastRow(slot) : slots.place(slot);
+            for (int index = 0; index < length; index++) {
+                paths[item++] = (int) mix(place + (isMap ? 0 : index));
+            }
+        }
+        return paths;
     }
 
     private int countPresent(int nulls, int slots) {

@@ -37,7 +37,7 @@ class BatchDigestTest {
     @Test
     void theHashesAreFixed() {
         assertThat(digest(rows(FULL, BARE)))
-                .isEqualTo(new BatchDigest(-5758458767768480517L, -1775440053193075461L, 9203586707365036032L));
+                .isEqualTo(new BatchDigest(9099885132800398587L, -5363840226333747973L, 9203586707365036032L));
     }
 
     @Test
@@ -111,6 +111,53 @@ class BatchDigestTest {
                 .isEqualTo(digest(RowBatch.builder(schema)
                         .addRow(Map.of("m", map.descendingMap()))
                         .build()));
+    }
+
+    @Test
+    void aValueOfAMapBelongsToItsKeyItsRowAndItsIndex() {
+        Object[] one = withCounts(Map.of("a", List.of(1L, 2L), "b", List.of(3L, 4L)));
+        for (Object[] other : List.of(
+                withCounts(Map.of("b", List.of(1L, 2L), "a", List.of(3L, 4L))),
+                withCounts(Map.of("a", List.of(2L, 1L), "b", List.of(3L, 4L))),
+                withCounts(Map.of("a", List.of(1L, 4L), "b", List.of(3L, 2L))),
+                withCounts(Map.of("a", List.of(5L, 6L), "b", List.of(7L, 8L))))) {
+            BatchDigest digest = digest(rows(one, other));
+            BatchDigest swapped = digest(rows(other, one));
+
+            assertThat(swapped.all()).isNotEqualTo(digest.all());
+            assertThat(swapped.firstRow()).isNotEqualTo(digest.firstRow()).isEqualTo(digest.lastRow());
+            assertThat(digest(rows(BARE, one, other, BARE)).all())
+                    .isNotEqualTo(digest(rows(BARE, other, one, BARE)).all());
+        }
+    }
+
+    @Test
+    void mapsAtAnyDepthHashAlikeInAnyOrderAndWhereverTheBatchIsCut() {
+        Schema schema = Schema.parse("v list<map<string, struct<m map<int, list<int>>>>>");
+        var inner = new TreeMap<>(Map.of(1, Arrays.asList(1, null, 2), 2, List.<Integer>of(), 3, List.of(4)));
+        var outer = new TreeMap<>(Map.of("a", Map.of("m", inner), "b", Map.of()));
+        var reversed = new TreeMap<>(Map.of("a", Map.of("m", inner.descendingMap()), "b", Map.of())).descendingMap();
+        long alone = digest(RowBatch.builder(schema).addRow(Map.of("v", Arrays.asList(outer, null, outer))).build()).all();
+
+        Map<String, Object> row = Map.of("v", Arrays.asList(reversed, null, reversed));
+        BatchDigest among = digest(RowBatch.builder(schema).addRow(row).addRow(Map.of("v", List.of(outer))).addRow(row).build());
+
+        assertThat(List.of(among.firstRow(), among.lastRow())).containsOnly(alone);
+    }
+
+    @Test
+    void aKeyThatIsADoubleInOneSchemaAndAFloatInAnotherProvesNothing() {
+        Map<String, Object> row = Map.of("m", Map.of("0.1", 1));
+        long narrow = digest(RowBatch.builder(Schema.parse("m map<float, int>")).addRow(row).build()).all();
+        long wide = digest(RowBatch.builder(Schema.parse("m map<double, int>")).addRow(row).build()).all();
+
+        assertThat(BatchDigest.differ(narrow, wide, false)).isFalse();
+    }
+
+    private static Object[] withCounts(Map<String, List<Long>> counts) {
+        Object[] row = BARE.clone();
+        row[row.length - 1] = counts;
+        return row;
     }
 
     @ParameterizedTest
