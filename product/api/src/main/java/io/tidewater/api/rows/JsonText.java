@@ -50,11 +50,20 @@ final class JsonText {
                 write(item, out);
             }
             out.writeEndArray();
-        } else if (value instanceof Number || value instanceof Boolean) {
+        } else if (isJsonNumber(value) || value instanceof Boolean) {
             out.writeRawValue(value.toString());
         } else {
             out.writeString(textOf(value));
         }
+    }
+
+    /** JSON has no NaN or infinity, so those are written as strings, as in a scan. */
+    private static boolean isJsonNumber(Object value) {
+        if (value instanceof Number number) {
+            boolean isFloating = number instanceof Double || number instanceof Float;
+            return !isFloating || Double.isFinite(number.doubleValue());
+        }
+        return false;
     }
 
     private static String textOf(@Nullable Object value) {

@@ -137,10 +137,17 @@ class BatchDigestTest {
         var inner = new TreeMap<>(Map.of(1, Arrays.asList(1, null, 2), 2, List.<Integer>of(), 3, List.of(4)));
         var outer = new TreeMap<>(Map.of("a", Map.of("m", inner), "b", Map.of()));
         var reversed = new TreeMap<>(Map.of("a", Map.of("m", inner.descendingMap()), "b", Map.of())).descendingMap();
-        long alone = digest(RowBatch.builder(schema).addRow(Map.of("v", Arrays.asList(outer, null, outer))).build()).all();
+        long alone = digest(RowBatch.builder(schema)
+                        .addRow(Map.of("v", Arrays.asList(outer, null, outer)))
+                        .build())
+                .all();
 
         Map<String, Object> row = Map.of("v", Arrays.asList(reversed, null, reversed));
-        BatchDigest among = digest(RowBatch.builder(schema).addRow(row).addRow(Map.of("v", List.of(outer))).addRow(row).build());
+        BatchDigest among = digest(RowBatch.builder(schema)
+                .addRow(row)
+                .addRow(Map.of("v", List.of(outer)))
+                .addRow(row)
+                .build());
 
         assertThat(List.of(among.firstRow(), among.lastRow())).containsOnly(alone);
     }
@@ -148,8 +155,14 @@ class BatchDigestTest {
     @Test
     void aKeyThatIsADoubleInOneSchemaAndAFloatInAnotherProvesNothing() {
         Map<String, Object> row = Map.of("m", Map.of("0.1", 1));
-        long narrow = digest(RowBatch.builder(Schema.parse("m map<float, int>")).addRow(row).build()).all();
-        long wide = digest(RowBatch.builder(Schema.parse("m map<double, int>")).addRow(row).build()).all();
+        long narrow = digest(RowBatch.builder(Schema.parse("m map<float, int>"))
+                        .addRow(row)
+                        .build())
+                .all();
+        long wide = digest(RowBatch.builder(Schema.parse("m map<double, int>"))
+                        .addRow(row)
+                        .build())
+                .all();
 
         assertThat(BatchDigest.differ(narrow, wide, false)).isFalse();
     }
