@@ -418,6 +418,28 @@ def test_damage_leaves_the_last_backup_standing_and_a_restore_says_what_it_costs
     assert "was stopped" in post(frail, f"{TABLE}/streams/job/open")["message"]
 
 
+def test_a_cluster_that_was_wound_back_without_a_trace_does_not_replace_its_backup(frail: FrailCluster):
+    frail.start_nodes()
+    tables = make_tables(frail, 1)
+    add_rows(frail, tables, checkpoint=True)
+    stop_nodes(frail)
+    earlier = objects(frail, "frail/")
+    frail.start_nodes()
+    add_rows(frail, tables, checkpoint=False)
+    frail.kill_nodes()
+    frail.run("backup", "--to", VAULT)
+    wind_back(frail, "frail/", earlier)
+
+    assert "has been wound back" in refusal(frail, "backup", "--to", VAULT)
+    # Nodes see nothing wrong, and fill the same positions again.
+    frail.start_nodes()
+    for _ in range(5):
+        add_rows(frail, tables, checkpoint=False)
+    assert "has been wound back" in refusal(frail, "backup", "--to", VAULT)
+
+    assert frail.json("restore", "--from", VAULT, "--store", NEW)["rows"] == 2
+
+
 @pytest.mark.parametrize("folder", sorted((ROOT / "proof/fixtures").glob("spread-*")), ids=lambda folder: folder.name)
 def test_a_stopped_copy_of_several_buckets_is_restored_whole(frail: FrailCluster, folder: Path):
     for file in (each for each in folder.rglob("*") if each.is_file()):
@@ -449,7 +471,8 @@ def test_a_bucket_that_was_wound_back_is_fitted_to_the_other(frail: FrailCluster
     add_rows(frail, tables, checkpoint=True, jobs=jobs)
     stop_nodes(frail)
     earlier = objects(frail, wound_back)
-    frail.start_nodes()
+    # A sweep would discard the parent's log, and then a child in the wound-back bucket has no state left.
+    frail.start_nodes("--sweep-interval=1000d")
     frail.run("shard", "split", "000", "--yes")
     add_rows(frail, tables, checkpoint=True, jobs=jobs)
     stop_nodes(frail)

@@ -14,6 +14,7 @@ import io.tidewater.core.format.backup.RunResult;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.port.BaseCopier;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.repair.copy.ClusterSource;
 import io.tidewater.repair.copy.Reservation;
 import io.tidewater.repair.copy.Runs;
 import io.tidewater.repair.copy.Source;
@@ -71,7 +72,7 @@ public final class Backup implements Source.Sink {
      * @param cluster the store that the source reads
      */
     public static CompletableFuture<Runs.Run> run(
-            Source source, ObjectStore cluster, ObjectStore backup, Workshop shop) {
+            ClusterSource source, ObjectStore cluster, ObjectStore backup, Workshop shop) {
         var runs = new Runs(backup, RUNS);
         long now = shop.loop().wallMillis();
         var entry = new RunEntry(
@@ -128,14 +129,21 @@ public final class Backup implements Source.Sink {
         });
     }
 
-    private CompletableFuture<Runs.Run> fill(Source source, ObjectStore cluster, Runs runs, Runs.Run begun) {
+    private CompletableFuture<Runs.Run> fill(ClusterSource source, ObjectStore cluster, Runs runs, Runs.Run begun) {
         // Whatever the sweep misses goes when this run finishes.
         CompletableFuture<?> swept = stock.sweep(cluster).exceptionally(_ -> null);
-        return source.copyTo(this)
+        // A bucket that was wound back whole shows no sign of it, and the last backup may have the only copy of its
+        // rows.
+        return runs.lastFinished()
+                .thenAccept(last -> last.ifPresent(
+                        earlier -> source.requirePassed(earlier.result().logEnds())))
+                .thenCompose(_ -> source.copyTo(this))
                 .whenComplete((_, _) -> stock.close())
                 .thenCompose(_ -> swept)
                 .thenCompose(_ -> runs.finish(
-                        begun, begun.entry().source(), new RunResult(tables.sum(), rows.sum(), parts.get(), List.of())))
+                        begun,
+                        begun.entry().source(),
+                        new RunResult(tables.sum(), rows.sum(), parts.get(), List.of(), source.logEnds())))
                 .thenCompose(finished -> clearUp(runs, finished).thenApply(_ -> finished));
     }
 

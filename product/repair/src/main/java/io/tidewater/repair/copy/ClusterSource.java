@@ -8,6 +8,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.backup.LogEnd;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
@@ -57,6 +58,16 @@ public final class ClusterSource implements Source {
     @Override
     public Provenance provenance() {
         return provenance;
+    }
+
+    /** Makes it damage if a log has not passed through these states. Called before the copying. */
+    public void requirePassed(List<LogEnd> earlier) {
+        reader.requirePassed(earlier);
+    }
+
+    /** How far each shard's log has been read. */
+    public List<LogEnd> logEnds() {
+        return reader.logEnds();
     }
 
     /** A few shards at a time, so that memory holds only their logged rows. Tables of several tablets follow. */

@@ -7,6 +7,7 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.backup.LogEnd;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.HighWaterMarks;
@@ -14,11 +15,15 @@ import io.tidewater.core.log.Replay;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.store.ObjectStore;
 import java.time.Instant;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.function.BinaryOperator;
 import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
@@ -106,6 +111,9 @@ public final class ShardReader {
             if (!manifest.isSplit() && manifest.position() < marks.reached(shard)) {
                 throw new TidewaterException(ErrorCode.CORRUPT, shortfall(manifest, marks.reached(shard)));
             }
+            if (!manifest.isSplit()) {
+                noteEnd(manifest);
+            }
             return manifest;
         }
 
@@ -132,6 +140,8 @@ public final class ShardReader {
     private final int roots;
     private final HighWaterMarks marks;
     private final Salvager salvager;
+    private final Map<String, LogEnd> ends = new ConcurrentSkipListMap<>();
+    private volatile List<LogEnd> passed = List.of();
 
     /** The {@code marks} must be older than any reading, or a log that has only grown would look short. */
     public ShardReader(ObjectStore store, Workshop shop, int roots, HighWaterMarks marks, Salvager salvager) {
@@ -146,6 +156,36 @@ public final class ShardReader {
         return new ShardMap(roots).shards();
     }
 
+    void requirePassed(List<LogEnd> earlier) {
+        passed = earlier;
+    }
+
+    List<LogEnd> logEnds() {
+        return List.copyOf(ends.values());
+    }
+
+    /** Positions and origins carry on through a split. */
+    private void noteEnd(Manifest manifest) {
+        String shard = manifest.shard().name();
+        for (LogEnd then : passed) {
+            boolean undone = shard.startsWith(then.shard())
+                    ? manifest.position() < then.position()
+                            || (then.origin() != null && !manifest.descendsFrom(then.origin()))
+                    : then.shard().startsWith(shard);
+            if (undone) {
+                throw new TidewaterException(
+                        ErrorCode.CORRUPT,
+                        "shard " + shard + " has been wound back, and has lost what that backup read at position "
+                                + then.position()
+                                + ". Restore the backup to have its rows again, or back up to another prefix");
+            }
+        }
+        ends.merge(
+                shard,
+                new LogEnd(shard, manifest.position(), manifest.origin()),
+                BinaryOperator.maxBy(Comparator.comparingLong(LogEnd::position)));
+    }
+
     Tail follow(ShardId shard, Consumer<Manifest> watcher, Consumer<Loss> losses) {
         return new Tail(shard, watcher, losses);
     }
@@ -158,9 +198,11 @@ public final class ShardReader {
         long keptMillis = left.manifest.writtenAtMillis();
         return new Loss(
                 List.copyOf(tables),
-                shortfall(left.manifest, left.reached) + ". What it was sent"
-                        + (keptMillis == 0 ? "" : " after " + Instant.ofEpochMilli(keptMillis))
-                        + " is gone, new tables too, and its streams resume from before that");
+                shortfall(left.manifest, left.reached) + ". "
+                        + (keptMillis == 0
+                                ? "Nothing is left of it, so the tables that it held are gone, and cannot all be named"
+                                : "What it was sent after " + Instant.ofEpochMilli(keptMillis)
+                                        + " is gone, new tables too, and its streams resume from before that"));
     }
 
     private static String shortfall(Manifest manifest, long reached) {

@@ -172,7 +172,8 @@ public final class Restore implements Source.Sink {
                 tables.sum(),
                 rows.sum(),
                 0,
-                losses.stream().sorted(Comparator.comparing(Loss::what)).toList());
+                losses.stream().sorted(Comparator.comparing(Loss::what)).toList(),
+                List.of());
     }
 
     @Override

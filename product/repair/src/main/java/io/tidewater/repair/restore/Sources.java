@@ -50,7 +50,7 @@ public final class Sources {
     private Sources() {}
 
     /** A cluster that has been opened as its nodes open it, and whose logs must be whole. */
-    public static Source wholeCluster(ObjectStore store, Workshop shop) {
+    public static ClusterSource wholeCluster(ObjectStore store, Workshop shop) {
         return cluster(store, Futures.await(ClusterFile.open(store)), List.of(), shop, (shard, damage) -> {
             throw new TidewaterException(
                     ErrorCode.CORRUPT,
@@ -155,7 +155,7 @@ public final class Sources {
         }
     }
 
-    private static Source cluster(
+    private static ClusterSource cluster(
             ObjectStore store, ClusterFile file, List<String> given, Workshop shop, ShardReader.Salvager salvager) {
         List<ShardId> roots = new ShardMap(file.roots()).shards();
         HighWaterMarks marks = LogEvidence.positions(store, roots);

@@ -148,7 +148,7 @@ public final class Backups {
                 host, threads, new ToyLake(store, threads, _ -> false), new ToyCopier(), dice.pick(MEMORIES));
     }
 
-    private Source clusterSource(ObjectStore store, Workshop shop) {
+    private ClusterSource clusterSource(ObjectStore store, Workshop shop) {
         int roots = cluster.settings().shards();
         var reader =
                 new ShardReader(store, shop, roots, new HighWaterMarks(store), (_, damage) -> Futures.failed(damage));

@@ -7,5 +7,6 @@ import java.util.List;
  *
  * @param parts how many objects a backup's index has
  * @param losses those that a restore has accepted
+ * @param logEnds how far a backup has read each shard
  */
-public record RunResult(long tables, long rows, int parts, List<Loss> losses) {}
+public record RunResult(long tables, long rows, int parts, List<Loss> losses, List<LogEnd> logEnds) {}
