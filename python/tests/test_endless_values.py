@@ -93,6 +93,18 @@ def test_a_column_of_single_values_does_not_start_an_iterator(tw: Client, table:
     assert next(counter) == 0
 
 
+class Unlistable(numpy.ndarray):
+    def __iter__(self) -> Iterator[Any]:
+        raise AssertionError("the array was listed")
+
+
+def test_an_array_is_judged_by_all_its_dimensions(tw: Client, table: str) -> None:
+    vast = numpy.broadcast_to(1, (100_000, 1000)).view(Unlistable)
+
+    with tw.stream(table, "job") as stream, pytest.raises(TidewaterError, match="of so many values"):
+        stream.append([{"text": vast}])
+
+
 @pytest.mark.parametrize("rows", [ip_network("::/0"), itertools.count(), range(10**12)], ids=repr)
 def test_what_gives_no_rows_is_refused_even_with_a_handler(tw: Client, table: str, rows: Any) -> None:
     with tw.stream(table, "job", on_rejected=lambda *_: None) as stream, pytest.raises(TypeError, match="takes rows"):

@@ -69,6 +69,9 @@ class Allowance:
     def items_of(self, values: Iterable[Any], depth: int) -> Iterable[Any]:
         if not isinstance(values, Sized):
             return self._lazily(values, depth)
+        if (numpy := if_imported("numpy")) and isinstance(values, numpy.ndarray) and values.size > self._left:
+            # Its length counts only its first dimension.
+            self.spend(values.size, depth)
         try:
             self.spend(len(values), depth)
         except OverflowError:
