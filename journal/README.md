@@ -136,6 +136,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Against buffered Iceberg](decisions/speed/iceberg-peer.md) How does buffered Iceberg compare?
 - [The optimizing compiler stays at nice 10: under SCHED_IDLE it stops the whole node](decisions/speed/idle-compiler.md)
 - [Against Kafka with the Iceberg sink](decisions/speed/kafka-peer.md) How does Kafka with the Iceberg sink compare?
+- [Porting the append path: bindings, fetching, and state that changes in place](decisions/speed/porting-the-append-path.md)
 - [What the signer, the store's thread, AWS-LC, the warm-up and more warm connections each gain](decisions/speed/porting-the-store-and-handshake-work.md)
 - [Reading after a burst](decisions/speed/reading-after-a-burst.md) What does it cost when every job then reads?
 - [Where the remaining time goes](decisions/speed/remaining-time.md) Why did that release miss some targets? (superseded)
@@ -156,6 +157,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [The layers are a table in a test, read from class files](decisions/testing/layers.md)
 - [Leads about nodes, the log and the store](decisions/testing/leads.md) How was each lead about nodes, the log and the store settled?
 - [Reading the new code against its specifications](decisions/testing/reading-against-the-specifications.md) (of an unreleased commit)
+- [A second reading of the tests that changed with format 3](decisions/testing/second-reading-of-format-3s-tests.md)
 - [A second reading of the rebuilt core](decisions/testing/second-review.md) What goes wrong where the rebuilt parts meet?
 - [A simulator that runs the real classes](decisions/testing/simulator.md) Why simulate the real classes?
 - [Soaking months into an hour](decisions/testing/soak.md) Does anything grow with time?
@@ -181,6 +183,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### A shard's streams, packs and merges
 
+- [The digest of a batch missed a map whose values had changed places](bugs/shard/digest-missed-swapped-map-values.md)
 - [K12: a stale open fenced a live writer](bugs/shard/k12-stale-open-fences-live-writer.md)
 - [K20: a broken table that was still written to stopped the healthy ones](bugs/shard/k20-broken-table-fills-the-backlog.md)
 - [K31: an upload that lands very late is never deleted (open)](bugs/shard/k31-late-uploads-stay.md)
@@ -440,6 +443,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 
 ### Backups, restores and lost objects
 
+- [A cluster that was wound back replaced its own backup](bugs/repair/a-wound-back-cluster-replaced-its-backup.md)
 - [`accept-loss` left lost positions free, and a former owner wrote there](bugs/repair/accept-loss-left-positions-free.md)
 - [A paused node took `accept-loss`'s bar for its own log object, and lost what it then acknowledged](bugs/repair/bar-passes-for-own-object.md)
 - [A bucket that is added again after a restore can make a sound log look short](bugs/repair/bucket-added-again-after-a-restore.md) (superseded)
@@ -470,6 +474,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [A node that was paused during its second reading of a permit deleted live files](bugs/repair/pause-in-a-permits-second-reading.md)
 - [A trash list that landed while its permit was being dropped left its garbage for ever](bugs/repair/permit-dropped-under-a-late-list.md)
 - [`accept-loss --restored` accepted a torn copy, and dropped whole tables](bugs/repair/restored-accepts-a-torn-copy.md) (superseded)
+- [A scan that spanned `accept-loss` left out rows that had not been given up](bugs/repair/scan-across-an-accepted-loss.md)
 - [`verify` found faults that were none](bugs/repair/verify-finds-false-faults.md)
 - [`verify` read none of a table's data while a history segment was missing](bugs/repair/verify-stops-at-a-history-segment.md)
 - [A node that was paused while taking a child served it after a restore had undone the split](bugs/repair/woken-node-claims-an-undone-child.md)
