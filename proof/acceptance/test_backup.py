@@ -499,3 +499,32 @@ def test_a_bucket_that_was_wound_back_is_fitted_to_the_other(frail: FrailCluster
                     assert any(loss["what"].startswith(f"{table} keeps") for loss in report["losses"])
                     stopped += 1
     assert stopped
+
+
+def test_a_shard_of_which_nothing_is_left_is_reported_and_the_rest_is_kept(frail: FrailCluster):
+    frail.env["TIDEWATER_STORE"] = TWO
+    frail.start_nodes()
+    tables = make_tables(frail, 24)
+    add_rows(frail, tables, checkpoint=True)
+    stop_nodes(frail)
+    earlier = objects(frail, "second/")
+    frail.start_nodes("--sweep-interval=1s")
+    frail.run("shard", "split", "000", "--yes")
+
+    def parent_is_discarded() -> bool:
+        log, snapshots = (keys(frail, f"frail/shards/000/{folder}/") for folder in ("log", "snapshots"))
+        return len(snapshots) == 1 and snapshots[0].rpartition("/")[2] > log[-1].rpartition("/")[2]
+
+    wait_until(parent_is_discarded, "the children to do without their parent")
+    stop_nodes(frail)
+    wind_back(frail, "second/", earlier)
+
+    assert b"--yes" in frail.run("restore", "--from", TWO, "--store", NEW, expect=1).stdout
+    report = frail.json("restore", "--from", TWO, "--store", NEW, "--yes")
+
+    assert any(re.search(r"shard 000\S", loss["what"]) for loss in report["losses"])
+    serve(frail, NEW)
+    with connect(frail) as client:
+        kept = client.list_tables()
+        assert len(kept) == report["tables"] > 0
+        assert all(set(exact_counts(client, table).values()) == {1} for table in kept)
