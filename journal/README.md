@@ -142,6 +142,7 @@ its cause, its fix and its test. An entry's figures and class names are of the c
 - [Where the remaining time goes](decisions/speed/remaining-time.md) Why did that release miss some targets? (superseded)
 - [Python's small appends skip Arrow, and its wide ones check each column once](decisions/speed/small-appends-in-python.md)
 - [Where the steady CPU goes](decisions/speed/steady-cpu.md) Where does the CPU go between bursts?
+- [The ported speed work, together](decisions/speed/the-ports-together.md) What did the pieces taken from 6928d7d3 gain in a whole cluster, beside format 3's fixes?
 - [A log object is compressed only when a sample shows that it pays](decisions/speed/uncompressed-log.md)
 - [WebSocket frames, read and written in place](decisions/speed/websocket-in-place.md) What does our own framing gain over Netty's, and what does it cost?
 
