@@ -25,6 +25,18 @@ Eight suites ran at a time, and most of them wait on timers.
 
 These were not timed one by one: a whole run takes the whole machine.
 
+## Measured
+
+| on 32 cores | seconds |
+| --- | --- |
+| everything, before | 1,359 |
+| everything, from a fresh clone, with a quarter of the cores in other use for the first half | 980 |
+| `--quick` on a built tree, with the simulator in four parts | 190 |
+| the same in six parts | 151 |
+
+**The aim of 12 minutes is missed.** I had guessed that order was all that was wrong. But the new tests of backups and upgrades raised the sum to 22,100 core-seconds,
+which is eleven and a half minutes of every core. The cores are now full throughout, so only less work will help, and four fifths of it is in suites that start real nodes.
+
 ## What was not taken
 
 Seven tenths of the test nodes' processor time is the compiler's, since a node compiles what its start-up cache recorded, and then lives for 20 s.
