@@ -389,6 +389,7 @@ components:
         cursor: {type: string}
         format: {enum: [native, native_doubles, arrow, jsonl]}
         rows: {type: string, contentEncoding: base64}
+        purpose: {enum: [commit, part], description: "For a transaction's rows. Absent for a stream's batch."}
     ListStreamsCall:
       type: object
       required: [op, table, table_id, tablet]

@@ -2,6 +2,7 @@ package io.tidewater.api.wire;
 
 import com.fasterxml.jackson.annotation.JsonTypeInfo;
 import com.fasterxml.jackson.annotation.JsonTypeName;
+import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
@@ -10,6 +11,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import java.util.List;
+import java.util.Locale;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -120,6 +122,7 @@ public sealed interface Call<R extends Reply> {
      * @param sequence rises with each batch under one token, so that a late repeat of an empty batch cannot move the
      *     cursor back
      * @param cursor saved with the batch; when absent the saved cursor stays
+     * @param purpose absent for a stream's batch
      */
     @JsonTypeName("append")
     record Append(
@@ -133,8 +136,58 @@ public sealed interface Call<R extends Reply> {
             int schemaId,
             @Nullable String cursor,
             RowFormat format,
-            byte[] rows)
-            implements ToTablet<Reply.Appended> {}
+            byte[] rows,
+            @Nullable Purpose purpose)
+            implements ToTablet<Reply.Appended> {
+        /** A transaction's rows go to the home tablet as appends, so that they are admitted and checked like any others. */
+        public enum Purpose {
+            /** All of a commit. {@code stream} is the transaction's name, and {@code sequence} the commit's number. */
+            COMMIT,
+            /**
+             * One batch of a staged part. {@code stream} is the part's id, and {@code sequence} counts its batches from 0.
+             * {@code token} is that of the only holder who may commit it, or 0 if any may.
+             */
+            PART;
+
+            @JsonValue
+            public String wireName() {
+                return name().toLowerCase(Locale.ROOT);
+            }
+        }
+
+        /** A stream's batch. */
+        public Append(
+                TableName table,
+                String tableId,
+                int tablet,
+                String stream,
+                long token,
+                long offset,
+                long sequence,
+                int schemaId,
+                @Nullable String cursor,
+                RowFormat format,
+                byte[] rows) {
+            this(table, tableId, tablet, stream, token, offset, sequence, schemaId, cursor, format, rows, null);
+        }
+
+        /** Another batch of the same writer, schema and format. */
+        public Append withBatch(long newOffset, long newSequence, @Nullable String newCursor, byte[] newRows) {
+            return new Append(
+                    table,
+                    tableId,
+                    tablet,
+                    stream,
+                    token,
+                    newOffset,
+                    newSequence,
+                    schemaId,
+                    newCursor,
+                    format,
+                    newRows,
+                    purpose);
+        }
+    }
 
     /**
      * Asks any node to fit rows to a schema by the value rules, for a client that has no copy of them. Nothing is stored.

@@ -14,9 +14,16 @@ import org.jspecify.annotations.Nullable;
 /** Sends one connection's appends as the node has room for them. Each stream keeps its order, and holds up no other. */
 final class Credits {
     private record Key(
-            TableName table, String tableId, int tablet, String stream, long token, int schemaId, RowFormat format) {
+            TableName table,
+            String tableId,
+            int tablet,
+            String stream,
+            long token,
+            int schemaId,
+            RowFormat format,
+            Call.Append.@Nullable Purpose purpose) {
         Key in(RowFormat other) {
-            return new Key(table, tableId, tablet, stream, token, schemaId, other);
+            return new Key(table, tableId, tablet, stream, token, schemaId, other, purpose);
         }
     }
 
@@ -49,7 +56,8 @@ final class Credits {
                 append.stream(),
                 append.token(),
                 append.schemaId(),
-                append.format());
+                append.format(),
+                append.purpose());
         Stream stream = streams.get(key);
         if (stream == null) {
             stream = bind(outgoing, key);
@@ -130,7 +138,8 @@ final class Credits {
                 key.schemaId,
                 null,
                 key.format,
-                new byte[0]);
+                new byte[0],
+                key.purpose);
         if (!writer.write(outgoing, new Frame.Bind(stream.number, shared))) {
             return null;
         }

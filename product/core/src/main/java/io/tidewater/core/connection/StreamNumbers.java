@@ -45,18 +45,7 @@ final class StreamNumbers {
         }
 
         Call.Append complete(Frame.Append frame) {
-            return new Call.Append(
-                    shared.table(),
-                    shared.tableId(),
-                    shared.tablet(),
-                    shared.stream(),
-                    shared.token(),
-                    frame.offset(),
-                    frame.sequence(),
-                    shared.schemaId(),
-                    frame.cursor(),
-                    shared.format(),
-                    frame.rows());
+            return shared.withBatch(frame.offset(), frame.sequence(), frame.cursor(), frame.rows());
         }
     }
 
