@@ -11,6 +11,7 @@
   <modules>
     <module>product/api</module>
     <module>product/protocol</module>
+    <module>product/parquet</module>
     <module>product/client</module>
     <module>product/formats</module>
     <module>product/store</module>
@@ -102,6 +103,16 @@
         <groupId>org.apache.parquet</groupId>
         <artifactId>parquet-column</artifactId>
         <version>${parquet.version}</version>
+      </dependency>
+      <dependency>
+        <groupId>io.airlift</groupId>
+        <artifactId>aircompressor</artifactId>
+        <version>2.0.3</version>
+      </dependency>
+      <dependency>
+        <groupId>org.brotli</groupId>
+        <artifactId>dec</artifactId>
+        <version>0.1.2</version>
       </dependency>
       <dependency>
         <groupId>org.apache.parquet</groupId>

@@ -22,7 +22,8 @@ class LayersTest {
     private static final String LAYERS = """
             api                 |
             protocol            | api
-            client              | protocol
+            parquet             | api
+            client              | protocol parquet
             formats             | api
             store               | api
             s3                  | store
@@ -49,7 +50,7 @@ class LayersTest {
             core.control        | core.log
             core.node           | core.shard core.pool core.control core.connection
 
-            lake                | core.rows
+            lake                | core.rows parquet
             repair              | lake core.pack core.shard.state core.control
             server              | core.node lake formats client s3
             blob                | s3

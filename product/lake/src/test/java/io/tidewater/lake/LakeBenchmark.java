@@ -8,7 +8,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.TableChange;
-import io.tidewater.lake.parquet.LocalParquetFile;
+import io.tidewater.parquet.LocalParquetFile;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;

@@ -5,7 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
-import io.tidewater.lake.parquet.LocalParquetFile;
+import io.tidewater.parquet.LocalParquetFile;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.LittleEndian;
+import io.tidewater.api.rows.Projections;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
@@ -12,7 +13,6 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake.Rewrite;
-import io.tidewater.core.rows.Projections;
 import io.tidewater.lake.parquet.ParquetWriter;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;

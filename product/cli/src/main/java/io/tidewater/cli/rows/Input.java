@@ -23,7 +23,7 @@ import io.tidewater.formats.csv.CsvOptions.EmptyRows;
 import io.tidewater.formats.csv.CsvOptions.UnendedLine;
 import io.tidewater.formats.file.JoinedFiles;
 import io.tidewater.formats.file.Spool;
-import io.tidewater.lake.parquet.LocalParquetFile;
+import io.tidewater.parquet.LocalParquetFile;
 import java.io.BufferedInputStream;
 import java.io.IOException;
 import java.io.InputStream;

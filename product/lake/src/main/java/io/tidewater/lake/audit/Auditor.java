@@ -2,7 +2,7 @@ package io.tidewater.lake.audit;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.core.runtime.Iterators;
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.lake.history.Segment;
 import io.tidewater.lake.history.SegmentRef;
 import io.tidewater.lake.iceberg.Manifest;
@@ -13,7 +13,7 @@ import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.iceberg.Summary.Amount;
 import io.tidewater.lake.object.LakeStore;
-import io.tidewater.lake.parquet.ParquetReader;
+import io.tidewater.parquet.ParquetReader;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;

@@ -1,6 +1,6 @@
 package io.tidewater.lake.iceberg;
 
-import io.tidewater.core.runtime.Iterators;
+import io.tidewater.api.rows.Iterators;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Predicate;

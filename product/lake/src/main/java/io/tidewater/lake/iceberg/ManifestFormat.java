@@ -3,7 +3,7 @@ package io.tidewater.lake.iceberg;
 import static org.apache.iceberg.types.Types.NestedField.optional;
 import static org.apache.iceberg.types.Types.NestedField.required;
 
-import io.tidewater.core.runtime.Iterators;
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.lake.compat.ListedStatistics;
 import java.util.Iterator;
 import java.util.Map;

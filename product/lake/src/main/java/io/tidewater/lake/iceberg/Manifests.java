@@ -2,8 +2,8 @@ package io.tidewater.lake.iceberg;
 
 import com.github.benmanes.caffeine.cache.Caffeine;
 import com.github.benmanes.caffeine.cache.LoadingCache;
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.core.port.Lake.Upload;
-import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.iceberg.ManifestEntry.Status;

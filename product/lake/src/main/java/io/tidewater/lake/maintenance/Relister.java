@@ -1,10 +1,10 @@
 package io.tidewater.lake.maintenance;
 
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.core.runtime.Budget;
-import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.compat.StaleManifests;

@@ -2,11 +2,11 @@ package io.tidewater.lake.maintenance;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Lake.Rewrite;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.core.runtime.Budget;
-import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.commit.VersionCache.Contents;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.FileSchemas;

@@ -1,5 +1,7 @@
 package io.tidewater.lake.merge;
 
+import io.tidewater.api.rows.Iterators;
+import io.tidewater.api.rows.Projections;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.DataFile;
@@ -8,8 +10,6 @@ import io.tidewater.core.port.Block;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.Lake.Encoded;
 import io.tidewater.core.port.Lake.Upload;
-import io.tidewater.core.rows.Projections;
-import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.compat.ListedStatistics;
 import io.tidewater.lake.iceberg.FileDetails;

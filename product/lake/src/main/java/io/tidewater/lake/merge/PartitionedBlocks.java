@@ -1,12 +1,12 @@
 package io.tidewater.lake.merge;
 
 import io.tidewater.api.rows.BatchSlots;
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
-import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.compat.RequiredFields;
 import io.tidewater.lake.compat.StoredNames;
 import io.tidewater.lake.iceberg.FileDetails;

@@ -12,10 +12,6 @@ final class BitPacker {
 
     private BitPacker() {}
 
-    static int bitsFor(int maxValue) {
-        return Integer.SIZE - Integer.numberOfLeadingZeros(maxValue);
-    }
-
     static void writeHybrid(int[] values, int count, int bits, ByteSink out) {
         int same = 1;
         while (same < count && values[same] == values[0]) {

@@ -4,6 +4,7 @@ import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.parquet.BlankColumns;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.LinkedHashMap;

@@ -2,7 +2,7 @@ package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.schema.Type;
-import java.math.BigInteger;
+import io.tidewater.parquet.ColumnSummary;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
@@ -42,19 +42,6 @@ abstract sealed class Bounds {
             case BYTE_ARRAY, FIXED_LEN_BYTE_ARRAY, INT96 ->
                 new Bytes(leaf.type().kind(), leaf.width());
         };
-    }
-
-    /** A bound in Iceberg's single-value form, which differs from Parquet's only for decimals. */
-    static @Nullable ByteBuffer toIceberg(Type type, byte @Nullable [] bound) {
-        if (bound == null) {
-            return null;
-        }
-        if (!(type instanceof Type.Decimal decimal)) {
-            return ByteBuffer.wrap(bound);
-        }
-        BigInteger unscaled =
-                decimal.fitsLong() ? BigInteger.valueOf(integer(bound, 0, bound.length)) : new BigInteger(bound);
-        return ByteBuffer.wrap(unscaled.toByteArray());
     }
 
     private static long integer(byte[] bytes, int at, int width) {

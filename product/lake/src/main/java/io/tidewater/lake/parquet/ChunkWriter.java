@@ -2,6 +2,8 @@ package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.Varint;
 import io.tidewater.lake.compat.ParquetStatistics;
+import io.tidewater.parquet.BitUnpacker;
+import io.tidewater.parquet.ColumnSummary;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -95,7 +97,7 @@ final class ChunkWriter {
         }
         LooseValues.readLevels(leaf, ownSlots, segment, work);
         if (leaf.isBoolean()) {
-            BitUnpacker.behindLength(segment, 1).readBytes(present, work, page.values);
+            work.unpackBytes(BitUnpacker.behindLength(segment, 1), present, page.values);
         } else {
             var values = new LooseValues(segment, leaf.width(), present);
             long plainBytes = indexing ? values.addIndexed(work) : -1;
@@ -127,7 +129,7 @@ final class ChunkWriter {
         if (page.slots == 0) {
             return;
         }
-        long indexBytes = (long) page.present * BitPacker.bitsFor(dictionary.size() - 1) / Byte.SIZE;
+        long indexBytes = (long) page.present * BitUnpacker.bitsFor(dictionary.size() - 1) / Byte.SIZE;
         if (indexing
                 && dictionary.bytesFrom(entriesInClosedPages) + indexBytes >= plainBytesIndexed * DICTIONARY_SHARE) {
             stopIndexing();

@@ -2,6 +2,7 @@ package io.tidewater.lake.parquet;
 
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
+import io.tidewater.parquet.ColumnSummary;
 import java.util.List;
 import java.util.Set;
 import java.util.stream.Collectors;

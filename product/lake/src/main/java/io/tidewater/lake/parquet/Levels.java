@@ -1,6 +1,7 @@
 package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.LittleEndian;
+import io.tidewater.parquet.BitUnpacker;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -66,7 +67,7 @@ final class Levels {
             if (in.isRepeating()) {
                 add(in.skipRepeats(some), some);
             } else {
-                in.readBytes(some, work, singles);
+                work.unpackBytes(in, some, singles);
             }
         }
     }
@@ -74,7 +75,7 @@ final class Levels {
     /** Writes Parquet's hybrid of runs and packed bits, behind its length. */
     void write(int most, Workspace work, ByteSink out) {
         int lengthAt = out.extend(Integer.BYTES);
-        int bits = BitPacker.bitsFor(most);
+        int bits = BitUnpacker.bitsFor(most);
         int from = 0;
         for (Run run : runs) {
             int before = run.after - from;

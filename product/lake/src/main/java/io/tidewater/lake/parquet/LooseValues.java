@@ -1,6 +1,7 @@
 package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.Varint;
+import io.tidewater.parquet.BitUnpacker;
 import java.nio.ByteBuffer;
 import java.util.Objects;
 
@@ -31,7 +32,7 @@ final class LooseValues {
         } else if (indexed) {
             out.writeVarint(work.dictionary.size());
             out.writeSized(work.dictionary.entries());
-            BitPacker.writeHybrid(page.indexes(0), page.present, BitPacker.bitsFor(work.dictionary.size() - 1), out);
+            BitPacker.writeHybrid(page.indexes(0), page.present, BitUnpacker.bitsFor(work.dictionary.size() - 1), out);
         } else {
             out.writeVarint(page.present);
             out.writeSized(page.values);
@@ -112,7 +113,8 @@ final class LooseValues {
     private int[] readIndexes(Workspace work) {
         int[] own = work.otherIntegers(present);
         int from = bytes.arrayOffset() + bytes.position();
-        new BitUnpacker(bytes.array(), from, from + bytes.remaining(), BitPacker.bitsFor(count - 1)).read(own, present);
+        new BitUnpacker(bytes.array(), from, from + bytes.remaining(), BitUnpacker.bitsFor(count - 1))
+                .read(own, present);
         int highest = 0;
         for (int i = 0; i < present; i++) {
             highest = Math.max(highest, own[i]);

@@ -3,6 +3,7 @@ package io.tidewater.lake.parquet;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.parquet.ParquetReader;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.ByteBuffer;

@@ -1,6 +1,7 @@
 package io.tidewater.lake.parquet;
 
 import io.tidewater.api.rows.LittleEndian;
+import io.tidewater.parquet.BitUnpacker;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.zip.CRC32;
@@ -35,7 +36,7 @@ final class PageWriter {
     static int writeIndexed(Leaf leaf, Workspace work) {
         work.body.truncate(0);
         writeLevels(leaf, work, work.body);
-        int bits = Math.max(1, BitPacker.bitsFor(work.dictionary.size() - 1));
+        int bits = Math.max(1, BitUnpacker.bitsFor(work.dictionary.size() - 1));
         work.body.write(bits);
         BitPacker.writeHybrid(work.page.indexes(0), work.page.present, bits, work.body);
         return writeData(Encoding.RLE_DICTIONARY, work);

@@ -4,6 +4,10 @@ import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.Varint;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.lake.compat.FileSchemas.Shape;
+import io.tidewater.parquet.BlankColumns;
+import io.tidewater.parquet.ColumnSummary;
+import io.tidewater.parquet.Footer;
+import io.tidewater.parquet.RowGroupReader;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
@@ -110,7 +114,9 @@ public final class ParquetWriter {
      * @param file all of the one that it lies in, which must have been written by today's rules
      */
     public boolean tryCopy(RowGroupReader source, byte[] file) throws IOException {
-        CopiedGroup copied = blanks == null ? source.copiedInto(schema, file) : null;
+        CopiedGroup copied = blanks == null && source.schema().equals(schema)
+                ? CopiedGroup.of(source.metadata(), written.leaves(), file)
+                : null;
         if (copied != null) {
             flush();
             add(copied.writeTo(out, position), copied.bounds());
@@ -163,8 +169,8 @@ public final class ParquetWriter {
 
     private void start() throws IOException {
         if (position == 0) {
-            out.write(Footer.MAGIC);
-            position = Footer.MAGIC.length;
+            Footer.writeMagic(out);
+            position = Footer.MAGIC_BYTES;
         }
     }
 
@@ -242,9 +248,9 @@ public final class ParquetWriter {
                     rows,
                     columnNulls[i],
                     bounds.nans(),
-                    Bounds.toIceberg(leaf.type(), bounds.lower()),
+                    ColumnSummary.bound(leaf.type(), bounds.lower()),
                     // Spark and Polars put NaN above every number, yet would skip the file by a bound that omits it.
-                    bounds.nans() > 0 ? null : Bounds.toIceberg(leaf.type(), bounds.upper())));
+                    bounds.nans() > 0 ? null : ColumnSummary.bound(leaf.type(), bounds.upper())));
         }
         return summaries;
     }

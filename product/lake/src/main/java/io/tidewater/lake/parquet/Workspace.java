@@ -2,6 +2,7 @@ package io.tidewater.lake.parquet;
 
 import com.github.luben.zstd.Zstd;
 import com.github.luben.zstd.ZstdCompressCtx;
+import io.tidewater.parquet.BitUnpacker;
 import java.util.concurrent.BlockingDeque;
 import java.util.concurrent.LinkedBlockingDeque;
 import java.util.concurrent.TimeUnit;
@@ -60,6 +61,17 @@ final class Workspace implements AutoCloseable {
         compressed.extend(bound);
         compressed.truncate(zstd.compressByteArray(compressed.array(), 0, bound, source.array(), 0, source.size()));
         return compressed;
+    }
+
+    /** Adds the next values to {@code out}, as a byte each. */
+    void unpackBytes(BitUnpacker in, int count, ByteSink out) {
+        int[] values = integers(count);
+        in.read(values, count);
+        int start = out.extend(count);
+        byte[] narrow = out.array();
+        for (int i = 0; i < count; i++) {
+            narrow[start + i] = (byte) values[i];
+        }
     }
 
     @Override

@@ -4,7 +4,7 @@ import io.tidewater.api.filter.Filter;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.Manifest;
-import io.tidewater.lake.parquet.RowGroupReader;
+import io.tidewater.parquet.RowGroupReader;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;

@@ -1,16 +1,16 @@
 package io.tidewater.lake.scan;
 
 import io.tidewater.api.filter.Filter;
+import io.tidewater.api.rows.Iterators;
+import io.tidewater.api.rows.Projections;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.core.rows.Projections;
-import io.tidewater.core.runtime.Iterators;
 import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.object.LakeStore;
-import io.tidewater.lake.parquet.ParquetReader;
-import io.tidewater.lake.parquet.RowGroupReader;
+import io.tidewater.parquet.ParquetReader;
+import io.tidewater.parquet.RowGroupReader;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Iterator;

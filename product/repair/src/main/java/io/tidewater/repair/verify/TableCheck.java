@@ -15,7 +15,7 @@ import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.lake.IcebergLake;
 import io.tidewater.lake.audit.Audit;
 import io.tidewater.lake.object.LakeStore;
-import io.tidewater.lake.parquet.ParquetReader;
+import io.tidewater.parquet.ParquetReader;
 import io.tidewater.store.ObjectStore;
 import java.util.ArrayList;
 import java.util.List;

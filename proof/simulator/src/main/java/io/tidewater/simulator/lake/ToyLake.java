@@ -1,5 +1,6 @@
 package io.tidewater.simulator.lake;
 
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
@@ -9,7 +10,6 @@ import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.TableChange;
-import io.tidewater.core.runtime.Iterators;
 import io.tidewater.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;

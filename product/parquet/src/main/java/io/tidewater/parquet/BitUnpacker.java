@@ -1,4 +1,4 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.rows.LittleEndian;
 import io.tidewater.api.rows.Varint;
@@ -6,7 +6,7 @@ import java.nio.ByteBuffer;
 import java.util.Arrays;
 
 /** Reads Parquet's hybrid of run lengths and bit packing, any number of values at a time. */
-final class BitUnpacker {
+public final class BitUnpacker {
     private final byte[] bytes;
     private final int end;
     private final int bits;
@@ -17,7 +17,7 @@ final class BitUnpacker {
     private long pending;
     private int pendingBits;
 
-    BitUnpacker(byte[] bytes, int from, int to, int bits) {
+    public BitUnpacker(byte[] bytes, int from, int to, int bits) {
         if (bits < 0 || bits > Integer.SIZE || to > bytes.length) {
             throw new IllegalStateException("a page's packed values are malformed");
         }
@@ -27,16 +27,20 @@ final class BitUnpacker {
         this.bits = bits;
     }
 
+    public static int bitsFor(int maxValue) {
+        return Integer.SIZE - Integer.numberOfLeadingZeros(maxValue);
+    }
+
     /** For numbers up to {@code most} that follow their length at the buffer's position, which moves past them. */
-    static BitUnpacker behindLength(ByteBuffer in, int most) {
+    public static BitUnpacker behindLength(ByteBuffer in, int most) {
         int length = Integer.reverseBytes(in.getInt());
         int from = in.arrayOffset() + in.position();
         in.position(in.position() + length);
-        return new BitUnpacker(in.array(), from, from + length, BitPacker.bitsFor(most));
+        return new BitUnpacker(in.array(), from, from + length, bitsFor(most));
     }
 
     /** How many of the next values, up to {@code most}, are in one run. */
-    int nextRun(int most) {
+    public int nextRun(int most) {
         while (leftInRun == 0) {
             startRun();
         }
@@ -44,28 +48,17 @@ final class BitUnpacker {
     }
 
     /** Whether that run is of one value. */
-    boolean isRepeating() {
+    public boolean isRepeating() {
         return !packed;
     }
 
     /** Passes over some of such a run, and gives its value. */
-    int skipRepeats(int count) {
+    public int skipRepeats(int count) {
         leftInRun -= count;
         return repeated;
     }
 
-    /** Adds the next values to {@code out}, as a byte each. */
-    void readBytes(int count, Workspace work, ByteSink out) {
-        int[] values = work.integers(count);
-        read(values, count);
-        int start = out.extend(count);
-        byte[] narrow = out.array();
-        for (int i = 0; i < count; i++) {
-            narrow[start + i] = (byte) values[i];
-        }
-    }
-
-    void read(int[] out, int count) {
+    public void read(int[] out, int count) {
         for (int done = 0; done < count; ) {
             if (leftInRun == 0) {
                 startRun();
@@ -111,7 +104,7 @@ final class BitUnpacker {
         long bit = (long) at * Byte.SIZE - pendingBits;
         int stop = bits == 0
                 ? from
-                : from + Math.clamp(((end - (long) Long.BYTES) * Byte.SIZE - bit) / bits, 0, to - from);
+                : from + (int) Math.max(0, Math.min(((end - (long) Long.BYTES) * Byte.SIZE - bit) / bits, to - from));
         if (stop == from) {
             return from;
         }

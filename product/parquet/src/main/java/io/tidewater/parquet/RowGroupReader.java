@@ -1,11 +1,12 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.rows.Column;
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.core.runtime.Iterators;
-import io.tidewater.lake.parquet.ParquetReader.Origin;
-import io.tidewater.lake.parquet.StoredField.Primitive;
+import io.tidewater.parquet.ParquetReader.Origin;
+import io.tidewater.parquet.StoredField.Primitive;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.ByteBuffer;
@@ -19,11 +20,9 @@ import java.util.Objects;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.UnaryOperator;
-import org.apache.parquet.bytes.ByteBufferInputStream;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.Statistics;
-import org.jspecify.annotations.Nullable;
 
 /** Some columns of one row group: where their bytes lie, and the batches that those bytes hold. */
 public final class RowGroupReader {
@@ -87,8 +86,8 @@ public final class RowGroupReader {
                         statistics.null_count,
                         // A chunk with a NaN is written without bounds.
                         statistics.isSetMin_value() ? 0 : ColumnSummary.UNCOUNTED,
-                        Bounds.toIceberg(leaf.field().type(), statistics.getMin_value()),
-                        Bounds.toIceberg(leaf.field().type(), statistics.getMax_value())));
+                        ColumnSummary.bound(leaf.field().type(), statistics.getMin_value()),
+                        ColumnSummary.bound(leaf.field().type(), statistics.getMax_value())));
             }
         }
         return summaries;
@@ -128,12 +127,14 @@ public final class RowGroupReader {
         });
     }
 
-    /** The group as it is, if that will do for a file of this schema. */
-    @Nullable
-    CopiedGroup copiedInto(Schema wanted, byte[] file) {
-        return schema.equals(wanted)
-                ? CopiedGroup.of(group, WrittenSchema.of(wanted).leaves(), file)
-                : null;
+    /** That of its batches. */
+    public Schema schema() {
+        return schema;
+    }
+
+    /** What the footer says of it, for all the file's columns. It must not be changed. */
+    public RowGroup metadata() {
+        return group;
     }
 
     private Iterator<RowBatch> zip(Function<Range, ByteBuffer> bytes, UnaryOperator<Iterator<Column>> run) {
@@ -142,16 +143,21 @@ public final class RowGroupReader {
             long groupBytes = decodedBytes();
             for (Primitive leaf : leaves) {
                 ColumnMetaData chunk = chunk(leaf);
-                var reader = new ChunkReader(leaf, chunk, ByteBufferInputStream.wrap(bytes.apply(rangeOf(chunk))));
+                ByteBuffer stored = bytes.apply(rangeOf(chunk));
+                var reader = new ChunkReader(
+                        leaf,
+                        chunk,
+                        new ByteArrayInputStream(
+                                stored.array(), stored.arrayOffset() + stored.position(), stored.remaining()));
                 readers.put(leaf.column(), reader);
                 groupBytes += chunk.num_values * reader.longestDictionaryEntry();
             }
             long rowBytes = 1 + Math.max(0, groupBytes) / Math.max(1, group.num_rows);
-            int batchRows = Math.clamp(BATCH_BYTES / rowBytes, 1, BATCH_ROWS);
+            int batchRows = (int) Math.max(1, Math.min(BATCH_BYTES / rowBytes, BATCH_ROWS));
             List<Iterator<Column>> columns = fields.stream()
                     .map(field -> run.apply(new Steps<>(batchRows, decoderOf(field, readers))))
                     .toList();
-            return new Steps<>(batchRows, (rows, _) -> {
+            return new Steps<>(batchRows, (rows, last) -> {
                 List<Column> decoded = columns.stream().map(Iterator::next).toList();
                 return origin.reading(() -> new RowBatch(schema, rows, decoded));
             });

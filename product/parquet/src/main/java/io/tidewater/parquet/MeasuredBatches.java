@@ -1,12 +1,12 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
-import static io.tidewater.lake.parquet.RowGroupReader.BATCH_BYTES;
+import static io.tidewater.parquet.RowGroupReader.BATCH_BYTES;
 import static java.util.Objects.requireNonNull;
 
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.lake.parquet.ParquetReader.Origin;
+import io.tidewater.parquet.ParquetReader.Origin;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Iterator;

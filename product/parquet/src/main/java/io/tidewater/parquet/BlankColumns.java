@@ -1,4 +1,4 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
@@ -10,7 +10,7 @@ import org.apache.parquet.format.SchemaElement;
  * A data file's newest fields may be there only for stock readers, and null in every row. The name of the schema's root
  * says which. Tidewater reads such a file as if it lacked them, so they cost its scans and rounds no decoding.
  */
-final class BlankColumns {
+public final class BlankColumns {
     /** Before a field id. The fields with higher ones are blank. */
     private static final String ABOVE = "table_blank_above_";
 
@@ -19,9 +19,9 @@ final class BlankColumns {
 
     private BlankColumns() {}
 
-    static List<SchemaElement> marked(List<SchemaElement> elements, int highestFilledId) {
+    public static List<SchemaElement> marked(List<SchemaElement> elements, int highestFilledId) {
         var marked = new ArrayList<>(elements);
-        marked.set(0, elements.getFirst().deepCopy().setName(ABOVE + highestFilledId));
+        marked.set(0, elements.get(0).deepCopy().setName(ABOVE + highestFilledId));
         return marked;
     }
 

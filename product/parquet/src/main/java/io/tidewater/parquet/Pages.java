@@ -1,22 +1,14 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
-import io.airlift.compress.lz4.Lz4Decompressor;
-import io.airlift.compress.lz4.Lz4HadoopStreams;
-import io.airlift.compress.snappy.SnappyDecompressor;
 import io.tidewater.api.Limits;
-import io.tidewater.core.format.Zstandard;
-import java.io.ByteArrayInputStream;
+import io.tidewater.api.rows.Zstandard;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.zip.CRC32;
-import java.util.zip.GZIPInputStream;
 import org.apache.parquet.format.CompressionCodec;
 import org.apache.parquet.format.DataPageHeaderV2;
 import org.apache.parquet.format.PageHeader;
-import org.brotli.dec.BrotliInputStream;
 import shaded.parquet.org.apache.thrift.TException;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
-import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /** The pages of one column chunk, checked and decompressed. */
 final class Pages {
@@ -67,11 +59,10 @@ final class Pages {
         return new Page(header, body);
     }
 
-    /** The library's own way would make room for any length that a damaged header states. */
     private PageHeader readHeader() throws IOException {
         var header = new PageHeader();
         try {
-            header.read(new TCompactProtocol(new TIOStreamTransport(chunk), chunk.available(), chunk.available()));
+            header.read(ThriftInput.of(chunk, chunk.available()));
         } catch (TException e) {
             throw new IOException("a page's header is malformed", e);
         }
@@ -79,27 +70,8 @@ final class Pages {
     }
 
     private long decompress(byte[] in, byte[] out, int from) throws IOException {
-        int inLength = in.length - from;
-        int outLength = out.length - from;
-        var stored = new ByteArrayInputStream(in, from, inLength);
-        // Writers disagree on whether LZ4 has Hadoop's framing. That starts with a length's high byte, and a bare block
-        // with a count of literals, at least 1, in its high four bits.
-        boolean bareLz4 = codec == CompressionCodec.LZ4 && (in[from] & 0xF0) != 0;
-        return switch (bareLz4 ? CompressionCodec.LZ4_RAW : codec) {
-            case ZSTD -> Zstandard.decompress(in, from, inLength, out, from);
-            case SNAPPY -> new SnappyDecompressor().decompress(in, from, inLength, out, from, outLength);
-            case LZ4_RAW -> new Lz4Decompressor().decompress(in, from, inLength, out, from, outLength);
-            case LZ4 -> fill(new Lz4HadoopStreams(outLength).createInputStream(stored), out, from);
-            case GZIP -> fill(new GZIPInputStream(stored, 8 << 10), out, from);
-            case BROTLI -> fill(new BrotliInputStream(stored), out, from);
-            default ->
-                throw new IOException("it is compressed with " + codec + "; save it with snappy, gzip, zstd or lz4");
-        };
-    }
-
-    private static int fill(InputStream decompressed, byte[] out, int from) throws IOException {
-        try (decompressed) {
-            return decompressed.readNBytes(out, from, out.length - from);
-        }
+        return codec == CompressionCodec.ZSTD
+                ? Zstandard.decompress(in, from, in.length - from, out, from)
+                : ForeignCodecs.decompress(codec, in, out, from);
     }
 }

@@ -1,11 +1,11 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.core.runtime.Iterators;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -87,7 +87,7 @@ public final class ParquetReader {
         this.metadata = metadata;
         this.groups = groups;
         this.fields = StoredSchema.parse(metadata.schema, StoredCalendar.of(properties()));
-        this.filled = BlankColumns.without(fields, metadata.schema.getFirst());
+        this.filled = BlankColumns.without(fields, metadata.schema.get(0));
     }
 
     /** How many of a data file's last bytes are its footer, judging by some of them. */

@@ -1,14 +1,11 @@
-package io.tidewater.core.rows;
+package io.tidewater.api.rows;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
-import io.tidewater.api.rows.Column;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
-import io.tidewater.core.runtime.Iterators;
 import java.util.Collections;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -35,7 +32,7 @@ public final class Projections {
     /** The same, without the rows before {@code from}. */
     public static Iterator<RowBatch> inSlices(RowBatch batch, Schema target, long from) {
         int count = batch.rowCount();
-        int first = Math.clamp(from, 0, count);
+        int first = (int) Math.max(0, Math.min(from, count));
         if (first > 0 && first == count) {
             return Collections.emptyIterator();
         }
@@ -43,7 +40,8 @@ public final class Projections {
         weight.add(batch.schema().fields(), batch.columns(), target.fields(), count);
         if (first > 0 || (count > 1 && weight.bytes > SLICE_BYTES)) {
             // Rows may be uneven, so each slice is weighed again.
-            int step = Math.ceilDiv(count, Math.clamp(Math.ceilDiv(weight.bytes, SLICE_BYTES), 1, count));
+            long slices = 1 + (weight.bytes - 1) / SLICE_BYTES;
+            int step = (int) (1 + (count - 1) / slices);
             return Iterators.flatMap(
                     IntStream.iterate(first, row -> row < count, row -> row + step)
                             .iterator(),
@@ -76,7 +74,7 @@ public final class Projections {
         long addedSlots;
 
         void add(List<Field> source, List<Column> columns, List<Field> target, long slots) {
-            var positions = HashMap.<Integer, Integer>newHashMap(source.size());
+            var positions = new HashMap<Integer, Integer>(2 * source.size());
             for (int i = 0; i < source.size(); i++) {
                 positions.put(source.get(i).id(), i);
             }

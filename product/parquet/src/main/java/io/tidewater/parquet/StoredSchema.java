@@ -1,10 +1,10 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Type;
-import io.tidewater.lake.parquet.StoredField.Group;
-import io.tidewater.lake.parquet.StoredField.Levels;
+import io.tidewater.parquet.StoredField.Group;
+import io.tidewater.parquet.StoredField.Levels;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
@@ -26,7 +26,7 @@ final class StoredSchema {
 
     /** The top-level fields. Their ids are 0 if the file has none. */
     static List<StoredField> parse(List<SchemaElement> elements, StoredCalendar calendar) throws IOException {
-        return new StoredSchema(elements, calendar).fields(elements.getFirst(), Levels.ROOT, 0);
+        return new StoredSchema(elements, calendar).fields(elements.get(0), Levels.ROOT, 0);
     }
 
     private List<StoredField> fields(SchemaElement parent, Levels levels, int depth) throws IOException {
@@ -74,7 +74,7 @@ final class StoredSchema {
                     || inner.name.equals(element.name + "_tuple");
             StoredField item = innerIsElement
                     ? value(inner, levels.repeated(), true, depth + 1)
-                    : fields(inner, levels.repeated(), depth + 1).getFirst();
+                    : fields(inner, levels.repeated(), depth + 1).get(0);
             return list(element, levels, required, item);
         }
         List<StoredField> children = fields(element, levels, depth + 1);

@@ -1,4 +1,4 @@
-package io.tidewater.core.runtime;
+package io.tidewater.api.rows;
 
 import io.tidewater.api.time.Futures;
 import java.util.ArrayDeque;
@@ -30,7 +30,7 @@ public final class Iterators {
         return map(
                 IntStream.iterate(0, taken -> taken < most && source.hasNext(), taken -> taken + 1)
                         .iterator(),
-                _ -> source.next());
+                taken -> source.next());
     }
 
     public static <A, B> Iterator<B> flatMap(Iterator<A> source, Function<A, Iterator<B>> expand) {

@@ -1,11 +1,11 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.Layout;
 import io.tidewater.api.schema.Type;
-import io.tidewater.lake.parquet.StoredField.Group;
-import io.tidewater.lake.parquet.StoredField.Levels;
-import io.tidewater.lake.parquet.StoredField.Primitive;
+import io.tidewater.parquet.StoredField.Group;
+import io.tidewater.parquet.StoredField.Levels;
+import io.tidewater.parquet.StoredField.Primitive;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.Function;
@@ -18,27 +18,23 @@ final class Assembler {
     private Assembler() {}
 
     static Column assemble(StoredField field, Function<Primitive, ChunkReader> readers) {
-        ChunkReader reader = readers.apply(field.leaves().getFirst());
-        return switch (field) {
-            case Primitive leaf -> {
-                boolean dense = reader.values().size() == reader.slots();
-                Slots slots = dense ? new Slots(reader.slots(), null) : slots(leaf.levels(), reader);
-                yield spread(leaf.field().type(), leaf.conversion().apply(reader.values()), slots);
-            }
-            case Group group -> {
-                Slots slots = slots(group.levels(), reader);
-                List<Column> children = group.children().stream()
-                        .map(child -> assemble(child, readers))
-                        .toList();
-                if (group.field().type() instanceof Type.Struct) {
-                    checkSizes(group, children, slots.count);
-                    yield new Column.Structs(children, slots.nulls);
-                }
-                int[] offsets = offsets(group.levels(), reader, slots.count);
-                checkSizes(group, children, offsets[slots.count]);
-                yield new Column.Repeated(offsets, children, slots.nulls);
-            }
-        };
+        ChunkReader reader = readers.apply(field.leaves().get(0));
+        if (field instanceof Primitive leaf) {
+            boolean dense = reader.values().size() == reader.slots();
+            Slots slots = dense ? new Slots(reader.slots(), null) : slots(leaf.levels(), reader);
+            return spread(leaf.field().type(), leaf.conversion().apply(reader.values()), slots);
+        }
+        var group = (Group) field;
+        Slots slots = slots(group.levels(), reader);
+        List<Column> children =
+                group.children().stream().map(child -> assemble(child, readers)).toList();
+        if (group.field().type() instanceof Type.Struct) {
+            checkSizes(group, children, slots.count);
+            return new Column.Structs(children, slots.nulls);
+        }
+        int[] offsets = offsets(group.levels(), reader, slots.count);
+        checkSizes(group, children, offsets[slots.count]);
+        return new Column.Repeated(offsets, children, slots.nulls);
     }
 
     private static Slots slots(Levels levels, ChunkReader reader) {

@@ -1,4 +1,4 @@
-package io.tidewater.core.format;
+package io.tidewater.api.rows;
 
 import com.github.luben.zstd.ZstdDecompressCtx;
 import java.util.Objects;

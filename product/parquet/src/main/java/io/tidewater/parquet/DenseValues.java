@@ -1,4 +1,4 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.error.ErrorCode;

@@ -1,10 +1,10 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.core.runtime.Iterators;
-import io.tidewater.lake.parquet.ParquetReader.Origin;
+import io.tidewater.parquet.ParquetReader.Origin;
 import java.io.BufferedInputStream;
 import java.io.Closeable;
 import java.io.IOException;

@@ -1,34 +1,54 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.rows.LittleEndian;
-import io.tidewater.core.format.Checksums;
 import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.zip.CRC32C;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.Util;
+import shaded.parquet.org.apache.thrift.TException;
 
 /**
  * The end of a Parquet file: metadata, its length, and the magic number. Parquet checksums only pages, and a damaged
  * bound would silently prune rows, so our files put a CRC-32C just before the metadata, where other readers never look.
  */
-final class Footer {
+public final class Footer {
     static final byte[] MAGIC = "PAR1".getBytes(StandardCharsets.US_ASCII);
+    public static final int MAGIC_BYTES = MAGIC.length;
     static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
 
     private Footer() {}
 
-    static void write(FileMetaData metadata, OutputStream out) throws IOException {
-        var footer = new ByteSink(2048);
-        footer.extend(Integer.BYTES);
-        Util.writeFileMetaData(metadata, footer);
-        int length = footer.size() - Integer.BYTES;
-        LittleEndian.putInt(footer.array(), 0, Checksums.crc32c(footer.array(), Integer.BYTES, length));
-        footer.writeInt(length);
-        footer.write(MAGIC);
-        out.write(footer.array(), 0, footer.size());
+    /** Begins a file. */
+    public static void writeMagic(OutputStream out) throws IOException {
+        out.write(MAGIC);
+    }
+
+    public static void write(FileMetaData metadata, OutputStream out) throws IOException {
+        var encoded = new ByteArrayOutputStream(2048);
+        Util.writeFileMetaData(metadata, encoded);
+        int length = encoded.size();
+        byte[] bytes = encoded.toByteArray();
+        out.write(littleEndian(checksum(bytes, 0, length)));
+        out.write(bytes);
+        out.write(littleEndian(length));
+        out.write(MAGIC);
+    }
+
+    private static byte[] littleEndian(int value) {
+        byte[] bytes = new byte[Integer.BYTES];
+        LittleEndian.putInt(bytes, 0, value);
+        return bytes;
+    }
+
+    private static int checksum(byte[] bytes, int offset, int length) {
+        var crc = new CRC32C();
+        crc.update(bytes, offset, length);
+        return (int) crc.getValue();
     }
 
     /** How many of the file's last bytes {@link #read} needs, given at least {@link #TRAILER_BYTES} of them. */
@@ -50,13 +70,20 @@ final class Footer {
     }
 
     static FileMetaData read(byte[] tail) throws IOException {
-        return Util.readFileMetaData(new ByteArrayInputStream(tail, metadataStart(tail), metadataLength(tail)));
+        var metadata = new FileMetaData();
+        int length = metadataLength(tail);
+        try {
+            metadata.read(ThriftInput.of(new ByteArrayInputStream(tail, metadataStart(tail), length), length));
+        } catch (TException e) {
+            throw new IOException("its footer is malformed", e);
+        }
+        return metadata;
     }
 
     /** For files that Tidewater wrote. */
     static void verify(byte[] tail) throws IOException {
         int start = metadataStart(tail);
-        if (LittleEndian.getInt(tail, start - Integer.BYTES) != Checksums.crc32c(tail, start, metadataLength(tail))) {
+        if (LittleEndian.getInt(tail, start - Integer.BYTES) != checksum(tail, start, metadataLength(tail))) {
             throw new IOException("its footer fails its checksum");
         }
     }

@@ -1,4 +1,4 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.rows.LittleEndian;
 import java.io.IOException;
@@ -13,11 +13,8 @@ import java.util.zip.CRC32C;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
 import org.apache.parquet.format.SchemaElement;
-import shaded.parquet.org.apache.thrift.TConfiguration;
 import shaded.parquet.org.apache.thrift.TException;
-import shaded.parquet.org.apache.thrift.protocol.TCompactProtocol;
 import shaded.parquet.org.apache.thrift.protocol.TProtocol;
-import shaded.parquet.org.apache.thrift.transport.TIOStreamTransport;
 
 /**
  * The footer of a file that Tidewater wrote, read a window and parsed a row group at a time. Parsed whole, it would take
@@ -62,7 +59,7 @@ final class LongFooter {
     Iterator<RowGroup> rowGroups() {
         Parser parser = origin.reading(Parser::new);
         return IntStream.range(0, parser.groups)
-                .mapToObj(_ -> origin.reading(parser::nextGroup))
+                .mapToObj(index -> origin.reading(parser::nextGroup))
                 .iterator();
     }
 
@@ -76,16 +73,13 @@ final class LongFooter {
             var bytes = new Windows();
             bytes.skipNBytes(Integer.BYTES);
             try {
-                var anySize = TConfiguration.custom()
-                        .setMaxMessageSize(Integer.MAX_VALUE)
-                        .build();
-                in = new TCompactProtocol(new TIOStreamTransport(anySize, bytes));
+                in = ThriftInput.of(bytes, end - start);
                 in.readStructBegin();
                 int version = field(FileMetaData._Fields.VERSION).readI32();
                 var elements = new ArrayList<SchemaElement>();
                 for (int left = field(FileMetaData._Fields.SCHEMA).readListBegin().size; left > 0; left--) {
                     elements.add(new SchemaElement());
-                    elements.getLast().read(in);
+                    elements.get(elements.size() - 1).read(in);
                 }
                 long rows = field(FileMetaData._Fields.NUM_ROWS).readI64();
                 head = new FileMetaData(version, elements, rows, List.of());

@@ -1,4 +1,4 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import static org.apache.parquet.format.ConvertedType.DATE;
 import static org.apache.parquet.format.ConvertedType.DECIMAL;
@@ -105,7 +105,7 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
                         ? new StoredType(Type.decimal(UINT64_DIGITS, 0), StoredType::widenUnsigned)
                         : int64(element, logical);
             case INT96 ->
-                new StoredType(Type.TIMESTAMPTZ, toNumbers((bytes, at, _) -> {
+                new StoredType(Type.TIMESTAMPTZ, toNumbers((bytes, at, length) -> {
                     long days = LittleEndian.getInt(bytes, at + Long.BYTES) - JULIAN_DAY_OF_1970;
                     long micros = exactMicros(element, LittleEndian.getLong(bytes, at));
                     return Math.addExact(Math.multiplyExact(days, Times.MICROS_PER_DAY), micros);
@@ -171,7 +171,7 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
 
     private static long halfToFloatBits(byte[] bytes, int at, int length) {
         short half = (short) (bytes[at + length - 1] << Byte.SIZE | (bytes[at] & 0xFF));
-        return Float.floatToRawIntBits(Float.float16ToFloat(half));
+        return Float.floatToRawIntBits(widenHalf(half));
     }
 
     private static UnaryOperator<DenseValues> mapNumbers(LongUnaryOperator function) {
@@ -213,5 +213,13 @@ record StoredType(Type type, UnaryOperator<DenseValues> conversion) {
             wide.addBytes(value, 0, value.length);
         }
         return wide;
+    }
+
+    /** Java 17, on which the client runs, has no method for this. */
+    private static float widenHalf(short half) {
+        int bits = (half & 0x7FFF) << 13;
+        boolean finite = (half & 0x7C00) != 0x7C00;
+        float size = finite ? Float.intBitsToFloat(bits) * 0x1p112f : Float.intBitsToFloat(bits | 0x7F80_0000);
+        return Math.copySign(size, half);
     }
 }

@@ -1,8 +1,8 @@
-package io.tidewater.lake.parquet;
+package io.tidewater.parquet;
 
 import io.tidewater.api.Limits;
 import io.tidewater.api.rows.LittleEndian;
-import io.tidewater.lake.parquet.Pages.Page;
+import io.tidewater.parquet.Pages.Page;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
@@ -35,7 +35,7 @@ final class ChunkReader {
 
     private int[] pageDefinitions = {};
     private int pageSlot;
-    private ValueDecoder decoder = (_, _) -> {};
+    private ValueDecoder decoder = (count, out) -> {};
 
     /** What to expect of each slot of the current page, once it is decoded. */
     private long pageSlotBytes;
@@ -222,11 +222,11 @@ final class ChunkReader {
         slotsInLaterPages -= checkSlots(count);
         slotsStillPacked = count;
         if (maxRepetition > 0) {
-            packedRepetitions = new BitUnpacker(body, lengthBytes, definitionsAt, BitPacker.bitsFor(maxRepetition));
+            packedRepetitions = new BitUnpacker(body, lengthBytes, definitionsAt, BitUnpacker.bitsFor(maxRepetition));
         }
         if (maxDefinition > 0) {
             packedDefinitions =
-                    new BitUnpacker(body, definitionsAt + lengthBytes, valuesAt, BitPacker.bitsFor(maxDefinition));
+                    new BitUnpacker(body, definitionsAt + lengthBytes, valuesAt, BitUnpacker.bitsFor(maxDefinition));
         }
         pageSlotBytes = switch (encoding) {
             case PLAIN_DICTIONARY, RLE_DICTIONARY -> longestEntry;
@@ -237,7 +237,7 @@ final class ChunkReader {
         decoder = switch (encoding) {
             case PLAIN -> new ValueDecoder.Plain(element, body, valuesAt);
             case PLAIN_DICTIONARY, RLE_DICTIONARY -> ValueDecoder.indexed(element, dictionary, body, valuesAt);
-            default -> ValueDecoder.other(element, encoding.name(), body, valuesAt, count);
+            default -> ForeignEncodings.decoder(element, encoding.name(), body, valuesAt, count);
         };
     }
 
