@@ -86,6 +86,7 @@ class Connection:
         self._numbers = itertools.count()
         self._calls: dict[int, _Call] = {}
         self._allowance: int | None = None
+        self._unasked_bytes = 0
         self._streams: OrderedDict[tuple[Any, ...], int] = OrderedDict()
         self._asking: defaultdict[tuple[Any, ...], deque[_Call]] = defaultdict(deque)
         self._unwritten: deque[Frame] = deque()
@@ -187,6 +188,8 @@ class Connection:
             if number == _PING_ID and self._pinged_at is not None:
                 self.ping_limit = PING_LIMIT if self._ticks - self._pinged_at < PING_LIMIT else self.ping_limit
                 self._pinged_at, self._ping_answered_at = None, self._ticks
+        elif kind == Kind.ALLOWANCE and self._allowance is not None:
+            self._allowance = int.from_bytes(body)
         elif (call := self._calls.get(number)) is None:
             return
         elif kind == Kind.GO:
@@ -209,9 +212,9 @@ class Connection:
             return
         assert self._allowance is not None
         size = call.row_bytes
-        if size <= self._allowance and call.stream not in self._asking:
+        if self._unasked_bytes + size <= self._allowance and call.stream not in self._asking:
             call.unasked_bytes = size
-            self._allowance -= size
+            self._unasked_bytes += size
             self._queue(_wire.append(call.number, self._number_of(call), call.fields))
         else:
             self._asking[call.stream].append(call)
@@ -247,8 +250,7 @@ class Connection:
 
     def _forget(self, call: _Call) -> None:
         del self._calls[call.number]
-        if self._allowance is not None:
-            self._allowance += call.unasked_bytes
+        self._unasked_bytes -= call.unasked_bytes
         if call.fields["op"] == "append" and self._asking:
             self._send_granted(call.stream)
 

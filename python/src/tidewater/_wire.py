@@ -37,6 +37,7 @@ class Kind(IntEnum):
     ROUTES = 20
     ALIVE = 21
     REPLY_WITH_ROWS = 22
+    ALLOWANCE = 23
 
 
 def frame(kind: Kind, number: int, head: bytes = b"", rows: bytes | memoryview = b"") -> Frame:

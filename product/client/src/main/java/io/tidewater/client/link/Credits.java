@@ -30,12 +30,12 @@ final class Credits {
     /** A stream that has a number, and its appends that have been asked for and not sent, in any format. */
     record Stream(int number, Deque<Outgoing> asked) {}
 
-    private final int allowance;
     private final Writer writer;
 
     /** The one that was used longest ago comes first. */
     private final Map<Key, Stream> streams = new LinkedHashMap<>(16, 0.75f, true);
 
+    private int allowance;
     private long unaskedBytes;
 
     interface Writer {
@@ -74,6 +74,10 @@ final class Credits {
             stream.asked.add(outgoing);
             writer.write(outgoing, new Frame.Ask(outgoing.id, stream.number, bytes));
         }
+    }
+
+    void allow(int bytes) {
+        allowance = bytes;
     }
 
     void granted(Outgoing outgoing) {

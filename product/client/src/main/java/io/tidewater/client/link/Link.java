@@ -119,6 +119,8 @@ final class Link implements Dialer.Receiver {
                 credits.ended(outgoing);
                 outgoing.reply.complete(answer.reply());
             }
+        } else if (frame instanceof Frame.Allowance allowance) {
+            credits.allow(allowance.bytes());
         } else if (frame instanceof Frame.Go go) {
             Outgoing outgoing = unanswered.get(go.id());
             if (outgoing != null) {

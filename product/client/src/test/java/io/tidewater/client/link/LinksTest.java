@@ -121,6 +121,17 @@ class LinksTest {
     }
 
     @Test
+    void theNodeMayRaiseAndLowerTheAllowance() {
+        append("a", 1);
+        socket().say(new Frame.Allowance(3 * ALLOWANCE));
+        append("a", 2 * ALLOWANCE);
+        socket().say(new Frame.Allowance(ALLOWANCE));
+        append("b", 1);
+
+        assertThat(socket().appendsSent()).containsExactly(1, 2);
+    }
+
+    @Test
     void moreStreamsThanNumbersShareThem() {
         for (int i = 0; i <= Frame.STREAM_NUMBERS; i++) {
             append("job-" + i, 0);

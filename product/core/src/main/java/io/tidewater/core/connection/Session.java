@@ -186,7 +186,7 @@ public final class Session {
             case Frame.Invalid invalid -> refuse(invalid.id(), invalid.why().toException());
             case Frame.Cancel cancel -> drop(unanswered.get(cancel.id()));
             case Frame.Ping ping -> send(new Frame.Alive(ping.id()));
-            case Frame.Hello _, Frame.Answer _, Frame.Go _, Frame.News _, Frame.Alive _ -> {}
+            case Frame.Hello _, Frame.Answer _, Frame.Go _, Frame.Allowance _, Frame.News _, Frame.Alive _ -> {}
         }
     }
 

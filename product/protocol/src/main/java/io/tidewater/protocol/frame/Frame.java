@@ -55,6 +55,9 @@ public sealed interface Frame {
     /** Grants an {@link Ask}. */
     record Go(int id) implements Frame {}
 
+    /** Replaces the allowance that {@link Hello} gave. */
+    record Allowance(int bytes) implements Frame {}
+
     /** The routes that have changed, and all live nodes. */
     record News(Reply.Routes routes) implements Frame {}
 

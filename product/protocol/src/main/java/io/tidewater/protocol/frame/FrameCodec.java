@@ -47,6 +47,7 @@ public final class FrameCodec {
     static final int ROUTES = 20;
     static final int ALIVE = 21;
     static final int REPLY_WITH_ROWS = 22;
+    static final int ALLOWANCE = 23;
 
     private static final byte[] NOTHING = {};
 
@@ -103,6 +104,10 @@ public final class FrameCodec {
             whole(CANCEL, cancel.id(), NOTHING, out);
         } else if (frame instanceof Frame.Ping ping) {
             whole(PING, ping.id(), NOTHING, out);
+        } else if (frame instanceof Frame.Allowance allowance) {
+            out.accept(start(ALLOWANCE, 0, Integer.BYTES, 0)
+                    .putInt(allowance.bytes())
+                    .array());
         } else if (frame instanceof Frame.Go go) {
             whole(GO, go.id(), NOTHING, out);
         } else {
@@ -139,6 +144,7 @@ public final class FrameCodec {
                                     read(headOf(body), Reply.Converted.class).rejected(), rowsOf(body)));
                 case APPENDED -> new Frame.Answer(id, new Reply.Appended(fields.getLong()));
                 case GO -> new Frame.Go(id);
+                case ALLOWANCE -> new Frame.Allowance(fields.getInt());
                 case ROUTES -> new Frame.News(read(body, Reply.Routes.class));
                 case ALIVE -> new Frame.Alive(id);
                 default -> null;

@@ -37,6 +37,7 @@ class FrameReaderTest {
             new Frame.Answer(1, new Reply.Done()),
             new Frame.Answer(2, new Reply.Appended(13)),
             new Frame.Go(5),
+            new Frame.Allowance(65_536),
             new Frame.News(ROUTES),
             new Frame.Alive(0));
 
