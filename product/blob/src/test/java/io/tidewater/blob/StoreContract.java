@@ -14,6 +14,10 @@ import io.tidewater.store.RetryingStore;
 import io.tidewater.store.StoreProbe;
 import io.tidewater.store.s3.S3Store;
 import java.net.URI;
+import java.net.http.HttpClient;
+import java.net.http.HttpRequest;
+import java.net.http.HttpResponse;
+import java.time.Duration;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
@@ -64,6 +68,32 @@ abstract class StoreContract {
 
         assertThat(Arrays.mismatch(bucket.get("object").join().orElseThrow(), randomBytes(size)))
                 .isEqualTo(-1);
+    }
+
+    @Test
+    void aSignedUrlReadsOneObjectAndDoesNothingElse() throws Exception {
+        bucket.put("a b/mine", new byte[] {0, 1, 2, 3, 4}).join();
+        bucket.put("a b/other", new byte[] {5}).join();
+        String url = s3.urlToRead(bucket.locationOf("a b/mine"), Duration.ofMinutes(5))
+                .orElseThrow();
+
+        assertThat(ask("GET", url).body()).containsExactly(0, 1, 2);
+        assertThat(ask("GET", url.replace("/mine", "/other")).statusCode()).isEqualTo(403);
+        assertThat(ask("GET", url.replace("Expires=300", "Expires=900")).statusCode())
+                .isEqualTo(403);
+        assertThat(ask("DELETE", url).statusCode()).isEqualTo(403);
+        assertThat(s3.urlToRead("s3://" + BUCKET + "/elsewhere", Duration.ofMinutes(5)))
+                .isEmpty();
+    }
+
+    private static HttpResponse<byte[]> ask(String method, String url) throws Exception {
+        try (var http =
+                HttpClient.newBuilder().version(HttpClient.Version.HTTP_1_1).build()) {
+            var request = HttpRequest.newBuilder(URI.create(url))
+                    .header("Range", "bytes=0-2")
+                    .method(method, HttpRequest.BodyPublishers.noBody());
+            return http.send(request.build(), HttpResponse.BodyHandlers.ofByteArray());
+        }
     }
 
     @Test

@@ -48,7 +48,7 @@ public final class S3Api {
     /** Reads the request's body to its end. */
     public Operation receive(S3Request request) throws IOException {
         for (String parameter : request.query().keySet()) {
-            if (!PARAMETERS.contains(parameter)) {
+            if (!PARAMETERS.contains(parameter) && !parameter.startsWith("X-Amz-")) {
                 throw S3Error.unsupported("?" + SigningKey.encode(parameter));
             }
         }

@@ -17,11 +17,13 @@ import java.util.Optional;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 
-/** AWS's header signatures, under one secret. The access key id only says whose requests these are. */
+/** AWS's signatures, in headers or in a URL, under one secret. The access key id only says whose requests these are. */
 public final class SignatureV4 {
     private static final Pattern AUTHORIZATION = Pattern.compile(
             SigningKey.ALGORITHM
                     + " Credential=(?<keyId>[^/,]{1,128})/(?<scope>[^,]+), ?SignedHeaders=(?<headers>[^,]+), ?Signature=(?<signature>\\w+)");
+    private static final String IN_URL = "X-Amz-Signature";
+    private static final int LONGEST_URL_SECONDS = 7 * 24 * 3600;
     private static final Duration MOST_SKEW = Duration.ofMinutes(15);
 
     private final String secretKey;
@@ -33,22 +35,45 @@ public final class SignatureV4 {
     }
 
     public static String accessKeyId(S3Request request) {
-        return authorization(request).map(parts -> parts.group("keyId")).orElse("anonymous");
+        return authorization(request)
+                .map(parts -> parts.group("keyId"))
+                .orElse(isSignedUrl(request) ? "signed-url" : "anonymous");
     }
 
     public void verify(S3Request request, Instant now) {
+        if (isSignedUrl(request)) {
+            verifyUrl(request, now);
+            return;
+        }
         Matcher parts = authorization(request)
                 .orElseThrow(() -> new S3Error(403, "AccessDenied", "Sign the request with AWS Signature Version 4."));
-        List<String> signedHeaders = List.of(parts.group("headers").split(";", -1));
-        String expected = signature(request, keyFor(parts.group("scope")), signedHeaders);
+        checkSignature(request, parts.group("scope"), parts.group("headers"), parts.group("signature"));
+        if (Duration.between(parseTime(timeOf(request)), now).abs().compareTo(MOST_SKEW) > 0) {
+            throw new S3Error(403, "RequestTimeTooSkewed", "The request's time is over 15 minutes from the service's.");
+        }
+    }
+
+    private void verifyUrl(S3Request request, Instant now) {
+        String credential = request.parameter("X-Amz-Credential");
+        checkSignature(
+                request,
+                credential.substring(credential.indexOf('/') + 1),
+                request.parameter("X-Amz-SignedHeaders"),
+                request.parameter(IN_URL));
+        int seconds = S3Request.number("X-Amz-Expires", request.parameter("X-Amz-Expires"), 1, LONGEST_URL_SECONDS);
+        Instant signed = parseTime(timeOf(request));
+        if (now.isAfter(signed.plusSeconds(seconds)) || now.isBefore(signed.minus(MOST_SKEW))) {
+            throw new S3Error(403, "AccessDenied", "The URL has expired, or is not valid yet.");
+        }
+    }
+
+    private void checkSignature(S3Request request, String scope, String headers, String given) {
+        List<String> signedHeaders = List.of(headers.split(";", -1));
+        String expected = signature(request, keyFor(scope), signedHeaders);
         if (!signedHeaders.contains("host")
-                || !MessageDigest.isEqual(
-                        expected.getBytes(UTF_8), parts.group("signature").getBytes(UTF_8))) {
+                || !MessageDigest.isEqual(expected.getBytes(UTF_8), given.getBytes(UTF_8))) {
             throw new S3Error(
                     403, "SignatureDoesNotMatch", "The signature was not made with this service's secret key.");
-        }
-        if (Duration.between(signedAt(request), now).abs().compareTo(MOST_SKEW) > 0) {
-            throw new S3Error(403, "RequestTimeTooSkewed", "The request's time is over 15 minutes from the service's.");
         }
     }
 
@@ -78,6 +103,7 @@ public final class SignatureV4 {
                 request.method(),
                 SigningKey.encodePath(request.path()),
                 request.query().keySet().stream()
+                        .filter(name -> !name.equals(IN_URL))
                         .sorted(Comparator.comparing(SigningKey::encode))
                         .map(name -> SigningKey.encode(name) + "=" + SigningKey.encode(request.parameter(name)))
                         .collect(joining("&")),
@@ -86,10 +112,12 @@ public final class SignatureV4 {
                                 + singleSpaced(request.header(name).orElse("").strip()) + "\n")
                         .collect(joining()),
                 String.join(";", signedHeaders),
-                request.header(SigningKey.PAYLOAD_HEADER)
-                        .orElseGet(() ->
-                                HexFormat.of().formatHex(SigningKey.newSha256().digest())));
-        return key.signature(request.header("x-amz-date").orElse(""), canonical);
+                isSignedUrl(request)
+                        ? SigningKey.UNSIGNED_PAYLOAD
+                        : request.header(SigningKey.PAYLOAD_HEADER)
+                                .orElseGet(() -> HexFormat.of()
+                                        .formatHex(SigningKey.newSha256().digest())));
+        return key.signature(timeOf(request), canonical);
     }
 
     private static String singleSpaced(String value) {
@@ -100,9 +128,19 @@ public final class SignatureV4 {
         return request.header("authorization").map(AUTHORIZATION::matcher).filter(Matcher::matches);
     }
 
-    private static Instant signedAt(S3Request request) {
+    private static boolean isSignedUrl(S3Request request) {
+        return request.query().containsKey(IN_URL);
+    }
+
+    private static String timeOf(S3Request request) {
+        return isSignedUrl(request)
+                ? request.parameter("X-Amz-Date")
+                : request.header("x-amz-date").orElse("");
+    }
+
+    private static Instant parseTime(String time) {
         try {
-            return SigningKey.TIME.parse(request.header("x-amz-date").orElse(""), Instant::from);
+            return SigningKey.TIME.parse(time, Instant::from);
         } catch (DateTimeParseException e) {
             throw new S3Error(403, "AccessDenied", "The request needs a valid x-amz-date header.");
         }

@@ -17,6 +17,7 @@ import io.tidewater.store.Transfer;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.ByteBuffer;
+import java.time.Duration;
 import java.time.InstantSource;
 import java.util.Base64;
 import java.util.List;
@@ -40,6 +41,7 @@ final class S3Bucket implements Bucket {
     private final StoreUrl url;
     private final Signer signer;
     private final ObjectTransport.Host host;
+    private final String scheme;
     private final String authority;
 
     /** The bucket's path, encoded and ending with a slash. */
@@ -58,6 +60,7 @@ final class S3Bucket implements Bucket {
         this.host = transport.hostOf(bucket);
         boolean usualPort = SdkHttpUtils.isUsingStandardPort(bucket.getScheme(), bucket.getPort());
         this.authority = usualPort ? bucket.getHost() : bucket.getRawAuthority();
+        this.scheme = bucket.getScheme();
         this.root = bucket.getRawPath();
     }
 
@@ -179,6 +182,20 @@ final class S3Bucket implements Bucket {
         return url.locationOf(key);
     }
 
+    /** Nothing for a location outside this bucket's prefix. */
+    Optional<String> urlToRead(String location, Duration life) {
+        String top = url.locationOf("");
+        if (!location.startsWith(top)) {
+            return Optional.empty();
+        }
+        String path = pathOf(location.substring(top.length()));
+        return Optional.of(scheme + "://" + authority + path + "?" + signer.queryToRead(authority, path, life));
+    }
+
+    private String pathOf(String key) {
+        return root + SigningKey.encodePath(url.prefix() + key);
+    }
+
     private HttpRequest bucket(HttpMethod method, SortedMap<String, String> query, SortedMap<String, String> headers) {
         String encoded = query.entrySet().stream()
                 .map(parameter -> parameter.getKey() + "=" + SigningKey.encode(parameter.getValue()))
@@ -187,7 +204,7 @@ final class S3Bucket implements Bucket {
     }
 
     private HttpRequest object(HttpMethod method, String key, SortedMap<String, String> headers) {
-        return signer.sign(method, root + SigningKey.encodePath(url.prefix() + key), "", headers);
+        return signer.sign(method, pathOf(key), "", headers);
     }
 
     private SortedMap<String, String> carrying(String type, byte[] body) {

@@ -10,7 +10,9 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.Consumer;
 import java.util.function.Function;
 import java.util.stream.Stream;
@@ -32,6 +34,7 @@ public final class S3Store implements AutoCloseable {
     private final ObjectTransport transport;
     private final List<Bucket> stripes = new ArrayList<>();
     private final Function<String, Bucket> opener;
+    private final Map<String, S3Bucket> opened = new ConcurrentHashMap<>();
 
     /**
      * Opens {@code s3://BUCKET/PREFIX}, or several separated by commas, with credentials from the standard AWS
@@ -120,10 +123,22 @@ public final class S3Store implements AutoCloseable {
         String authorities = System.getenv("AWS_CA_BUNDLE");
         transport =
                 new ObjectTransport(authorities == null || authorities.isBlank() ? null : Path.of(authorities), null);
-        opener = url -> new S3Bucket(services.getFirst(), StoreUrl.parse(url), fresh, transport);
+        opener = url -> noted(new S3Bucket(services.getFirst(), StoreUrl.parse(url), fresh, transport));
         for (int i = 0; i < urls.size(); i++) {
-            stripes.add(new S3Bucket(services.get(i % services.size()), urls.get(i), fresh, transport));
+            stripes.add(noted(new S3Bucket(services.get(i % services.size()), urls.get(i), fresh, transport)));
         }
+    }
+
+    private Bucket noted(S3Bucket bucket) {
+        opened.put(bucket.locationOf(""), bucket);
+        return bucket;
+    }
+
+    /** A URL with which anyone can read the one object at this {@code s3://} location, for so long. It sends nothing. */
+    public Optional<String> urlToRead(String location, Duration life) {
+        return opened.values().stream()
+                .flatMap(bucket -> bucket.urlToRead(location, life).stream())
+                .findFirst();
     }
 
     /**

@@ -8,6 +8,7 @@ import io.netty.handler.codec.http.HttpHeaderNames;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import io.netty.handler.codec.http.HttpVersion;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.InstantSource;
 import java.util.SortedMap;
@@ -63,6 +64,22 @@ final class Signer {
         String keyId = now.credentials().accessKeyId().strip();
         request.headers().add(HttpHeaderNames.AUTHORIZATION, now.key().authorization(keyId, names, signature));
         return request;
+    }
+
+    /** The query with which anyone may GET this one encoded path, whole or in ranges, for so long. */
+    String queryToRead(String host, String path, Duration life) {
+        Stamp now = currentStamp();
+        String credential =
+                now.credentials().accessKeyId().strip() + "/" + now.key().scope();
+        String token = now.credentials() instanceof AwsSessionCredentials session
+                ? "&X-Amz-Security-Token="
+                        + SigningKey.encode(session.sessionToken().strip())
+                : "";
+        String query = "X-Amz-Algorithm=" + SigningKey.ALGORITHM + "&X-Amz-Credential=" + SigningKey.encode(credential)
+                + "&X-Amz-Date=" + now.time() + "&X-Amz-Expires=" + life.toSeconds() + token
+                + "&X-Amz-SignedHeaders=host";
+        String canonical = String.join("\n", "GET", path, query, "host:" + host, "", "host", UNSIGNED_PAYLOAD);
+        return query + "&X-Amz-Signature=" + now.key().signature(now.time(), canonical);
     }
 
     /** S3 refuses a signature that is dated over 15 minutes from its own time, and its refusal gives that time. */

@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import io.netty.handler.codec.http.HttpMethod;
 import io.netty.handler.codec.http.HttpRequest;
 import java.time.Clock;
+import java.time.Duration;
 import java.time.Instant;
 import java.time.ZoneOffset;
 import java.util.Map;
@@ -50,6 +51,30 @@ class SignerTest {
         HttpRequest signed = signer.sign(HttpMethod.GET, "/", "", new TreeMap<>(Map.of("host", "store.test")));
 
         assertThat(signed.headers().get("x-amz-date")).isEqualTo("20310101T010001Z");
+    }
+
+    @Test
+    void signsAUrlAsTheSdkDoes() {
+        now = now.plusSeconds(1);
+        credentials = AwsSessionCredentials.create("id", "secret", "to/ken+==");
+        SdkHttpRequest expected = AwsV4HttpSigner.create()
+                .sign(signing -> signing.identity(credentials)
+                        .request(SdkHttpRequest.builder()
+                                .method(SdkHttpMethod.GET)
+                                .uri("https://store.test/lake/file")
+                                .build())
+                        .putProperty(AwsV4HttpSigner.SIGNING_CLOCK, Clock.fixed(now, ZoneOffset.UTC))
+                        .putProperty(AwsV4HttpSigner.SERVICE_SIGNING_NAME, "s3")
+                        .putProperty(AwsV4HttpSigner.REGION_NAME, "eu-west-3")
+                        .putProperty(AwsV4HttpSigner.AUTH_LOCATION, AwsV4HttpSigner.AuthLocation.QUERY_STRING)
+                        .putProperty(AwsV4HttpSigner.EXPIRATION_DURATION, Duration.ofMinutes(5))
+                        .putProperty(AwsV4HttpSigner.PAYLOAD_SIGNING_ENABLED, false))
+                .request();
+
+        assertThat(signer.queryToRead("store.test", "/lake/file", Duration.ofMinutes(5))
+                        .split("&", -1))
+                .containsExactlyInAnyOrder(
+                        expected.encodedQueryParameters().orElseThrow().split("&", -1));
     }
 
     private void assertSignedAsByTheSdk(String text) {
