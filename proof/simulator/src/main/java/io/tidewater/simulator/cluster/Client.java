@@ -183,6 +183,11 @@ public final class Client {
                         .thenCompose(CompletableFuture::failedFuture));
     }
 
+    /** The ids of a table's rows, for a caller that does its own checking. */
+    public CompletableFuture<long[]> idsIn(TableName table) {
+        return ScanPlan.fetch(router, table, false).thenCompose(this::read);
+    }
+
     private CompletableFuture<long[]> read(ScanPlan plan) {
         var reader = new GenerationReader(store, new Disk(world), new ToyBlocks(), host);
         List<CompletableFuture<long[]>> parts = new ArrayList<>();

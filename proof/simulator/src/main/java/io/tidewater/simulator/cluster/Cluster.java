@@ -6,6 +6,7 @@ import io.tidewater.core.connection.Sessions;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.runtime.Settings;
 import io.tidewater.simulator.check.Auditors;
+import io.tidewater.simulator.world.Hardware;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.World;
@@ -15,6 +16,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.jspecify.annotations.Nullable;
 
 /** Machines, the network between them and their store, with every check attached. */
 public final class Cluster {
@@ -30,6 +32,8 @@ public final class Cluster {
     private Settings settings;
     private long budgetBytes = 256 << 20;
     private int allowanceBytes = Sessions.ALLOWANCE_BYTES;
+    private int waitingCalls = Machine.WAITING_CALLS;
+    private @Nullable Hardware hardware;
     private boolean choresStarve;
     private double slowestTaskMillis = QUICK_TASK_MILLIS;
 
@@ -41,7 +45,7 @@ public final class Cluster {
         this.auditors = new Auditors(world, store, network, settings);
     }
 
-    /** On a bucket with a history that the checks have not seen, so they are not attached to it. */
+    /** Without the checks: for a bucket with a history that they have not seen, or a load that is too heavy for them. */
     public Cluster(World world, Settings settings, SimulatedStore restored) {
         this.world = world;
         this.settings = settings;
@@ -114,6 +118,21 @@ public final class Cluster {
         allowanceBytes = allowance;
     }
 
+    /** Gives each node that starts from now on finite resources, and room for so many calls of clients. */
+    public void setHardware(Hardware finite, int calls) {
+        hardware = finite;
+        waitingCalls = calls;
+    }
+
+    @Nullable
+    Hardware hardware() {
+        return hardware;
+    }
+
+    int waitingCalls() {
+        return waitingCalls;
+    }
+
     long budgetBytes() {
         return budgetBytes;
     }
@@ -163,6 +182,6 @@ public final class Cluster {
         choresStarve = false;
         starvedChores.forEach(Runnable::run);
         starvedChores.clear();
-        machines.forEach(Machine::wake);
+        machines.forEach(Machine::heal);
     }
 }

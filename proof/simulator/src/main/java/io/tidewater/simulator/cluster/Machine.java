@@ -2,6 +2,7 @@ package io.tidewater.simulator.cluster;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.connection.PeerLinks;
 import io.tidewater.core.format.Levels;
 import io.tidewater.core.node.Node;
@@ -11,12 +12,15 @@ import io.tidewater.core.runtime.Environment;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Disk;
+import io.tidewater.simulator.world.Hardware;
 import io.tidewater.simulator.world.Host;
+import io.tidewater.simulator.world.Priority;
 import io.tidewater.simulator.world.World;
 import io.tidewater.store.RetryingStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /** An address, a disk and a clock, on which a real {@link Node} runs, dies and runs again. */
 public final class Machine {
@@ -24,6 +28,7 @@ public final class Machine {
     public static final int WAITING_CALLS = 20_000;
 
     private static final int CORES = 4;
+    private static final int BACKGROUND_THREADS = 48;
 
     private final Cluster cluster;
     private final World world;
@@ -31,6 +36,7 @@ public final class Machine {
     private final Disk disk;
     private Duration clockError = Duration.ZERO;
     private int newestLevel = Levels.NEWEST;
+    private int crawls;
     private Host host;
     private Node node;
 
@@ -39,7 +45,7 @@ public final class Machine {
         this.world = cluster.world();
         this.address = address;
         this.disk = new Disk(world);
-        this.host = new Host(world, address);
+        this.host = new Host(world, address, cluster.hardware());
         this.node = launch(host);
     }
 
@@ -79,34 +85,39 @@ public final class Machine {
     public void start() {
         if (host.dead()) {
             tell("starts");
-            host = new Host(world, address);
+            host = new Host(world, address, cluster.hardware());
             host.setClockError(clockError);
             node = launch(host);
         }
     }
 
     private Node launch(Host process) {
-        var store = new RetryingStore(cluster.store().seenFrom(process), process);
-        Executor threads = process.pool(cluster::taskTime);
+        var store = new RetryingStore(cluster.store().seenFrom(process), process.newThread());
+        int cores = process.hardware().map(Hardware::cores).orElse(CORES);
+        // The pools and their priorities are those of the server's NodeThreads.
+        Function<Priority, Executor> pool = priority -> process.pool(cores, priority, cluster::taskTime);
+        Executor chores = pool.apply(Priority.BELOW_PASSES);
         var environment = new Environment(
                 process,
-                threads,
-                chore -> cluster.whenChoresRun(() -> threads.execute(chore)),
-                threads,
-                CORES,
+                process.pool(BACKGROUND_THREADS, Priority.NORMAL, cluster::taskTime),
+                chore -> cluster.whenChoresRun(() -> chores.execute(chore)),
+                pool.apply(Priority.BELOW_APPENDS),
+                cores,
                 store,
                 new PeerLinks(
                         cluster.network().seenFrom(process, true),
                         cluster.network().seenFrom(process, true)),
-                new ToyLake(store, threads, cluster::isUnencodable),
+                new ToyLake(store, pool.apply(Priority.NORMAL), cluster::isUnencodable, world::spend),
                 disk,
                 (format, _, _, _) -> {
                     throw new TidewaterException(ErrorCode.BAD_REQUEST, "no simulated client sends " + format);
                 },
                 new ClusterLevel(newestLevel));
         var launched = new Node(address, cluster.settings(), environment);
-        var port = new NodePort(cluster, process, launched, threads);
-        cluster.network().listen(process, port);
+        Scheduler sockets = process.newThread();
+        var port = new NodePort(cluster, process, sockets, launched, pool.apply(Priority.NORMAL));
+        cluster.network().listen(process, sockets, port);
+        process.hardware().ifPresent(_ -> launched.watchForLag(sockets));
         launched.ousted().thenRun(this::kill);
         // A node that cannot start exits, and its supervisor tries again.
         process.execute(() -> launched.start().thenRun(port::serve).exceptionally(_ -> {
@@ -160,6 +171,32 @@ public final class Machine {
             tell("wakes");
             host.wake();
         }
+    }
+
+    /** Until it is healed, the process is stopped and let run by turns. Short turns make it crawl, and long ones stutter. */
+    public void crawl(Duration running, Duration stopped) {
+        tell("runs for " + running + " after each stop of " + stopped);
+        takeTurns(++crawls, running, stopped);
+    }
+
+    private void takeTurns(int crawl, Duration running, Duration stopped) {
+        if (crawl == crawls) {
+            host.pause();
+            world.after(stopped, () -> {
+                if (crawl == crawls) {
+                    host.wake();
+                    world.after(running, () -> takeTurns(crawl, running, stopped));
+                }
+            });
+        }
+    }
+
+    /** Ends a pause or a crawl, and mends its links. */
+    public void heal() {
+        crawls++;
+        host.link().mend();
+        host.storeLink().mend();
+        wake();
     }
 
     public void setClockError(Duration error) {

@@ -1,6 +1,7 @@
 package io.tidewater.simulator.cluster;
 
 import io.tidewater.api.time.Futures;
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.core.connection.Service;
@@ -21,18 +22,20 @@ import org.jspecify.annotations.Nullable;
 final class NodePort implements Network.Port {
     private final Network network;
     private final Host host;
+    private final Scheduler sockets;
     private final Node node;
     private final Sessions.Port port;
     private @Nullable Sessions sessions;
 
-    NodePort(Cluster cluster, Host host, Node node, Executor bulk) {
+    NodePort(Cluster cluster, Host host, Scheduler sockets, Node node, Executor bulk) {
         this.network = cluster.network();
         this.host = host;
+        this.sockets = sockets;
         this.node = node;
         this.port = new Sessions.Port(
                 host.name(),
                 node.routes(),
-                new Budget(cluster.budgetBytes(), Machine.WAITING_CALLS),
+                new Budget(cluster.budgetBytes(), cluster.waitingCalls()),
                 Budget.forPeers(),
                 bulk,
                 cluster.allowanceBytes());
@@ -40,7 +43,7 @@ final class NodePort implements Network.Port {
 
     /** The node has started. */
     void serve() {
-        sessions = new Sessions(port, host);
+        sessions = new Sessions(port, sockets);
     }
 
     @Override

@@ -16,6 +16,9 @@ import org.jspecify.annotations.Nullable;
 public final class Rows {
     public static final Schema FIRST_SCHEMA = Schema.parse("id long not null, width int not null");
 
+    /** For rows that must take up memory and bandwidth. Their ballast is not checked. */
+    public static final Schema HEAVY_SCHEMA = Schema.parse("id long not null, ballast binary not null");
+
     /** What a row with a wrong value is reduced to. No writer sends it. */
     public static final long DAMAGED = -1;
 
@@ -37,6 +40,13 @@ public final class Rows {
         return rows.build();
     }
 
+    public static RowBatch heavy(Schema schema, long id, byte[] ballast) {
+        RowBatchBuilder row = RowBatch.builder(schema, 1);
+        row.column(0).appendLong(id);
+        row.column(1).append(ballast);
+        return row.build();
+    }
+
     public static long[] idsOf(Iterator<RowBatch> batches) {
         LongStream.Builder ids = LongStream.builder();
         batches.forEachRemaining(batch -> {
@@ -48,6 +58,9 @@ public final class Rows {
     }
 
     private static long idOf(RowBatch batch, int row) {
+        if (batch.schema().equals(HEAVY_SCHEMA) && batch.get(row, 0) instanceof Long heavy) {
+            return heavy;
+        }
         if (!(batch.get(row, 0) instanceof Long id && batch.get(row, 1) instanceof Integer width)) {
             return DAMAGED;
         }

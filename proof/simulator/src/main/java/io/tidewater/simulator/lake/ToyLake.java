@@ -10,6 +10,7 @@ import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.TableChange;
+import io.tidewater.simulator.world.Cost;
 import io.tidewater.store.ObjectStore;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
@@ -18,6 +19,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
@@ -38,9 +40,15 @@ public final class ToyLake implements Lake {
     private final ToyBlocks blocks;
 
     public ToyLake(ObjectStore store, Executor threads, Predicate<TableDefinition> unencodable) {
+        this(store, threads, unencodable, (_, _) -> {});
+    }
+
+    /** @param meter is told what the real lake's work would cost */
+    public ToyLake(
+            ObjectStore store, Executor threads, Predicate<TableDefinition> unencodable, ObjLongConsumer<Cost> meter) {
         this.store = store;
         this.threads = threads;
-        this.blocks = new ToyBlocks(unencodable);
+        this.blocks = new ToyBlocks(unencodable, meter);
     }
 
     public static long[] idsIn(byte[] dataFile) {
@@ -71,6 +79,7 @@ public final class ToyLake implements Lake {
     @Override
     public Iterator<Encoded> join(TableDefinition table, List<Block> rows, String keyPrefix, int pieces) {
         blocks.requireEncodable(table);
+        blocks.spendOnPass(rows);
         long[] ids = Rows.idsOf(Iterators.flatMap(
                 Block.runs(rows).iterator(),
                 run -> blocks.decode(table.schemas().get(run.getFirst().schemaId()), run)));

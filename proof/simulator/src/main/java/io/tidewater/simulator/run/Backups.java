@@ -28,6 +28,7 @@ import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Dice;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.Host;
+import io.tidewater.simulator.world.Priority;
 import io.tidewater.simulator.world.SimulatedStore;
 import io.tidewater.simulator.world.StoreRequest;
 import io.tidewater.simulator.world.World;
@@ -143,7 +144,7 @@ public final class Backups {
     }
 
     private Workshop workshopOn(Host host, ObjectStore store) {
-        Executor threads = host.pool(() -> dice.millis(0.01, 2));
+        Executor threads = host.pool(1, Priority.NORMAL, () -> dice.millis(0.01, 2));
         return new Workshop(
                 host, threads, new ToyLake(store, threads, _ -> false), new ToyCopier(), dice.pick(MEMORIES));
     }

@@ -4,9 +4,11 @@ import io.tidewater.api.time.Scheduler;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 import java.util.function.Supplier;
 import java.util.random.RandomGenerator;
+import org.jspecify.annotations.Nullable;
 
 /** One run of a node's or a client's process. All of its code runs through here, so it can be paused and killed. */
 public final class Host implements Scheduler {
@@ -18,16 +20,49 @@ public final class Host implements Scheduler {
     private final RandomGenerator random;
     private final long nanoOrigin;
     private final List<Runnable> backlog = new ArrayList<>();
+    private final @Nullable Hardware hardware;
+    private final @Nullable Processor processor;
+    private final @Nullable Scheduler loop;
+    private final Wire.Pair link;
+    private final Wire.Pair storeLink;
     private long clockErrorMillis;
     private boolean paused;
     private boolean dead;
 
     public Host(World world, String name) {
+        this(world, name, null);
+    }
+
+    public Host(World world, String name, @Nullable Hardware hardware) {
         this.world = world;
         this.name = name;
         this.random = world.dice().split();
         // As with System.nanoTime, only differences mean anything, and a reading may be negative.
         this.nanoOrigin = random.nextLong(-1L << 50, 1L << 50);
+        this.hardware = hardware;
+        this.processor = hardware == null ? null : new Processor(world, name, hardware);
+        this.loop = processor == null ? null : new OwnThread(processor.pool(1, Priority.NORMAL));
+        long bytesPerSecond = hardware == null ? Wire.UNLIMITED : hardware.bytesPerSecond();
+        this.link = new Wire.Pair(world, bytesPerSecond);
+        this.storeLink = new Wire.Pair(world, bytesPerSecond);
+    }
+
+    public Optional<Hardware> hardware() {
+        return Optional.ofNullable(hardware);
+    }
+
+    /** To clients and peers. */
+    public Wire.Pair link() {
+        return link;
+    }
+
+    public Wire.Pair storeLink() {
+        return storeLink;
+    }
+
+    /** How long its cores have worked, all together. */
+    public Duration busy() {
+        return processor == null ? Duration.ZERO : processor.busy();
     }
 
     public String name() {
@@ -45,15 +80,24 @@ public final class Host implements Scheduler {
     public void kill() {
         dead = true;
         backlog.clear();
+        if (processor != null) {
+            processor.stop();
+        }
     }
 
     public void pause() {
         paused = true;
+        if (processor != null) {
+            processor.stop();
+        }
     }
 
     /** Runs all that fell due meanwhile, in order and ahead of anything new. */
     public void wake() {
         paused = false;
+        if (processor != null && !dead) {
+            processor.resume();
+        }
         List<Runnable> due = List.copyOf(backlog);
         backlog.clear();
         due.forEach(this::run);
@@ -63,18 +107,33 @@ public final class Host implements Scheduler {
         clockErrorMillis = error.toMillis();
     }
 
-    /** A thread pool of this process, whose tasks each take their own time and so finish in any order. */
-    public Executor pool(Supplier<Duration> taskTime) {
-        return task -> schedule(taskTime.get(), task);
+    /**
+     * A thread pool of this process. With {@link Hardware} its threads compete for the cores. Without, each task takes
+     * {@code taskTime} however many there are, and so they finish in any order.
+     */
+    public Executor pool(int threads, Priority priority, Supplier<Duration> taskTime) {
+        return processor == null ? task -> schedule(taskTime.get(), task) : processor.pool(threads, priority);
+    }
+
+    /** Another thread with a queue of its own. Without {@link Hardware} nothing queues, so the host itself serves. */
+    public Scheduler newThread() {
+        return processor == null ? this : new OwnThread(processor.pool(1, Priority.NORMAL));
     }
 
     @Override
     public void execute(Runnable task) {
-        world.after(Duration.ZERO, () -> run(task));
+        if (loop == null) {
+            world.after(Duration.ZERO, () -> run(task));
+        } else {
+            loop.execute(task);
+        }
     }
 
     @Override
     public Timer schedule(Duration delay, Runnable task) {
+        if (loop != null) {
+            return loop.schedule(delay, task);
+        }
         var alarm = new Alarm(task);
         world.after(delay, () -> run(alarm));
         return alarm;
@@ -112,8 +171,47 @@ public final class Host implements Scheduler {
         return name;
     }
 
+    private final class OwnThread implements Scheduler {
+        private final Executor queue;
+
+        OwnThread(Executor queue) {
+            this.queue = queue;
+        }
+
+        @Override
+        public void execute(Runnable task) {
+            queue.execute(task);
+        }
+
+        @Override
+        public Timer schedule(Duration delay, Runnable task) {
+            var alarm = new Alarm(task);
+            world.after(delay, () -> {
+                if (alarm.task != null) {
+                    queue.execute(alarm);
+                }
+            });
+            return alarm;
+        }
+
+        @Override
+        public long nanoTime() {
+            return Host.this.nanoTime();
+        }
+
+        @Override
+        public long wallMillis() {
+            return Host.this.wallMillis();
+        }
+
+        @Override
+        public RandomGenerator random() {
+            return random;
+        }
+    }
+
     private static final class Alarm implements Timer, Runnable {
-        private Runnable task;
+        private @Nullable Runnable task;
 
         Alarm(Runnable task) {
             this.task = task;
@@ -121,12 +219,14 @@ public final class Host implements Scheduler {
 
         @Override
         public void run() {
-            task.run();
+            if (task != null) {
+                task.run();
+            }
         }
 
         @Override
         public void cancel() {
-            task = () -> {};
+            task = null;
         }
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.simulator.world;
 
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.link.Dialer;
@@ -18,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
@@ -28,6 +30,9 @@ import org.jspecify.annotations.Nullable;
  * its order, but may stall, go dead or be reset, and a call may also come again much later by another.
  */
 public final class Network {
+    /** What {@link Coverage} counts when a node closes a connection for lack of room. */
+    public static final String SHED = "connection shed";
+
     final World world;
     final Set<Connection> connections = new LinkedHashSet<>();
     private final Map<String, Listener> listeners = new HashMap<>();
@@ -70,7 +75,7 @@ public final class Network {
         Session accept(Pipe pipe, Host sender, boolean direct);
     }
 
-    record Listener(Host host, Port port) {}
+    record Listener(Host host, Executor sockets, @Nullable Door door, Port port) {}
 
     private record Direction(String from, String to) {}
 
@@ -79,7 +84,14 @@ public final class Network {
     }
 
     public void listen(Host host, Port port) {
-        listeners.put(host.name(), new Listener(host, port));
+        listen(host, host, port);
+    }
+
+    /** The port and its sessions run on {@code sockets}, which is a thread of that host. */
+    public void listen(Host host, Executor sockets, Port port) {
+        Door door =
+                host.hardware().map(hardware -> new Door(world, host, hardware)).orElse(null);
+        listeners.put(host.name(), new Listener(host, sockets, door, port));
     }
 
     /** The process has ended, so its machine resets its connections and refuses new ones. */
@@ -119,7 +131,7 @@ public final class Network {
     /** Sends one call that is not to be passed on, and waits however long the node is silent. */
     public CompletableFuture<Reply> ask(Host sender, String address, Call<?> call) {
         var reply = new CompletableFuture<Reply>();
-        Pipe pipe = new Connection(this, sender, address, true, new Dialer.Receiver() {
+        Pipe pipe = new Connection(this, sender, sender, address, true, new Dialer.Receiver() {
                     @Override
                     public void heard() {}
 
@@ -157,7 +169,10 @@ public final class Network {
             Host node, Call<?> call, Function<Call<?>, CompletableFuture<Reply>> handler) {
         long arrivedAt = world.steps();
         CompletableFuture<Reply> reply = handler.apply(call);
-        reply.thenAccept(given -> observers.forEach(observer -> observer.answered(node, arrivedAt, call, given)))
+        reply.thenAccept(given -> {
+                    world.spend(call instanceof Call.BetweenNodes ? Cost.TASK : Cost.CALL, 1);
+                    observers.forEach(observer -> observer.answered(node, arrivedAt, call, given));
+                })
                 .whenComplete((_, thrown) -> {
                     if (reply.isCancelled()) {
                         world.coverage().count("request aborted");
@@ -229,12 +244,13 @@ public final class Network {
     }
 
     private Links linksOf(Host host, boolean direct) {
+        Scheduler thread = host.newThread();
         return new Links(
                 (address, receiver) -> {
                     dialled.merge(host, 1, Integer::sum);
-                    return new Connection(this, host, address, direct, receiver).open();
+                    return new Connection(this, host, thread, address, direct, receiver).open();
                 },
-                host);
+                thread);
     }
 
     /** The copy outlives its sender, as one that a proxy holds does. */

@@ -1,5 +1,6 @@
 package io.tidewater.simulator.world;
 
+import io.tidewater.api.time.Scheduler;
 import io.tidewater.core.format.AddedBucket;
 import io.tidewater.core.format.Envelope;
 import io.tidewater.core.format.ShardStriping;
@@ -9,28 +10,35 @@ import io.tidewater.store.Buckets;
 import io.tidewater.store.MemoryBucket;
 import io.tidewater.store.StoreTime;
 import io.tidewater.store.ThrottledException;
+import io.tidewater.store.Transfer;
 import java.io.IOException;
 import java.lang.reflect.Proxy;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BooleanSupplier;
+import java.util.function.Function;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** The object store: consistent and durable, but its requests take time and meet any {@link Fate}. */
 public final class SimulatedStore {
-    /** Nodes see the objects as striped over this many buckets. */
+    /** Nodes see the objects as striped over this many buckets, unless the store is made with another number. */
     public static final int STRIPES = 2;
 
     private static final byte[] NO_BYTES = {};
 
     private final World world;
+    private final int stripes;
+    private final Map<Integer, Wire.Pair> links = new HashMap<>();
     private final MemoryBucket bucket = new MemoryBucket();
     private final List<Rule<StoreRequest, Fate>> rules = new ArrayList<>();
     private final List<Observer> observers = new ArrayList<>();
@@ -75,7 +83,21 @@ public final class SimulatedStore {
     }
 
     public SimulatedStore(World world) {
+        this(world, STRIPES);
+    }
+
+    public SimulatedStore(World world, int stripes) {
         this.world = world;
+        this.stripes = stripes;
+    }
+
+    public int bucketOf(String key) {
+        return ShardStriping.INSTANCE.stripeOf(key, stripes);
+    }
+
+    /** What all hosts with {@link Hardware} share on their way to this bucket. It has no limit until it is given one. */
+    public Wire.Pair linkOf(int stripe) {
+        return links.computeIfAbsent(stripe, _ -> new Wire.Pair(world, Wire.UNLIMITED));
     }
 
     public NavigableMap<String, byte[]> objects() {
@@ -89,7 +111,7 @@ public final class SimulatedStore {
 
     /** The same, and arranged in buckets as nodes see them. No observer hears of what is done through it. */
     public Bucket seenByCommands() {
-        var buckets = new Buckets(STRIPES, ShardStriping.INSTANCE);
+        var buckets = new Buckets(stripes, ShardStriping.INSTANCE);
         return (Bucket) Proxy.newProxyInstance(
                 Bucket.class.getClassLoader(),
                 new Class<?>[] {Bucket.class},
@@ -122,7 +144,7 @@ public final class SimulatedStore {
 
     /** As an operator does. */
     public void addBucket() {
-        int number = STRIPES + added++;
+        int number = stripes + added++;
         bucket.put(AddedBucket.keyOf(number), Envelope.CLUSTER.write(new AddedBucket("s3://added-" + number + "/")));
     }
 
@@ -140,13 +162,14 @@ public final class SimulatedStore {
         return when(
                 request -> hosts.contains(request.sender().name())
                         && cut.covers(request)
-                        && ShardStriping.INSTANCE.stripeOf(request.key(), STRIPES) == stripe,
+                        && bucketOf(request.key()) == stripe,
                 fate);
     }
 
     public void heal() {
         weather = Weather.CALM;
         cutOff.clear();
+        links.values().forEach(Wire.Pair::mend);
         rules.forEach(Rule::lift);
         rules.clear();
     }
@@ -156,10 +179,12 @@ public final class SimulatedStore {
         return new View(host);
     }
 
-    private <T> CompletableFuture<T> submit(StoreRequest request, Supplier<T> effect) {
+    private <T> CompletableFuture<T> exchange(StoreRequest request, Scheduler thread, Supplier<T> effect) {
         requests++;
         observers.forEach(observer -> observer.sent(request));
-        var exchange = new Exchange<>(request, effect);
+        var exchange = new Exchange<>(request, thread, effect);
+        world.spend(Cost.STORE_REQUEST, 1);
+        world.spend(Cost.BYTE_MOVED, request.bytes().length);
         for (Rule<StoreRequest, Fate> rule : rules) {
             if (rule.takes(request)) {
                 if (rule.treatment() == Fate.HELD) {
@@ -179,14 +204,31 @@ public final class SimulatedStore {
         return world.dice().millis(weather.slowestMillis / 20, weather.slowestMillis / 2);
     }
 
-    private final class Exchange<T> {
+    private final class Exchange<T> implements Transfer.Progress {
         private final StoreRequest request;
+        private final Scheduler thread;
         private final Supplier<T> effect;
-        private final CompletableFuture<T> answer = new CompletableFuture<>();
+        private final boolean metered;
+        private final CompletableFuture<T> answer;
+        private long movedAtNanos = world.nowNanos();
+        private long announcedBytes;
 
-        Exchange(StoreRequest request, Supplier<T> effect) {
+        Exchange(StoreRequest request, Scheduler thread, Supplier<T> effect) {
             this.request = request;
+            this.thread = thread;
             this.effect = effect;
+            this.metered = request.sender().hardware().isPresent();
+            this.answer = metered ? new Transfer<>(this) : new CompletableFuture<>();
+        }
+
+        @Override
+        public Duration quietFor() {
+            return Duration.ofNanos(world.nowNanos() - movedAtNanos);
+        }
+
+        @Override
+        public long announcedBytes() {
+            return announcedBytes;
         }
 
         CompletableFuture<T> meet(Fate fate) {
@@ -195,22 +237,22 @@ public final class SimulatedStore {
                 world.note(() -> request + " " + fate);
             }
             switch (fate) {
-                case SUCCEEDS -> world.after(oneWay(), this::landAndAnswer);
+                case SUCCEEDS -> upload(this::landAndAnswer);
                 case FAILS -> fail(new IOException("500 from the store"));
                 case THROTTLED -> fail(new ThrottledException());
                 case VANISHES, HELD -> {}
                 case LANDS_BUT_FAILS ->
-                    world.after(oneWay(), () -> {
+                    upload(() -> {
                         land();
                         fail(new IOException("connection reset"));
                     });
-                case LANDS_UNANSWERED -> world.after(oneWay(), this::land);
+                case LANDS_UNANSWERED -> upload(this::land);
                 case LANDS_LATE -> {
                     fail(new IOException("connection reset"));
                     muchLater(this::land);
                 }
                 case REPEATS -> {
-                    world.after(oneWay(), this::landAndAnswer);
+                    upload(this::landAndAnswer);
                     muchLater(this::land);
                 }
                 case STALLS -> muchLater(this::landAndAnswer);
@@ -224,11 +266,41 @@ public final class SimulatedStore {
 
         private void landAndAnswer() {
             T value = land();
-            request.sender().schedule(oneWay(), () -> answer.complete(value));
+            announcedBytes =
+                    value instanceof Optional<?> found && found.orElse(null) instanceof byte[] body ? body.length : 0;
+            move(
+                    request.sender().storeLink().in(),
+                    Wire.Pair::out,
+                    announcedBytes,
+                    () -> thread.schedule(oneWay(), () -> {
+                        world.spend(Cost.BYTE_MOVED, announcedBytes);
+                        answer.complete(value);
+                    }));
+        }
+
+        private void upload(Runnable arrival) {
+            move(
+                    request.sender().storeLink().out(),
+                    Wire.Pair::in,
+                    request.bytes().length,
+                    () -> world.after(oneWay(), arrival));
+        }
+
+        /** A request that its sender gives up stops taking bandwidth, and what it has taken is wasted. */
+        private void move(Wire atHost, Function<Wire.Pair, Wire> atBucket, long bytes, Runnable arrival) {
+            if (!metered || bytes == 0) {
+                arrival.run();
+                return;
+            }
+            BooleanSupplier goesOn = () -> {
+                movedAtNanos = world.nowNanos();
+                return !answer.isCancelled() && !request.sender().dead();
+            };
+            atHost.carry(atBucket.apply(linkOf(bucketOf(request.key()))), bytes, goesOn, arrival);
         }
 
         private void fail(Exception cause) {
-            request.sender().schedule(oneWay(), () -> answer.completeExceptionally(cause));
+            thread.schedule(oneWay(), () -> answer.completeExceptionally(cause));
         }
 
         private void muchLater(Runnable landing) {
@@ -241,11 +313,17 @@ public final class SimulatedStore {
     }
 
     private final class View implements Bucket {
-        private final Buckets buckets = new Buckets(STRIPES, ShardStriping.INSTANCE);
+        private final Buckets buckets = new Buckets(stripes, ShardStriping.INSTANCE);
         private final Host host;
+        private final Scheduler thread;
 
         View(Host host) {
             this.host = host;
+            this.thread = host.newThread();
+        }
+
+        private <T> CompletableFuture<T> submit(StoreRequest request, Supplier<T> effect) {
+            return exchange(request, thread, effect);
         }
 
         private StoreRequest request(Verb verb, String key, byte[] bytes) {

@@ -1,6 +1,8 @@
 package io.tidewater.simulator.world;
 
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.PriorityQueue;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
@@ -24,6 +26,21 @@ public final class World {
     private long digest;
     private @Nullable Throwable failure;
     private String actor = "world";
+    private @Nullable Work measured;
+
+    /** What one task of a {@link Processor} cost, and what it set off, which waits until that time has been spent. */
+    static final class Work {
+        private final List<Runnable> effects = new ArrayList<>();
+        private long nanos = Cost.TASK.nanos;
+
+        long nanos() {
+            return nanos;
+        }
+
+        void release() {
+            effects.forEach(Runnable::run);
+        }
+    }
 
     private record Event(long dueNanos, long order, Runnable action) implements Comparable<Event> {
         @Override
@@ -66,7 +83,37 @@ public final class World {
     }
 
     public void after(Duration delay, Runnable action) {
-        events.add(new Event(nowNanos + Math.max(0, delay.toNanos()), scheduled++, action));
+        if (measured == null) {
+            events.add(new Event(nowNanos + Math.max(0, delay.toNanos()), scheduled++, action));
+        } else {
+            measured.effects.add(() -> after(delay, action));
+        }
+    }
+
+    /** Charges the task that is running, if its host has {@link Hardware}. */
+    public void spend(Cost cost, long times) {
+        if (measured != null) {
+            measured.nanos += cost.nanos * times;
+        }
+    }
+
+    Work measure(Runnable task) {
+        var work = new Work();
+        measured = work;
+        try {
+            task.run();
+        } finally {
+            measured = null;
+        }
+        return work;
+    }
+
+    void whenPaidFor(Runnable effect) {
+        if (measured == null) {
+            effect.run();
+        } else {
+            measured.effects.add(effect);
+        }
     }
 
     /** Lets time pass with nothing running, as if every machine had been suspended. */

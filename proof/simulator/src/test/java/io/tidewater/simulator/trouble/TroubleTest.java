@@ -1,0 +1,136 @@
+package io.tidewater.simulator.trouble;
+
+import static io.tidewater.simulator.trouble.Figures.Tables.AFFECTED;
+import static io.tidewater.simulator.trouble.Figures.Tables.OTHERS;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.SoftAssertions.assertSoftly;
+
+import io.tidewater.simulator.cluster.Machine;
+import io.tidewater.simulator.world.Wire;
+import java.time.Duration;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.Consumer;
+import org.junit.jupiter.api.Test;
+import org.junitpioneer.jupiter.ExpectedToFail;
+import org.opentest4j.MultipleFailuresError;
+
+/** Overload, slow nodes and a narrow bucket cost only what they must. {@code -Dnodes} and {@code -Dseed} vary the runs. */
+class TroubleTest {
+    private static final int NODES = Integer.getInteger("nodes", 6);
+    private static final int OVERLOADED_NODES = Integer.getInteger("nodes", 4);
+    private static final double ORDINARY_APPEND = 1;
+    private static final Map<Integer, Double> CALM_BURSTS = new ConcurrentHashMap<>();
+
+    @Test
+    void withoutTroubleEverythingIsServedAndNothingMoves() {
+        assertThat(calmBurst(NODES)).isLessThan(5);
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K32: refusing an append costs as much as storing it",
+            withExceptions = MultipleFailuresError.class)
+    void twiceTheCapacityIsWorkedOffAtFullSpeedAndSparesOtherTables() {
+        var saturated = new Rig(OVERLOADED_NODES);
+        double capacity = saturated.run(saturated.load::saturate).stored(Rig.START + Figures.GRACE_SECONDS, Rig.END);
+        double calmBurst = calmBurst(OVERLOADED_NODES);
+
+        var rig = new Rig(OVERLOADED_NODES);
+        Figures figures = rig.run(() -> rig.load.surgeTo(2 * capacity));
+
+        // What is left at the trouble's end, and how long that takes, if nine tenths of the capacity are used
+        // throughout.
+        double backlog = (2 - 0.9) * capacity * (Rig.END - Rig.START);
+        double drainSeconds = backlog / (0.9 * capacity - Load.STREAMS_PER_NODE * OVERLOADED_NODES);
+        assertSoftly(limits -> {
+            limits.assertThat(figures.stored(Rig.START + Figures.GRACE_SECONDS, Rig.END) / capacity)
+                    .as("share of the capacity")
+                    .isGreaterThanOrEqualTo(0.9);
+            limits.assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(drainSeconds);
+            limits.assertThat(figures.appendP99(OTHERS)).as("others' appends").isLessThanOrEqualTo(2);
+            limits.assertThat(figures.burstP99()).as("burst").isLessThanOrEqualTo(2 * calmBurst);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(
+            value = "K33: nodes that are all slow depose each other",
+            withExceptions = MultipleFailuresError.class)
+    void nodesThatAllCrawlServeWhatTheyCanAndKeepTheirClaims() {
+        var rig = new Rig(NODES);
+        Figures figures = rig.run(
+                () -> rig.cluster.machines().forEach(node -> node.crawl(Duration.ofMillis(20), Duration.ofMillis(80))));
+
+        assertSoftly(limits -> {
+            limits.assertThat(figures.served(OTHERS)).as("served").isGreaterThanOrEqualTo(0.6);
+            limits.assertThat(figures.events().claimsLost()).as("claims lost").isZero();
+            limits.assertThat(figures.backIn()).as("back in").isLessThanOrEqualTo(10);
+        });
+    }
+
+    @Test
+    @ExpectedToFail(value = "K34: a slow node keeps its shards", withExceptions = MultipleFailuresError.class)
+    void aNodeThatCrawlsIsRelieved() {
+        assertRelieved(node -> node.crawl(Duration.ofMillis(15), Duration.ofMillis(85)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K34: a slow node keeps its shards", withExceptions = MultipleFailuresError.class)
+    void aNodeThatStuttersIsRelieved() {
+        assertRelieved(node -> node.crawl(Duration.ofMillis(100), Duration.ofMillis(700)));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K34: a slow node keeps its shards", withExceptions = MultipleFailuresError.class)
+    void aNodeWhoseLinkToTheStoreLosesPacketsIsRelieved() {
+        assertRelieved(node -> node.host().storeLink().lose(0.3));
+    }
+
+    @Test
+    @ExpectedToFail(value = "K35: a log cannot leave its bucket", withExceptions = MultipleFailuresError.class)
+    void logsLeaveABucketThatCarriesAFifthOfItsUploads() {
+        var rig = new Rig(NODES);
+        int bucket = Rig.BUCKETS - 1;
+        Figures figures = rig.run(() -> {
+            rig.blameBucket(bucket);
+            Wire.Pair link = rig.cluster.store().linkOf(bucket);
+            link.narrowTo(link.in().carriedBytes() / Rig.START / 5);
+        });
+
+        assertSoftly(limits -> {
+            limits.assertThat(figures.served(AFFECTED)).as("served").isGreaterThanOrEqualTo(0.9);
+            limits.assertThat(figures.appendP99(AFFECTED, 10))
+                    .as("their appends after 10 s")
+                    .isLessThan(ORDINARY_APPEND);
+            limits.assertThat(figures.appendP99(OTHERS)).as("others' appends").isLessThanOrEqualTo(2);
+        });
+    }
+
+    private static void assertRelieved(Consumer<Machine> trouble) {
+        double calmBurst = calmBurst(NODES);
+        var rig = new Rig(NODES);
+        Machine slow = rig.node(1);
+        Figures figures = rig.run(() -> {
+            rig.blame(slow);
+            trouble.accept(slow);
+        });
+
+        assertSoftly(limits -> {
+            limits.assertThat(figures.relievedIn(slow)).as("relieved in").isLessThanOrEqualTo(5);
+            limits.assertThat(figures.served(AFFECTED)).as("served").isGreaterThanOrEqualTo(0.9);
+            limits.assertThat(figures.burstP99()).as("burst").isLessThanOrEqualTo(2 * calmBurst);
+        });
+    }
+
+    /** The burst's p99 without trouble. */
+    private static double calmBurst(int nodes) {
+        return CALM_BURSTS.computeIfAbsent(nodes, _ -> {
+            Figures calm = new Rig(nodes).run(() -> {});
+            assertThat(calm.served(OTHERS)).isBetween(0.99, 1.01);
+            assertThat(calm.appendP99(OTHERS)).isLessThan(ORDINARY_APPEND);
+            assertThat(calm.events().takeovers()).isZero();
+            return calm.burstP99();
+        });
+    }
+}
