@@ -1,4 +1,4 @@
-# What scripts/test installs into .tools/env: stock readers, Python's checkers, and a real S3 server.
+# What scripts/test installs into .tools/env: stock readers, Python's checkers, a real S3 server and a load balancer.
 channels:
   - conda-forge
 dependencies:
@@ -18,3 +18,4 @@ dependencies:
   - ruff
   - mypy
   - minio-server
+  - nginx
