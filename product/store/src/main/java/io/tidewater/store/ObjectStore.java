@@ -9,6 +9,7 @@ import java.util.concurrent.CompletableFuture;
 /**
  * The store as the protocol uses it: each operation retries and hedges, and fails with a {@link TidewaterException}
  * only after trying for some tens of seconds. A failed write may have been stored, or may be stored later.
+ * So may a {@link #create} or an {@link #upload} that was cancelled, which ends its attempts.
  * Thread-safe; futures complete on any thread.
  */
 public interface ObjectStore {
@@ -64,6 +65,14 @@ public interface ObjectStore {
 
     /** For each bucket, in order: how long its writes, or its reads, have failed or waited without one success. */
     List<Duration> silences();
+
+    /**
+     * How long a small write to that bucket has taken over the last two seconds or so, counting retries and writes that are
+     * still under way. Nothing if there has been none for ten seconds: a {@link #probe} then finds out.
+     */
+    default Optional<Duration> writeDelay(int stripe) {
+        return Optional.empty();
+    }
 
     /** How long every bucket has been silent to requests of every kind. */
     Duration unreachableFor();

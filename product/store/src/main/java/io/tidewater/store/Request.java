@@ -69,7 +69,7 @@ final class Request<T> {
     /** May be called from any thread. Everything else here runs on the scheduler. */
     static <T> CompletableFuture<T> run(Traffic traffic, Plan<T> plan, Due due) {
         CompletableFuture<T> result = Futures.pending();
-        traffic.scheduler.execute(() -> new Request<>(traffic, plan, due, result).awaitTurn());
+        traffic.scheduler.execute(() -> new Request<>(traffic, plan, due, result).begin());
         return result;
     }
 
@@ -88,6 +88,19 @@ final class Request<T> {
         responsiveness.begin(purpose.verb);
         this.due = due;
         this.result = result;
+    }
+
+    private void begin() {
+        result.whenComplete((_, _) -> {
+            if (result.isCancelled()) {
+                scheduler.execute(() -> finish(false));
+            }
+        });
+        if (purpose == Purpose.UPLOAD && sizeBytes >= LargeUploads.LEAST_BYTES) {
+            responsiveness.largeUploads.admit(sizeBytes, due, share(), result, this::awaitTurn);
+        } else {
+            awaitTurn();
+        }
     }
 
     Purpose purpose() {
@@ -117,6 +130,9 @@ final class Request<T> {
         if (!everSent) {
             everSent = true;
             patientSinceNanos = now;
+            if (purpose.verb == Purpose.Verb.PUT) {
+                responsiveness.pace.begin();
+            }
         }
         if (racing.isEmpty()) {
             raceStartNanos = now;
@@ -225,7 +241,14 @@ final class Request<T> {
             return false;
         }
         finished = true;
-        responsiveness.end(purpose.verb, answered);
+        if (result.isCancelled() && !answered) {
+            responsiveness.withdraw(purpose.verb);
+        } else {
+            responsiveness.end(purpose.verb, answered);
+        }
+        if (everSent && purpose.verb == Purpose.Verb.PUT) {
+            responsiveness.pace.end(answered, sizeBytes);
+        }
         for (Attempt loser : List.copyOf(racing)) {
             retire(loser);
             loser.lane.release();
@@ -241,13 +264,14 @@ final class Request<T> {
             return false;
         }
         link.leave();
+        responsiveness.gate.ended(!attempt.reply.isCancelled());
         return true;
     }
 
     private final class Attempt {
         final long sentNanos;
         final Lane lane;
-        final CompletableFuture<T> reply = call.get();
+        final CompletableFuture<T> reply = responsiveness.gate.send(purpose, call);
         /** How long it may stand still. For a whole object it doubles after each timeout, since the size is unknown until the object arrives. */
         final Duration timeout =
                 TIMEOUT.plusMillis(sizeBytes / SLOWEST_BYTES_PER_MILLI).multipliedBy(1L << Math.min(timeouts, 3));

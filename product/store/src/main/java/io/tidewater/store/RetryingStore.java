@@ -10,6 +10,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -42,17 +43,27 @@ public final class RetryingStore implements ObjectStore {
     public CompletableFuture<Optional<byte[]>> create(String key, byte[] bytes) {
         // A 412 is not conclusive: our own hedge may have caused it, and then that attempt's 200 saves the read.
         var put = new Plan<>(Purpose.CREATE, key, bytes.length, () -> bucket.putIfAbsent(key, bytes), stored -> stored);
-        return create(watched(put), bytes, 1, scheduler.nanoTime());
+        CompletableFuture<Optional<byte[]>> result = Futures.pending();
+        create(watched(put), bytes, 1, scheduler.nanoTime(), result).whenComplete((rival, failure) -> {
+            if (failure == null) {
+                result.complete(rival);
+            } else {
+                result.completeExceptionally(failure);
+            }
+        });
+        return result;
     }
 
     /** Rule R1: anything but a plain success is settled by reading the object. */
-    private CompletableFuture<Optional<byte[]>> create(Plan<Boolean> put, byte[] bytes, int round, long startNanos) {
+    private CompletableFuture<Optional<byte[]>> create(
+            Plan<Boolean> put, byte[] bytes, int round, long startNanos, CompletableFuture<?> whole) {
         String key = put.key();
-        return run(put).handle((stored, failure) -> {
+        return runFor(whole, put)
+                .handle((stored, failure) -> {
                     if (failure == null && stored) {
                         return Futures.completed(Optional.<byte[]>empty());
                     }
-                    return run(new Plan<>(Purpose.SETTLE, key, bytes.length, () -> bucket.get(key)))
+                    return runFor(whole, new Plan<>(Purpose.SETTLE, key, bytes.length, () -> bucket.get(key)))
                             .thenCompose(found -> {
                                 if (found.isPresent()) {
                                     return Futures.completed(found.filter(held -> !Arrays.equals(held, bytes)));
@@ -62,10 +73,20 @@ public final class RetryingStore implements ObjectStore {
                                 }
                                 return scheduler
                                         .sleep(traffic.backoff(round))
-                                        .thenCompose(_ -> create(put, bytes, round + 1, startNanos));
+                                        .thenCompose(_ -> create(put, bytes, round + 1, startNanos, whole));
                             });
                 })
                 .thenCompose(outcome -> outcome);
+    }
+
+    /** One step of an operation, which is cancelled with the whole. */
+    private <T> CompletableFuture<T> runFor(CompletableFuture<?> whole, Plan<T> plan) {
+        if (whole.isCancelled()) {
+            return Futures.failed(new CancellationException());
+        }
+        CompletableFuture<T> step = run(plan);
+        whole.whenComplete((_, _) -> step.cancel(false));
+        return step;
     }
 
     @Override
@@ -184,6 +205,11 @@ public final class RetryingStore implements ObjectStore {
     @Override
     public List<Duration> silences() {
         return traffic.silences();
+    }
+
+    @Override
+    public Optional<Duration> writeDelay(int stripe) {
+        return traffic.responsivenessOf(stripe).writeDelay();
     }
 
     @Override

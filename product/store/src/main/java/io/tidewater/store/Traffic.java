@@ -12,7 +12,7 @@ import java.util.concurrent.atomic.AtomicLongArray;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** What all requests to one store share. Only the counts, the silences and the throttling may be read off the scheduler. */
+/** What all requests to one store share. Only the counts, the silences, the delays and the throttling may be read off the scheduler. */
 @SuppressWarnings("EnumOrdinal") // The ordinals only index an array in memory.
 final class Traffic {
     /** Longer than the longest backoff, so that one request that keeps being refused shows without a break. */
@@ -69,7 +69,7 @@ final class Traffic {
         return buckets.numberOf(key).orElse(-1);
     }
 
-    private Responsiveness responsivenessOf(int stripe) {
+    Responsiveness responsivenessOf(int stripe) {
         return stripes.computeIfAbsent(stripe, _ -> new Responsiveness(scheduler));
     }
 
