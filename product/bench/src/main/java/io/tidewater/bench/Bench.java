@@ -5,6 +5,7 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.bench.history.Recording;
 import io.tidewater.bench.load.Part;
 import io.tidewater.bench.report.Report;
+import io.tidewater.bench.workload.Fault;
 import io.tidewater.bench.workload.WorkloadFile;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -16,6 +17,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * Runs a workload and checks every row. A failed check is a {@link Report} that has not passed; a run that cannot be
@@ -24,7 +26,7 @@ import java.util.function.Consumer;
 public final class Bench {
     private Bench() {}
 
-    private interface Steps<T> {
+    public interface Steps<T> {
         T take(Run run) throws IOException, InterruptedException;
     }
 
@@ -81,12 +83,22 @@ public final class Bench {
         }
     }
 
-    private static <T> T within(BenchOptions options, Consumer<String> narration, Steps<T> steps) {
+    /** For a caller that takes the steps of a run itself. */
+    public static <T> T within(BenchOptions options, Consumer<String> narration, Steps<T> steps) {
         WorkloadFile workload = options.readWorkload();
         if (options.deployment().tls()
                 && options.url() != null
                 && !options.url().matches("\\s*https://[^,]*(,\\s*https://[^,]*)*")) {
             throw refusal("a run with TLS needs https:// URLs, not " + options.url());
+        }
+        for (Fault fault : workload.workload().faults()) {
+            int buckets = options.deployment().buckets();
+            if (options.url() == null
+                    && fault.details() instanceof Fault.Details.Link link
+                    && IntStream.range(0, buckets).noneMatch(link::leadsTo)) {
+                throw refusal("a fault names bucket " + link.bucket() + ", and the last is " + (buckets - 1)
+                        + ": raise --buckets");
+            }
         }
         if (options.report() != null) {
             requireWritable(options.report());

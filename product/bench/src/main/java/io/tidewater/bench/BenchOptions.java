@@ -18,6 +18,7 @@ import org.jspecify.annotations.Nullable;
  * @param rehearsed whether the load warms its own code first, without which its waits are no measure of the cluster
  * @param url an existing cluster's nodes, separated by commas; absent to start a cluster
  * @param stores opens an existing cluster's {@code s3://BUCKET}, to read receipts
+ * @param port the first of 100 for the bench's own cluster; 0 picks free ones
  * @param nodeCores confines each node of the bench's own cluster; 0 for no limit
  * @param nodeSettings for the bench's own cluster, by the names of the {@code node} command's flags
  * @param nodeBuild another build, whose nodes the bench runs in place of its own
@@ -36,6 +37,7 @@ public record BenchOptions(
         @Nullable String token,
         @Nullable Path caFile,
         Function<String, S3Store> stores,
+        int port,
         int nodeCores,
         Map<String, String> nodeSettings,
         List<String> nodeJvmFlags,
@@ -74,6 +76,7 @@ public record BenchOptions(
         private @Nullable String token;
         private @Nullable Path caFile;
         private Function<String, S3Store> stores = bucket -> S3Store.open(bucket, null);
+        private int port;
         private int nodeCores = DEFAULT_NODE_CORES;
         private Map<String, String> nodeSettings = Map.of();
         private List<String> nodeJvmFlags = List.of();
@@ -132,6 +135,11 @@ public record BenchOptions(
             return this;
         }
 
+        public Builder port(int port) {
+            this.port = port;
+            return this;
+        }
+
         public Builder nodeCores(int nodeCores) {
             this.nodeCores = nodeCores;
             return this;
@@ -184,6 +192,7 @@ public record BenchOptions(
                     token,
                     caFile,
                     stores,
+                    port,
                     nodeCores,
                     nodeSettings,
                     nodeJvmFlags,

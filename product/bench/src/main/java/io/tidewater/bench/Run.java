@@ -44,7 +44,7 @@ import java.util.function.Consumer;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one run, and the processes and files that they leave to be cleared away. */
-final class Run implements AutoCloseable {
+public final class Run implements AutoCloseable {
     /** The blob service must never be what limits a run. */
     private static final int BLOB_CORES = 6;
 
@@ -91,6 +91,7 @@ final class Run implements AutoCloseable {
         settings.putIfAbsent("workers", Integer.toString(workload.workers()));
         return ClusterOptions.in(dir.path())
                 .withNodes(workload.nodes())
+                .withPort(options.port())
                 .withBlobProfile(workload.blobProfile())
                 .withNodeSettings(settings)
                 .withNodeJvmFlags(options.nodeJvmFlags())
@@ -100,14 +101,36 @@ final class Run implements AutoCloseable {
                 .withCores(options.nodeCores(), options.nodeCores() == 0 ? 0 : BLOB_CORES);
     }
 
+    public Plan plan() {
+        return plan;
+    }
+
+    public Rig rig() {
+        return rig;
+    }
+
+    public Fleet fleet() {
+        return fleet;
+    }
+
+    public Findings findings() {
+        return findings;
+    }
+
     /** Returns once the cluster answers. */
-    void connect() {
+    public void connect() {
         narrator.connecting(options);
         rig.start();
     }
 
     /** @param start time 0; absent for as soon as the load is ready */
     Recording offer(Part part, @Nullable Instant start) throws IOException, InterruptedException {
+        return offer(part, start, _ -> {});
+    }
+
+    /** The same, and tells {@code beginning} of time 0 just before it comes. */
+    public Recording offer(Part part, @Nullable Instant start, Consumer<RunClock> beginning)
+            throws IOException, InterruptedException {
         String namespace = options.url() == null
                 ? OwnRig.NAMESPACE
                 : "bench_" + Objects.requireNonNullElseGet(start, Instant::now).toEpochMilli();
@@ -116,6 +139,7 @@ final class Run implements AutoCloseable {
         RunClock clock = start == null ? RunClock.startingIn(LEAD) : RunClock.startingAt(start);
         fleet.start(clock);
         rig.startFaults(clock);
+        beginning.accept(clock);
         if (drill != null) {
             drill.start(clock, Objects.requireNonNull(options.backupAt()));
         }
@@ -160,7 +184,7 @@ final class Run implements AutoCloseable {
         return Access.of(rig.urls(), rig.shortcuts(), namespace, rig.httpOptions());
     }
 
-    Report check(List<Recording> recordings) throws IOException {
+    public Report check(List<Recording> recordings) throws IOException {
         Access access = accessTo(recordings.getFirst().namespace());
         var ledger = new Ledger(plan, recordings, options.clockSkew());
         var audit = new Audit(plan, recordings, ledger, findings, options.checked());
@@ -174,15 +198,12 @@ final class Run implements AutoCloseable {
 
         narrator.say("Reading every table in full");
         began = Instant.now();
+        int tablesRead;
         try (var reader = new FinalReader(plan, access)) {
-            audit.checkTables(reader::read, FinalReader.AT_ONCE_A_NODE * workload.nodes());
+            tablesRead = audit.checkTables(reader::read, FinalReader.AT_ONCE_A_NODE * workload.nodes());
         }
-        var checks = new Report.Checks(
-                snapshots.checked(),
-                snapshots.expired(),
-                receiptsS,
-                options.checked().of(plan.tables()).size(),
-                secondsSince(began));
+        var checks =
+                new Report.Checks(snapshots.checked(), snapshots.expired(), receiptsS, tablesRead, secondsSince(began));
 
         if (drill != null) {
             drill.serveRestored();

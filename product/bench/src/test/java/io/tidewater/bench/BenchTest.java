@@ -41,6 +41,7 @@ class BenchTest {
                 , 'duration_s': 6, 'nodes': 2, 'rows_per_s': 200, 'faults': [
                   {'at_s': 0.5, 'kind': 'cut_peers', 'node': 'random', 'for_s': 0.5},
                   {'at_s': 1.5, 'kind': 'cut_blob', 'node': 'owner:events', 'for_s': 0.5},
+                  {'at_s': 2, 'kind': 'blob_profile', 'profile': 's3', 'for_s': 0.5},
                   {'at_s': 3, 'kind': 'pause', 'node': 'all', 'for_s': 0.5},
                   {'at_s': 3, 'kind': 'kill', 'node': 0, 'for_s': 1},
                   {'at_s': 4.5, 'kind': 'restart', 'node': 'next', 'for_s': 0},
@@ -60,7 +61,9 @@ class BenchTest {
         assertThat(report.problems()).isEmpty();
         assertThat(report.rowsAcknowledged()).isEqualTo(report.rowsOffered()).isBetween(1190L, 1210L);
         assertThat(report.checks().snapshots()).isPositive();
-        assertThat(report.faults()).map(FaultEvent::kind).contains("cut_peers", "cut_blob", "pause", "restart", "wipe");
+        assertThat(report.faults())
+                .map(FaultEvent::kind)
+                .contains("cut_peers", "cut_blob", "blob_profile", "pause", "restart", "wipe");
         assertThat(report.faults())
                 .filteredOn(fault -> fault.kind().equals("kill"))
                 .singleElement()
@@ -74,6 +77,35 @@ class BenchTest {
                                         + " /store_dollars_per_hour /node_cpu_cores /node_peak_rss_mb /until_read_ms/p99")
                                 .split(" "))
                 .allMatch(key -> keys.at(key).isNumber());
+    }
+
+    @Test
+    void everyRowSurvivesSlowProcessesBadLinksAndNodesThatComeAndGo() throws IOException {
+        Path workload = write("""
+                'duration_s': 3, 'nodes': 2, 'rows_per_s': 200, 'faults': [
+                  {'at_s': 0, 'kind': 'pause', 'node': 1, 'for_s': 1},
+                  {'at_s': 0, 'kind': 'crawl', 'node': [0], 'run_ms': 20, 'stop_ms': 80, 'for_s': 1},
+                  {'at_s': 0, 'kind': 'blob_crawl', 'run_ms': 50, 'stop_ms': 50, 'for_s': 600},
+                  {'at_s': 0, 'kind': 'link', 'node': 'all', 'delay_ms': 20, 'mb_per_s': 1, 'loss': 0.1, 'for_s': 2},
+                  {'at_s': 0, 'kind': 'join', 'node': 1},
+                  {'at_s': 0, 'kind': 'roll', 'node': 1, 'for_s': 0}]""", "");
+
+        Report report = Bench.run(BenchOptions.builder(workload).nodeCores(0).build(), _ -> {});
+
+        assertThat(report.problems()).isEmpty();
+        assertThat(report.rowsAcknowledged()).isEqualTo(600);
+        assertThat(report.faults())
+                .filteredOn(fault -> fault.skipped() == null)
+                .map(fault -> fault.kind() + " " + fault.node())
+                .containsExactly("crawl 0", "blob_crawl null", "link 0", "link 1", "join 1", "roll 1");
+    }
+
+    @Test
+    void aFaultOfABucketThatTheClusterLacksIsRefused() throws IOException {
+        Path workload = write("'faults': [{'at_s': 0, 'kind': 'link', 'node': 0, 'bucket': 1, 'for_s': 1}]", "");
+
+        assertThatThrownBy(() -> Bench.run(BenchOptions.builder(workload).build(), _ -> {}))
+                .hasMessageContaining("raise --buckets");
     }
 
     @Test

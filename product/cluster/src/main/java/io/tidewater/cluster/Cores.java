@@ -10,7 +10,7 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 
 /** Deals out the CPUs that this process may use. Processes share CPUs once all have been dealt. */
-final class Cores {
+public final class Cores {
     private static final Path STATUS = Path.of("/proc/self/status");
     private static final String ALLOWED = "Cpus_allowed_list:";
 
@@ -22,7 +22,7 @@ final class Cores {
     }
 
     /** Where the system does not list CPUs, there are none to deal, and nothing is pinned. */
-    static Cores ofThisProcess() {
+    public static Cores ofThisProcess() {
         try {
             List<String> status = Files.exists(STATUS) ? Files.readAllLines(STATUS) : List.of();
             return new Cores(status.stream()
@@ -52,8 +52,21 @@ final class Cores {
                 .toList();
     }
 
-    List<Integer> spare() {
+    /** Those that have not been dealt. */
+    public List<Integer> spare() {
         return allowed.subList(Math.min(dealt, allowed.size()), allowed.size());
+    }
+
+    /** Confines every thread of this process, and the processes that it starts from now on unless they are pinned. */
+    public static void confineThisProcess(List<Integer> cpus) throws IOException {
+        String pid = Long.toString(ProcessHandle.current().pid());
+        Process taskset = new ProcessBuilder("taskset", "-apc", pinTo(cpus).getLast(), pid)
+                .redirectOutput(ProcessBuilder.Redirect.DISCARD)
+                .redirectError(ProcessBuilder.Redirect.INHERIT)
+                .start();
+        if (taskset.onExit().join().exitValue() != 0) {
+            throw new IOException("taskset cannot confine this process to the CPUs " + cpus);
+        }
     }
 
     /** What goes before a command to confine it to these CPUs. */

@@ -66,20 +66,16 @@ public final class LocalCluster implements AutoCloseable {
         credentials = options.tls() ? new Credentials(options.dir().resolve("tls")) : null;
         var cores = Cores.ofThisProcess();
         List<String> blobCommand = Jvm.command(blobJvmFlags(), Services.class.getName(), List.of("blob"));
-        blob = new Member(
-                        "blob",
-                        ports.getLast(),
-                        options.dir(),
-                        pinned(blobCommand, cores.take(options.blobCores())),
-                        Map.of())
+        blob = new Member("blob", ports.getLast(), options.dir(), blobCommand, Map.of())
+                .pinTo(cores.take(options.blobCores()))
                 .set("profile", options.blobProfile());
         String endpoint = credentials == null ? blob.url() : serveTls(blob, credentials, ports);
         List<String> nodeCommand =
                 Jvm.nodeCommand(options.nodeBuild(), nodeJvmFlags(), Services.class.getName(), List.of("node"));
         for (int i = 0; i < options.nodes(); i++) {
             String name = "node-" + i;
-            List<String> command = pinned(nodeCommand, cores.take(options.nodeCores()));
-            Member node = new Member(name, ports.get(i), options.dir(), command, storeVariables(name))
+            Member node = new Member(name, ports.get(i), options.dir(), nodeCommand, storeVariables(name))
+                    .pinTo(cores.take(options.nodeCores()))
                     .set("store", store())
                     .set("endpoint", endpoint);
             if (credentials != null) {
@@ -121,9 +117,14 @@ public final class LocalCluster implements AutoCloseable {
     }
 
     public void startNodes() {
+        startNodes(nodes);
+    }
+
+    /** Starts only these, and leaves the others to join when they are started. */
+    public void startNodes(List<Member> first) {
         orClose(() -> {
-            nodes.forEach(Member::start);
-            awaitSettled();
+            first.forEach(Member::start);
+            awaitSettled(first);
         });
     }
 
@@ -138,11 +139,15 @@ public final class LocalCluster implements AutoCloseable {
 
     /** Waits until every node sees all the others, and no shard is unserved or about to move. */
     public void awaitSettled() {
+        awaitSettled(nodes);
+    }
+
+    private void awaitSettled(List<Member> among) {
         try (var transport = new HttpTransport(httpOptions())) {
             await(
                     "the nodes to share the shards",
-                    members(),
-                    () -> nodes.stream().allMatch(node -> seesAllSettled(transport, node)));
+                    Stream.concat(Stream.of(blob), among.stream()).toList(),
+                    () -> among.stream().allMatch(node -> seesAllSettled(transport, node, among.size())));
         }
     }
 
@@ -229,10 +234,6 @@ public final class LocalCluster implements AutoCloseable {
         } finally {
             lock = null;
         }
-    }
-
-    private static List<String> pinned(List<String> command, List<Integer> cpus) {
-        return Stream.concat(Cores.pinTo(cpus).stream(), command.stream()).toList();
     }
 
     private List<String> heapLimit(int cores) {
@@ -326,13 +327,13 @@ public final class LocalCluster implements AutoCloseable {
         }
     }
 
-    private boolean seesAllSettled(Transport transport, Member node) {
+    private boolean seesAllSettled(Transport transport, Member node, int count) {
         return transport
                 .send(node.url(), List.of(new Call.GetStatus()))
                 .orTimeout(STATUS_LIMIT.toMillis(), TimeUnit.MILLISECONDS)
                 .thenApply(replies -> replies.getFirst() instanceof Reply.Status status
                         && status.settled()
-                        && status.nodes().size() == nodes.size())
+                        && status.nodes().size() == count)
                 .exceptionally(_ -> false)
                 .join();
     }

@@ -11,6 +11,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
@@ -27,6 +28,7 @@ public final class Member {
     private final List<String> command;
     private final Map<String, String> environment;
     private final Map<String, String> settings = new TreeMap<>();
+    private List<Integer> cpus = List.of();
     private @Nullable Process process;
 
     /** The settings follow {@code command} as {@code key=value} arguments. */
@@ -70,12 +72,23 @@ public final class Member {
         return this;
     }
 
+    public synchronized String setting(String key) {
+        return Objects.requireNonNull(settings.get(key), key);
+    }
+
+    /** Confines it to these CPUs from the next start on. With none it has this process's. */
+    public synchronized Member pinTo(List<Integer> allowed) {
+        cpus = List.copyOf(allowed);
+        return this;
+    }
+
     /** Starts the process unless it is alive, and returns without waiting for it to listen. */
     public synchronized void start() {
         if (isAlive()) {
             return;
         }
-        var arguments = new ArrayList<>(command);
+        var arguments = new ArrayList<>(Cores.pinTo(cpus));
+        arguments.addAll(command);
         settings.forEach((key, value) -> arguments.add(key + "=" + value));
         var builder = new ProcessBuilder(arguments)
                 .directory(clusterDir.toFile())
@@ -130,12 +143,16 @@ public final class Member {
 
     /** SIGSTOP. */
     public void pause() {
-        signal("STOP");
+        try (var signals = new Signals()) {
+            signals.pause(List.of(this));
+        }
     }
 
     /** SIGCONT. */
     public void resume() {
-        signal("CONT");
+        try (var signals = new Signals()) {
+            signals.resume(List.of(this));
+        }
     }
 
     /** The end of its log, for a message about why it stopped. */
@@ -155,18 +172,5 @@ public final class Member {
 
     private Path disk() {
         return clusterDir.resolve(name);
-    }
-
-    private void signal(String signal) {
-        pid().ifPresent(pid -> {
-            try {
-                new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid)
-                        .start()
-                        .onExit()
-                        .join();
-            } catch (IOException e) {
-                throw new UncheckedIOException(e);
-            }
-        });
     }
 }

@@ -117,9 +117,9 @@ public final class Audit {
         return promises;
     }
 
-    /** Reads every table in full, {@code parallelism} at a time. */
-    public void checkTables(Function<Table, Sighting> readInFull, int parallelism) {
-        readEach(
+    /** Reads every table in full, {@code parallelism} at a time, and gives how many could be read. */
+    public int checkTables(Function<Table, Sighting> readInFull, int parallelism) {
+        return readEach(
                 "the final read",
                 parallelism,
                 table -> judge.judgeRead(new Claim("the final read", table, Moment.END, 0), readInFull.apply(table)));
@@ -141,18 +141,21 @@ public final class Audit {
                         streams.apply(table)));
     }
 
-    private void readEach(String what, int parallelism, Consumer<Table> check) {
+    private int readEach(String what, int parallelism, Consumer<Table> check) {
         // The largest go first, so that the check does not end with one long read running alone.
         List<Table> largestFirst = tables.of(plan.tables()).stream()
                 .sorted((a, b) -> Double.compare(b.rowsPerSecond(), a.rowsPerSecond()))
                 .toList();
+        var read = new AtomicInteger();
         inParallel(parallelism, largestFirst, table -> {
             try {
                 check.accept(table);
+                read.incrementAndGet();
             } catch (RuntimeException e) {
                 findings.add(Kind.UNFINISHED, 1, table.name() + ": " + what + " failed: " + cause(e));
             }
         });
+        return read.get();
     }
 
     private static <T> void inParallel(int threads, Collection<T> items, Consumer<T> check) {

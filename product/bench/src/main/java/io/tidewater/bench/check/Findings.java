@@ -21,12 +21,14 @@ public final class Findings {
 
     private final Map<Kind, Long> counts = new EnumMap<>(Kind.class);
     private final Map<Kind, List<String>> examples = new EnumMap<>(Kind.class);
+    private int wrongAnswers;
 
     /** Does nothing when {@code count} is 0. */
     public synchronized void add(Kind kind, long count, String description) {
         if (count == 0) {
             return;
         }
+        wrongAnswers += kind == Kind.UNFINISHED || kind == Kind.FAILURE ? 0 : 1;
         counts.merge(kind, count, Long::sum);
         List<String> kept = examples.computeIfAbsent(kind, _ -> new ArrayList<>());
         if (kept.size() < EXAMPLES_OF_A_KIND) {
@@ -36,6 +38,11 @@ public final class Findings {
 
     public synchronized long count(Kind kind) {
         return counts.getOrDefault(kind, 0L);
+    }
+
+    /** How often a read or a receipt was found wrong, by however many rows. */
+    public synchronized int wrongAnswers() {
+        return wrongAnswers;
     }
 
     public synchronized List<String> descriptions() {

@@ -38,6 +38,7 @@ public final class Fleet implements AutoCloseable {
     private static final long MOST_HEAP_BYTES = 8L << 30;
 
     private final List<Member> members = new CopyOnWriteArrayList<>();
+    private long mostHeapBytes = MOST_HEAP_BYTES;
 
     private record Member(Process process, Desk desk, ReceiptFile receipts, Path log) {}
 
@@ -101,10 +102,15 @@ public final class Fleet implements AutoCloseable {
         }
     }
 
-    private static long heapBytes(int processes) {
+    /** For each process that is launched from now on. */
+    public void limitHeap(long bytes) {
+        mostHeapBytes = bytes;
+    }
+
+    private long heapBytes(int processes) {
         long machine =
                 ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class).getTotalMemorySize();
-        return Math.min(MOST_HEAP_BYTES, (long) (machine * Math.min(0.15, 0.3 / processes)));
+        return Math.min(mostHeapBytes, (long) (machine * Math.min(0.15, 0.3 / processes)));
     }
 
     /** Waits until every table exists and every stream is open. False if the deadline comes first. */

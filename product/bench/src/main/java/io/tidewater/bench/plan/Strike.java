@@ -36,7 +36,7 @@ public record Strike(int entry, int firing, Fault fault) {
     public List<Integer> nodes(Workload workload, ToIntFunction<String> ownerOfGroup) {
         Dice dice = Dice.seeded(workload.seed()).of("fault").of(entry).of(firing);
         return switch (fault.target()) {
-            case Target.Index(int node) -> List.of(node);
+            case Target.Indexes(List<Integer> nodes) -> nodes;
             case Target.AtRandom _ -> List.of((int) dice.below(workload.nodes()));
             case Target.InTurn _ -> List.of(firing % workload.nodes());
             case Target.All _ -> IntStream.range(0, workload.nodes()).boxed().toList();

@@ -8,6 +8,7 @@ import io.tidewater.bench.history.RunClock;
 import io.tidewater.bench.history.Sample;
 import io.tidewater.bench.history.Sample.StoreRequests;
 import io.tidewater.bench.plan.Plan;
+import io.tidewater.bench.plan.Strike;
 import io.tidewater.bench.workload.Fault;
 import io.tidewater.blob.BlobAdmin;
 import io.tidewater.blob.BlobStats;
@@ -29,6 +30,7 @@ import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 import javax.net.ssl.SSLContext;
 
 /** A cluster that the bench starts for one run, and so can harm and measure. */
@@ -43,6 +45,10 @@ public final class OwnRig implements Rig {
     private final List<PeerProxy> proxies = new ArrayList<>();
     private final List<ProcessMeter> nodeMeters = new ArrayList<>();
     private final ProcessMeter blobMeter = new ProcessMeter();
+    private final StoreLinks links = new StoreLinks();
+    private final List<Member> founders;
+    private final Pages pages;
+    private final int buckets;
     private final int blobCores;
     private final Faults faults;
 
@@ -69,18 +75,58 @@ public final class OwnRig implements Rig {
             nodes.add(new Victim(node, blob, cuts, proxy));
             nodeMeters.add(new ProcessMeter());
         }
-        this.faults = new Faults(plan.workload(), nodes, this::ownerOf, narration);
+        Strike.all(plan.workload()).stream()
+                .filter(strike -> strike.fault().kind() == Fault.Kind.JOIN)
+                .flatMap(strike -> strike.nodes(plan.workload(), this::ownerOf).stream())
+                .forEach(node -> nodes.get(node).stayAway());
+        this.founders = nodes.stream()
+                .filter(node -> !node.isSuffering())
+                .map(Victim::member)
+                .toList();
+        this.buckets = options.buckets();
+        this.pages = new Pages(cluster);
+        this.faults = new Faults(
+                plan.workload(),
+                nodes,
+                new Faults.Store(cluster.blob(), blob, links),
+                pages::isReady,
+                this::ownerOf,
+                narration);
+    }
+
+    public LocalCluster cluster() {
+        return cluster;
+    }
+
+    public StoreLinks links() {
+        return links;
+    }
+
+    public Pages pages() {
+        return pages;
     }
 
     @Override
     public void start() {
         proxies.forEach(PeerProxy::listen);
-        cluster.start();
+        IntStream.range(0, nodes.size())
+                .forEach(node ->
+                        links.interpose(node, cluster.node(node), buckets, bucket -> mayBeImpaired(node, bucket)));
+        cluster.startStore();
+        cluster.startNodes(founders);
+    }
+
+    private boolean mayBeImpaired(int node, int bucket) {
+        return plan.workload().faults().stream()
+                .anyMatch(fault -> fault.details() instanceof Fault.Details.Link link
+                        && link.leadsTo(bucket)
+                        && !(fault.target() instanceof Fault.Target.Indexes(List<Integer> named)
+                                && !named.contains(node)));
     }
 
     @Override
     public List<String> urls() {
-        return cluster.urls();
+        return founders.stream().map(Member::url).toList();
     }
 
     @Override
@@ -201,6 +247,8 @@ public final class OwnRig implements Rig {
             cluster.nodes().forEach(Member::kill);
             cluster.close();
             proxies.forEach(PeerProxy::close);
+            links.close();
+            pages.close();
             probe.close();
         }
     }

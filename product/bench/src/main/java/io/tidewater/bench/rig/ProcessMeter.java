@@ -9,17 +9,17 @@ import java.util.Map;
 import java.util.OptionalLong;
 
 /** The CPU time and memory of the processes that fill one role, such as a node through its restarts. */
-final class ProcessMeter {
+public final class ProcessMeter {
     private final Map<Long, Duration> cpuByPid = new HashMap<>();
 
     /** A process that has gone keeps the time that it had when it was last seen. */
-    void read(long pid) {
+    public void read(long pid) {
         ProcessHandle.of(pid)
                 .flatMap(process -> process.info().totalCpuDuration())
                 .ifPresent(cpu -> cpuByPid.put(pid, cpu));
     }
 
-    double cpuSeconds() {
+    public double cpuSeconds() {
         return cpuByPid.values().stream().mapToLong(Duration::toMillis).sum() / 1e3;
     }
 

@@ -1,6 +1,5 @@
 package io.tidewater.bench.rig;
 
-import io.tidewater.bench.workload.Fault;
 import io.tidewater.blob.BlobAdmin;
 import io.tidewater.cluster.Member;
 import java.time.Duration;
@@ -17,6 +16,7 @@ final class Victim {
     private final Optional<PeerProxy> proxy;
     private final AtomicBoolean suffering = new AtomicBoolean();
     private volatile boolean diedByItself;
+    private volatile boolean absent;
 
     Victim(Member member, BlobAdmin blob, Cuts cuts, Optional<PeerProxy> proxy) {
         this.member = member;
@@ -35,37 +35,61 @@ final class Victim {
 
     /** Whether it was ever found dead outside a fault. */
     boolean diedByItself() {
-        return diedByItself || !member.isAlive();
+        return diedByItself || !(absent || member.isAlive());
     }
 
-    /** Reserves the node for one {@link #suffer}, unless it is already under a fault. */
+    /** It is not started with the others, and no fault hits it until it has joined. */
+    void stayAway() {
+        absent = true;
+        suffering.set(true);
+    }
+
+    void join() {
+        member.start();
+        absent = false;
+        release();
+    }
+
+    /** Reserves the node for one fault, unless it is already under another. */
     boolean claim() {
-        return suffering.compareAndSet(false, true);
+        boolean claimed = suffering.compareAndSet(false, true);
+        if (claimed && diedByItself()) {
+            diedByItself = true;
+        }
+        return claimed;
     }
 
-    /** Brings the fault about, runs {@code duration}, and undoes it. */
-    void suffer(Fault.Kind kind, Runnable duration) {
-        diedByItself = diedByItself();
-        Runnable undo = switch (kind) {
-            case KILL -> takeDown(member::kill);
-            case WIPE -> takeDown(member::wipe);
-            case RESTART -> takeDown(() -> member.stop(STOP_GRACE).join());
-            case PAUSE -> {
-                member.pause();
-                yield member::resume;
-            }
-            case CUT_PEERS -> {
-                cuts.cut(member.address());
-                yield () -> cuts.heal(member.address());
-            }
-            case CUT_BLOB -> {
-                blob.cut(member.name());
-                yield () -> blob.heal(member.name());
-            }
-        };
-        duration.run();
-        undo.run();
+    void release() {
         suffering.set(false);
+    }
+
+    // Each of these brings a fault about, and gives what undoes it.
+
+    Runnable kill() {
+        return takeDown(member::kill);
+    }
+
+    Runnable wipe() {
+        return takeDown(member::wipe);
+    }
+
+    Runnable stop() {
+        return takeDown(() -> member.stop(STOP_GRACE).join());
+    }
+
+    Runnable pause() {
+        member.pause();
+        return member::resume;
+    }
+
+    Runnable cutPeers() {
+        cuts.cut(member.address());
+        return () -> cuts.heal(member.address());
+    }
+
+    Runnable cutBlob() {
+        blob.cut(member.name());
+        return () -> blob.heal(member.name());
     }
 
     private Runnable takeDown(Runnable stop) {

@@ -2,7 +2,6 @@ package io.tidewater.bench.workload;
 
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
-import io.tidewater.bench.workload.Fault.Target;
 import io.tidewater.bench.workload.Workload.Abandon;
 import io.tidewater.bench.workload.Workload.BackgroundRead;
 import io.tidewater.bench.workload.Workload.BaseRead;
@@ -13,11 +12,9 @@ import io.tidewater.bench.workload.Workload.Pick;
 import io.tidewater.bench.workload.Workload.Preempt;
 import io.tidewater.bench.workload.Workload.RateChange;
 import io.tidewater.bench.workload.Workload.Scope;
-import io.tidewater.blob.Profile;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
-import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a workload's JSON against the format. */
@@ -25,8 +22,7 @@ final class WorkloadParser {
     /** The plan holds every table, stream, client and firing in memory. */
     private static final int MAX_ITEMS = 10_000_000;
 
-    private static final String SCHEDULE = "at_s every_s times ";
-    private static final String OWNER = "owner:";
+    static final String SCHEDULE = "at_s every_s times ";
 
     private final long durationMicros;
     private final int nodes;
@@ -60,16 +56,13 @@ final class WorkloadParser {
                 root.find("drain_s").map(Entry::secondsAsMicros).orElse(120_000_000L),
                 nodes,
                 root.get("workers").count(100_000),
-                root.get("blob")
-                        .oneOf(Stream.of(Profile.values())
-                                .map(Profile::toString)
-                                .toList()),
+                FaultParser.profile(root.get("blob")),
                 root.get("rows_per_s").number(0, 1e9),
                 List.copyOf(groups),
                 root.eachOf("rate_changes", this::rateChange),
                 root.eachOf("checkpoints", this::burst),
                 root.eachOf("reads", this::backgroundRead),
-                root.eachOf("faults", this::fault));
+                root.eachOf("faults", new FaultParser(nodes, this::schedule, this::existingGroup)::parse));
     }
 
     private void readGroups(Entry list) {
@@ -238,30 +231,5 @@ final class WorkloadParser {
         Optional<String> columns = entry.find("columns").map(choice -> choice.oneOf(List.of("ids", "all")));
         return new Scope(
                 entry.find("last_s").map(Entry::secondsAsMicros).orElse(null), columns.equals(Optional.of("all")));
-    }
-
-    private Fault fault(Entry entry) {
-        entry.allowing(SCHEDULE + "kind node for_s");
-        return new Fault(
-                schedule(entry),
-                entry.get("kind").oneOf(Fault.Kind.values()),
-                target(entry.get("node")),
-                entry.get("for_s").secondsAsMicros());
-    }
-
-    private Target target(Entry node) {
-        if (node.json().isNumber()) {
-            return new Target.Index((int) node.whole(0, nodes - 1));
-        }
-        String text = node.text();
-        if (text.startsWith(OWNER)) {
-            return new Target.OwnerOf(existingGroup(node, text.substring(OWNER.length())));
-        }
-        return switch (text) {
-            case "random" -> new Target.AtRandom();
-            case "next" -> new Target.InTurn();
-            case "all" -> new Target.All();
-            default -> throw node.refusal("must be an index, \"random\", \"next\", \"all\" or \"owner:<group>\"");
-        };
     }
 }

@@ -98,6 +98,12 @@ class WorkloadFileTest {
             'checkpoints': [{'at_s': 0, 'every_s': 0.01, 'count': 1000000, 'pick': 'uniform'}] | the limit is 10000000
             'faults': [{'at_s': 1, 'kind': 'kill', 'node': 3, 'for_s': 1}]                     | from 0 to 2, not 3
             'faults': [{'at_s': 1, 'kind': 'kill', 'node': 'owner:hot', 'for_s': 1}]           | group "hot"
+            'faults': [{'at_s': 1, 'kind': 'kill', 'node': [], 'for_s': 1}]                    | or a list of indexes
+            'faults': [{'at_s': 1, 'kind': 'kill', 'node': 0, 'for_s': 1, 'loss': 0.1}]        | unknown key "loss"
+            'faults': [{'at_s': 1, 'kind': 'crawl', 'node': 0, 'for_s': 1, 'stop_ms': 5}]      | lacks the key "run_ms"
+            'faults': [{'at_s': 1, 'kind': 'link', 'node': 0, 'for_s': 1, 'loss': 1}]          | from 0 to 0.9
+            'faults': [{'at_s': 1, 'kind': 'join', 'node': [0, 1, 2]}]                         | leave one to begin with
+            'faults': [{'at_s': 10, 'kind': 'join', 'node': 1}]                                | less than duration_s
             """)
     void aMistakeIsNamedWithItsPlace(String keys, String message) {
         assertRefused(Workloads.json(keys, ""), message);
