@@ -187,7 +187,9 @@ def test_nor_in_a_folder_that_could_pass_for_a_tables(cluster: Cluster, folder: 
     assert load(cluster, f"{folder}/sales-20260901.parquet") == [(1, None)]
 
 
-@pytest.mark.parametrize("name", ["000000000007-d0", "1-s0-000000000007-p2d10", "1-s0-000000000007-c0-s3"])
+@pytest.mark.parametrize(
+    "name", ["1-s0-000000000007-c0-t3_9_41-s3", "000000000007-d0", "1-s0-000000000007-p2d10", "1-s0-000000000007-c0-s3"]
+)
 def test_but_the_names_of_every_release_are_known(cluster: Cluster, name: str) -> None:
     save(f"copy/{name}-0badcafe.parquet", 1)
     place("copy/000000000007-v-0badcafe.metadata.json").touch()

@@ -178,12 +178,14 @@ class Client:
         where: str | None = None,
         limit: int | None = None,
         base_only: bool = False,
+        since: str | None = None,
     ) -> Scan:
         """Every acknowledged row, merged or not. Nothing is sent until the result is read.
 
         Each read first waits for the batches that this client has queued for the table, unless it is `base_only`.
+        `since` is for a receipt's `pinned_name`, as in `Receipt.scan`.
         """
-        return Scan.of(self._session, table, columns, where, limit, base_only)
+        return Scan.of(self._session, table, columns, where, limit, base_only, since)
 
     def status(self) -> dict[str, Any]:
         return self._run(lambda router: router.call({"op": "status"}))

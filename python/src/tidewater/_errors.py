@@ -19,6 +19,7 @@ class ErrorCode(StrEnum):
     OFFSET_GAP = "offset_gap"
     OFFSET_OVERLAP = "offset_overlap"
     BAD_TICKET = "bad_ticket"
+    BAD_POSITION = "bad_position"
     BUSY = "busy"
     REPLAYING = "replaying"
     MOVED = "moved"

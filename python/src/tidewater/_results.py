@@ -43,9 +43,13 @@ class Scan:
         where: str | None,
         limit: int | None,
         base_only: bool,
+        since: str | None = None,
     ) -> Self:
         names = [columns] if isinstance(columns, str) else None if columns is None else list(columns)
-        return cls(table, {"columns": names, "where": where, "limit": limit, "base_only": base_only}, session)
+        if not isinstance(since, str | None):
+            raise TypeError(f"since must be a receipt's position or None, not {type(since).__name__}")
+        request = {"columns": names, "where": where, "limit": limit, "base_only": base_only}
+        return cls(table, request if since is None else request | {"since": since}, session)
 
     def to_reader(self) -> pa.RecordBatchReader:
         """Batches as they arrive, in bounded memory."""
@@ -116,7 +120,8 @@ class Receipt:
     """A version of a base table that holds every write acknowledged before its checkpoint began.
 
     Its methods read exactly that version through a node. Any Iceberg reader can open `metadata_location` in the store
-    until `readable_until`. `snapshot_id` is None for a table without rows.
+    until `readable_until`. `snapshot_id` is None for a table without rows. `position` is a short text that never
+    expires: save it, and scan a later receipt `since` it.
     """
 
     table: str
@@ -125,6 +130,7 @@ class Receipt:
     snapshot_id: int | None
     readable_until: datetime
     published: list[int]
+    position: str
     _session: Callable[[], Session] = field(repr=False, compare=False)
 
     @classmethod
@@ -136,6 +142,7 @@ class Receipt:
             receipt.get("snapshot_id"),
             datetime.fromtimestamp(receipt["readable_until_millis"] / 1000, UTC),
             receipt["published"],
+            receipt["position"],
             session,
         )
 
@@ -145,8 +152,16 @@ class Receipt:
         key = self.metadata_location.rpartition("objects/")[2].removesuffix(".metadata.json")
         return f"{self.table}@{key.replace('/', '~')}"
 
-    def scan(self, columns: Sequence[str] | None = None, *, where: str | None = None, limit: int | None = None) -> Scan:
-        return Scan.of(self._session, self.pinned_name, columns, where, limit, True)
+    def scan(
+        self,
+        columns: Sequence[str] | None = None,
+        *,
+        where: str | None = None,
+        limit: int | None = None,
+        since: str | None = None,
+    ) -> Scan:
+        """This version's rows. With `since`, only those added after an earlier receipt's `position`."""
+        return Scan.of(self._session, self.pinned_name, columns, where, limit, True, since)
 
     def to_arrow(self) -> pa.Table:
         return self.scan().to_arrow()

@@ -147,7 +147,8 @@ class BrokenServerTest {
                 receipt.metadataLocation(),
                 null,
                 receipt.readableUntilMillis(),
-                List.of(0L));
+                List.of(0L),
+                receipt.position());
     }
 
     private static Call.Append withRows(Call.Append call, UnaryOperator<RowBatch> change) {

@@ -1,5 +1,6 @@
 package io.tidewater.client;
 
+import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.error.TidewaterException;
@@ -187,6 +188,15 @@ public final class Tidewater implements AutoCloseable {
 
     public Scan scan(String table, ScanRequest request) {
         return async.scans().read(TableName.parse(table), request, opening -> await(opening));
+    }
+
+    /** Reads exactly the receipt's rows, or {@link ScanRequest#withSince those since} an earlier receipt's position. */
+    public Scan scan(Receipt receipt, ScanRequest request) {
+        return async.scans().read(receipt.table(), PinnedName.idOf(receipt), request, opening -> await(opening));
+    }
+
+    public long count(Receipt receipt, ScanRequest request) {
+        return scan(receipt, request.withCount(true)).count();
     }
 
     public long count(String table, ScanRequest request) {

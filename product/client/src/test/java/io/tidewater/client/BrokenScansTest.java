@@ -86,7 +86,7 @@ class BrokenScansTest {
             return new Reply.Table(
                     new TableDefinition(name, tableIdNow, 1, List.of(IDS), List.of()),
                     new BaseTable("m", null, null, false),
-                    new Receipt(name, tableIdNow, "s3://lake/m", null, 1, List.of(0L)));
+                    new Receipt(name, tableIdNow, "s3://lake/m", null, 1, List.of(0L), "0-5f0c2a527d1e"));
         }
         return new Reply.Routes(
                 List.of(new Route("all", 0, HashSpace.SIZE, url)), List.of(url), List.of("run"), "ours");

@@ -228,6 +228,17 @@ public final class IcebergLake implements Lake {
      */
     public TableScan scan(
             TableDefinition table, BaseTable base, List<DataFile> extra, Schema projection, @Nullable Filter filter) {
+        return scan(table, base, extra, projection, filter, 0);
+    }
+
+    /** The same, of the rows that commits after the sequence {@code since} added. */
+    public TableScan scan(
+            TableDefinition table,
+            BaseTable base,
+            List<DataFile> extra,
+            Schema projection,
+            @Nullable Filter filter,
+            long since) {
         PartitionSpec spec = specs.of(table);
         return new TableScan(
                 store.through(recent),
@@ -236,7 +247,8 @@ public final class IcebergLake implements Lake {
                 awaitManifests(base),
                 manifests.describe(spec, extra),
                 projection,
-                filter);
+                filter,
+                since);
     }
 
     private List<Manifest> awaitManifests(BaseTable base) {

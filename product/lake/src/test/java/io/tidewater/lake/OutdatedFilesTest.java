@@ -262,7 +262,7 @@ class OutdatedFilesTest {
         table.store.objects.get(before.getFirst())[(LARGE_FILE_MEBIBYTES - 1) << 20] ^= 1;
 
         Rewrite round = table.startRewrite();
-        assertThat(table.icebergKeys()).anyMatch(key -> key.contains("-c0-s0-"));
+        assertThat(table.icebergKeys()).anyMatch(key -> key.contains("-c0-t1_1_0-s0-"));
         table.finish(round);
 
         assertThat(table.base.wantsMaintenance()).isFalse();

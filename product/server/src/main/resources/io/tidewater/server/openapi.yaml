@@ -184,7 +184,11 @@ paths:
         '200':
           description: Success
           content:
-            application/json: {schema: {$ref: '#/components/schemas/Receipt'}}
+            application/json:
+              schema:
+                allOf: [{$ref: '#/components/schemas/Receipt'}]
+                properties:
+                  pinned_name: {type: string}
         default: {$ref: '#/components/responses/Failure'}
   /v1/tables/{table}/seal:
     parameters: [{$ref: '#/components/parameters/table'}]
@@ -611,8 +615,8 @@ components:
         settled: {type: boolean}
     ErrorCode:
       enum: [bad_request, bad_rows, limit_exceeded, unauthenticated, forbidden, no_such_table, no_such_stream,
-             table_exists, schema_conflict, stream_fenced, offset_gap, offset_overlap, bad_ticket, busy, replaying,
-             moved, unavailable, corrupt, internal]
+             table_exists, schema_conflict, stream_fenced, offset_gap, offset_overlap, bad_ticket, bad_position, busy,
+             replaying, moved, unavailable, corrupt, internal]
     TableName: {type: string, examples: [web.clicks]}
     Schema: {type: object, description: A schema in the JSON form of the Iceberg specification.}
     Opaque: {type: object, description: For people and for nodes. Its fields may change.}
@@ -640,12 +644,13 @@ components:
         folder_salt: {type: integer, format: int32, description: Moves the table's folder off a bucket that was failing at its creation.}
     BaseTable:
       type: object
-      required: [metadata_key]
+      required: [metadata_key, timeline]
       properties:
         metadata_key: {type: string}
         manifest_list_key: {type: string}
         snapshot_id: {type: integer, format: int64}
         wants_maintenance: {type: boolean}
+        timeline: {type: object, description: What nodes judge positions by.}
     Ticket:
       type: object
       required: [table, table_id, generations, sealed_at_millis]
@@ -658,13 +663,14 @@ components:
     Receipt:
       type: object
       description: Covers a ticket of its table_id when each of published is at least the matching generation.
-      required: [table, table_id, metadata_location, readable_until_millis, published]
+      required: [table, table_id, metadata_location, readable_until_millis, published, position]
       properties:
         table: {$ref: '#/components/schemas/TableName'}
         table_id: {type: string}
         metadata_location: {type: string}
         snapshot_id: {type: integer, format: int64}
         readable_until_millis: {type: integer, format: int64}
+        position: {type: string, examples: [57-5f0c2a527d1e]}
         published: {type: array, items: {type: integer, format: int64}}
     StreamState:
       type: object
@@ -748,6 +754,7 @@ components:
         limit: {type: integer, format: int64}
         count: {type: boolean}
         base_only: {type: boolean}
+        since: {type: string, description: "An earlier receipt's position, or start. It needs a pinned name."}
         format: {enum: [jsonl, csv, arrow, native]}
     NewTable:
       type: object

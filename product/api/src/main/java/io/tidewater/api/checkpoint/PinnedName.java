@@ -17,9 +17,13 @@ public final class PinnedName {
     private PinnedName() {}
 
     public static String of(Receipt receipt) {
+        return receipt.table().toString() + SEPARATOR + idOf(receipt);
+    }
+
+    public static String idOf(Receipt receipt) {
         String key = metadataKey(receipt);
         String id = key.substring(FOLDER.length(), key.length() - EXTENSION.length());
-        return receipt.table().toString() + SEPARATOR + id.replace('/', '~');
+        return id.replace('/', '~');
     }
 
     /** The receipt's metadata file, relative to the store. */

@@ -10,6 +10,7 @@ import org.jspecify.annotations.Nullable;
  *
  * @param snapshotId absent for a table without rows
  * @param published for each tablet, the generation through which this version holds its rows
+ * @param position a short text to save: a scan of a later receipt gives the rows since it
  */
 public record Receipt(
         TableName table,
@@ -17,7 +18,8 @@ public record Receipt(
         String metadataLocation,
         @Nullable Long snapshotId,
         long readableUntilMillis,
-        List<Long> published) {
+        List<Long> published,
+        String position) {
     /** The positive proof that a checkpoint needs: the same table, and every tablet published far enough. */
     public boolean covers(Ticket ticket) {
         return tableId.equals(ticket.tableId()) && reaches(published, ticket.generations());

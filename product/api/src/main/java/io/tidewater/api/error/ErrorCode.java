@@ -27,6 +27,8 @@ public enum ErrorCode {
     OFFSET_OVERLAP(409, Remedy.FIX_REQUEST),
     /** The ticket names generations that were never sealed. */
     BAD_TICKET(400, Remedy.FIX_REQUEST),
+    /** The position is not one that leads up to the receipt: it is another table's, later, or undone by a restore. */
+    BAD_POSITION(400, Remedy.FIX_REQUEST),
     /** A queue or the backlog is full. */
     BUSY(429, Remedy.WAIT),
     /** The node is taking the shard over. It may never finish, and another node may have. */

@@ -15,6 +15,7 @@ import org.jspecify.annotations.Nullable;
  * @param count asks for the number of rows in place of the rows
  * @param baseOnly leaves out rows that are not in the base table yet
  * @param format absent for the server's default
+ * @param since an earlier receipt's position, which leaves out that receipt's rows. Only a receipt is scanned with it
  */
 public record ScanRequest(
         @Nullable List<String> columns,
@@ -22,7 +23,8 @@ public record ScanRequest(
         @Nullable Long limit,
         boolean count,
         boolean baseOnly,
-        @Nullable Format format) {
+        @Nullable Format format,
+        @Nullable String since) {
     /** How rows come back. */
     public enum Format {
         /** See {@link ScanStream}. */
@@ -43,32 +45,47 @@ public record ScanRequest(
         }
     }
 
+    public ScanRequest(
+            @Nullable List<String> columns,
+            @Nullable String where,
+            @Nullable Long limit,
+            boolean count,
+            boolean baseOnly,
+            @Nullable Format format) {
+        this(columns, where, limit, count, baseOnly, format, null);
+    }
+
     /** Every column of every acknowledged row. */
     public static ScanRequest all() {
         return new ScanRequest(null, null, null, false, false, null);
     }
 
     public ScanRequest withColumns(@Nullable List<String> names) {
-        return new ScanRequest(names, where, limit, count, baseOnly, format);
+        return new ScanRequest(names, where, limit, count, baseOnly, format, since);
     }
 
     public ScanRequest withWhere(@Nullable String filter) {
-        return new ScanRequest(columns, filter, limit, count, baseOnly, format);
+        return new ScanRequest(columns, filter, limit, count, baseOnly, format, since);
     }
 
     public ScanRequest withLimit(@Nullable Long rows) {
-        return new ScanRequest(columns, where, rows, count, baseOnly, format);
+        return new ScanRequest(columns, where, rows, count, baseOnly, format, since);
     }
 
     public ScanRequest withCount(boolean countOnly) {
-        return new ScanRequest(columns, where, limit, countOnly, baseOnly, format);
+        return new ScanRequest(columns, where, limit, countOnly, baseOnly, format, since);
     }
 
     public ScanRequest withBaseOnly(boolean onlyBase) {
-        return new ScanRequest(columns, where, limit, count, onlyBase, format);
+        return new ScanRequest(columns, where, limit, count, onlyBase, format, since);
     }
 
     public ScanRequest withFormat(Format wanted) {
-        return new ScanRequest(columns, where, limit, count, baseOnly, wanted);
+        return new ScanRequest(columns, where, limit, count, baseOnly, wanted, since);
+    }
+
+    /** Null gives every row, so a job can pass its cursor on its first run too. */
+    public ScanRequest withSince(@Nullable String position) {
+        return new ScanRequest(columns, where, limit, count, baseOnly, format, position);
     }
 }

@@ -1,6 +1,7 @@
 package io.tidewater.cli.checkpoint;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.table.TableName;
@@ -37,7 +38,9 @@ public final class CheckpointCommand extends ClientAction {
             String metadataLocation,
             String readableUntil,
             String tableId,
-            List<Long> published) {}
+            List<Long> published,
+            String position,
+            String pinnedName) {}
 
     @Parameters(paramLabel = "TABLE", arity = "0..*", description = "The tables, which are checkpointed side by side.")
     private List<TableName> tables = new ArrayList<>();
@@ -123,8 +126,10 @@ public final class CheckpointCommand extends ClientAction {
                         receipt.metadataLocation(),
                         until,
                         receipt.tableId(),
-                        receipt.published()),
-                "%s: %s, readable until %s\n  %s"
-                        .formatted(receipt.table(), version, until, receipt.metadataLocation()));
+                        receipt.published(),
+                        receipt.position(),
+                        PinnedName.of(receipt)),
+                "%s: %s, readable until %s, position %s\n  %s"
+                        .formatted(receipt.table(), version, until, receipt.position(), receipt.metadataLocation()));
     }
 }

@@ -25,7 +25,7 @@ final class LakeTables {
      * numbers of the upload, piece, file and schema must be there too.
      */
     private static final Pattern OWN_DATA =
-            Pattern.compile(".*\\d{12}-(p\\d+)?[cd]\\d+(-s\\d+)?-\\p{XDigit}{8}\\.parquet");
+            Pattern.compile(".*\\d{12}-(p\\d+)?[cd]\\d+(-t[\\d_]+)?(-s\\d+)?-\\p{XDigit}{8}\\.parquet");
 
     private static final Pattern OWN_METADATA = Pattern.compile(".+-v(-[23]o?)?-\\p{XDigit}{8}\\.metadata\\.json");
 

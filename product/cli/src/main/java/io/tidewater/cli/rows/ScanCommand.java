@@ -1,5 +1,8 @@
 package io.tidewater.cli.rows;
 
+import io.tidewater.api.checkpoint.PinnedName;
+import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.TableName;
@@ -11,6 +14,7 @@ import io.tidewater.client.scan.Scan;
 import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.batch.BatchWriter;
 import io.tidewater.lake.parquet.ParquetWriter;
+import io.tidewater.server.tables.PinnedVersions.Name;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -26,6 +30,7 @@ import picocli.CommandLine.Parameters;
         footer = {
             "tidewater scan web.clicks --columns id,url --limit 10",
             "tidewater scan web.clicks --where \"id > 1 and url = '/cart'\" --count",
+            "tidewater scan web.clicks --since start --format csv",
             "tidewater scan web.clicks --format parquet > clicks.parquet"
         })
 public final class ScanCommand extends ClientAction {
@@ -40,8 +45,17 @@ public final class ScanCommand extends ClientAction {
         ARROW
     }
 
-    @Parameters(paramLabel = "TABLE", description = "The table.")
-    private TableName table;
+    @Parameters(paramLabel = "TABLE", description = "The table, or the pinned name of one of its receipts.")
+    private String name = "";
+
+    @Option(
+            names = "--since",
+            paramLabel = "POSITION",
+            description = {
+                "Only the rows added after this position, or all for `start`.",
+                "Without a pinned name, it checkpoints first, and ends by printing the next position on standard error."
+            })
+    private @Nullable String since;
 
     @Option(names = "--base-only", description = "Leave out rows that are not in the base table yet.")
     private boolean baseOnly;
@@ -79,6 +93,7 @@ public final class ScanCommand extends ClientAction {
         boolean glance = !count
                 && chosen == Format.TABLE
                 && limit == null
+                && since == null
                 && terminal.watched().out();
         var request = new ScanRequest(
                 columns == null ? null : columns.stream().map(String::strip).toList(),
@@ -86,8 +101,17 @@ public final class ScanCommand extends ClientAction {
                 glance ? Long.valueOf(SCREENFUL + 1) : limit,
                 count,
                 baseOnly,
-                ScanRequest.Format.NATIVE);
-        try (var scan = session.scans().read(table, request, opening -> session.await(table, opening))) {
+                ScanRequest.Format.NATIVE,
+                since);
+        Name given = parseName();
+        TableName table = given.table();
+        Receipt receipt = since != null && given.pin() == null
+                ? session.await(table, session.checkpoints().checkpoint(table))
+                : null;
+        String pin = receipt == null ? given.pin() : PinnedName.idOf(receipt);
+        try (var scan = pin == null
+                ? session.scans().read(table, request, opening -> session.await(table, opening))
+                : session.scans().read(table, pin, request, opening -> session.await(table, opening))) {
             if (count) {
                 terminal.print(Long.toString(scan.count()));
             } else if (glance) {
@@ -95,10 +119,21 @@ public final class ScanCommand extends ClientAction {
             } else {
                 write(scan, chosen, terminal);
             }
+            if (receipt != null && !terminal.readerHasGone()) {
+                terminal.note("position: " + receipt.position());
+            }
         } catch (Terminal.Closed _) {
             // The reader has all the rows that it wants.
         }
         return Exit.DONE;
+    }
+
+    private Name parseName() {
+        try {
+            return Name.parse(name);
+        } catch (TidewaterException e) {
+            throw badUsage(String.valueOf(e.getMessage()));
+        }
     }
 
     private static void glanceAt(RowBatch rows, Terminal terminal) {

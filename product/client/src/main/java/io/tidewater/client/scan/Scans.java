@@ -1,5 +1,6 @@
 package io.tidewater.client.scan;
 
+import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.Route;
 import io.tidewater.api.error.ErrorCode;
@@ -70,6 +71,24 @@ public final class Scans {
         });
     }
 
+    /** The same for exactly the version whose {@link PinnedName} has this id. */
+    public Scan read(
+            TableName table, String pin, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
+        ScanRequest asked = request.withFormat(ScanRequest.Format.NATIVE);
+        String path = pathOf(table.toString() + PinnedName.SEPARATOR + pin);
+        return new Scan(table, asked, new Scan.Source() {
+            @Override
+            public Download open(String query, int breaks) {
+                return await.apply(send(table, path + query, asked, breaks));
+            }
+
+            @Override
+            public Download resume(String query, int breaks, @Nullable String tableId) {
+                return open(query, breaks);
+            }
+        });
+    }
+
     /** A node cannot tell a version that has expired from one of a dropped table, but the table's id can. */
     private CompletableFuture<Download> resume(
             TableName table, ScanRequest request, String query, int breaks, @Nullable String tableId) {
@@ -94,10 +113,17 @@ public final class Scans {
                         }));
     }
 
-    /** One break may be chance, and further ones in a row earn a pause. */
     private CompletableFuture<Download> open(TableName table, ScanRequest request, String query, int breaks) {
+        return send(table, pathOf(table.toString()) + query, request, breaks);
+    }
+
+    private static String pathOf(String name) {
+        return "/v1/tables/" + URLEncoder.encode(name, StandardCharsets.UTF_8) + "/scan";
+    }
+
+    /** One break may be chance, and further ones in a row earn a pause. */
+    private CompletableFuture<Download> send(TableName table, String path, ScanRequest request, int breaks) {
         var opened = new CompletableFuture<Download>();
-        String path = "/v1/tables/" + URLEncoder.encode(table.toString(), StandardCharsets.UTF_8) + "/scan" + query;
         if (breaks <= 1) {
             scheduler.execute(() -> attempt(table, path, request, 0, opened));
         } else {

@@ -2,9 +2,11 @@ package io.tidewater.core.port;
 
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -16,8 +18,8 @@ public interface BaseCopier {
     CompletableFuture<Outline> outline(String metadataKey, Origin origin);
 
     /**
-     * Stores a first version of {@code table}, with this version's files and their sequence numbers. The same arguments
-     * give the same objects.
+     * Stores a first version of {@code table}, with this version's files, their sequence numbers and its timeline. The
+     * same arguments give the same objects.
      */
     CompletableFuture<BaseTable> relocate(BaseTable base, Origin origin, TableDefinition table, Target target);
 
@@ -54,8 +56,16 @@ public interface BaseCopier {
     /**
      * What a version holds.
      *
+     * @param base without its timeline, which only the home knows
+     * @param position absent in formats 1 and 2
      * @param generations by tablet, the last that it holds
      * @param schemas every schema that its table had had
      */
-    record Outline(BaseTable base, Map<Integer, Long> generations, List<Schema> schemas, List<File> files) {}
+    record Outline(
+            BaseTable base,
+            long sequence,
+            Optional<Position> position,
+            Map<Integer, Long> generations,
+            List<Schema> schemas,
+            List<File> files) {}
 }

@@ -42,7 +42,9 @@ class ScanPlanTest {
 
     private static CompletableFuture<ScanPlan> planWith(List<Long> published) {
         var table = new Reply.Table(
-                TABLE, new BaseTable("v", null, null, false), new Receipt(NAME, "id", "s3://b/v", null, 0, published));
+                TABLE,
+                new BaseTable("v", null, null, false),
+                new Receipt(NAME, "id", "s3://b/v", null, 0, published, "0-5f0c2a527d1e"));
         var caller = new Caller() {
             @Override
             @SuppressWarnings("unchecked")

@@ -2,6 +2,7 @@ package io.tidewater.lake.commit;
 
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.Timeline;
 import io.tidewater.core.port.Lake.Upload;
 import io.tidewater.core.port.Lake.Version;
 import io.tidewater.lake.commit.VersionCache.Contents;
@@ -37,6 +38,7 @@ public final class Commit {
     private final List<String> obsolete = new ArrayList<>();
     private List<Manifest> manifests;
     private Map<String, String> properties;
+    private Timeline timeline = Timeline.FIRST;
 
     private Commit(
             LakeStore store,
@@ -87,6 +89,7 @@ public final class Commit {
                                         keyPrefix,
                                         nowMillis);
                                 commit.obsolete.add(parent.metadataKey());
+                                commit.timeline = parent.numbered(commit.parent.lastSequenceNumber());
                                 Version child = build.apply(commit);
                                 cache.keepBriefly(parent.metadataKey());
                                 return child;
@@ -130,6 +133,9 @@ public final class Commit {
     public void addSnapshot(long id, List<Manifest> kept, List<Manifest> added, Summary summary) {
         long sequence = parent.lastSequenceNumber() + 1;
         Long parentId = snapshots.isEmpty() ? null : snapshots.getLast().snapshotId();
+        if (summary.isAppend()) {
+            timeline = timeline.at(sequence);
+        }
         manifests = new ArrayList<>(kept);
         for (Manifest manifest : added) {
             manifests.add(manifest.addedBy(id, sequence));
@@ -170,6 +176,7 @@ public final class Commit {
                 ".metadata.json",
                 parent.next(table, snapshots, manifests, timestampMillis)
                         .with(location, properties)
+                        .at(timeline.position(table))
                         .toJson());
         uploads.add(metadata);
         cache.add(new Contents(metadata.key(), metadata.bytes(), List.copyOf(manifests)));
@@ -180,6 +187,6 @@ public final class Commit {
                         store.keyOf(snapshots.getLast().manifestList()),
                         snapshots.getLast().snapshotId(),
                         wantsMaintenance);
-        return new Version(base, List.copyOf(uploads), List.copyOf(obsolete));
+        return new Version(base.on(timeline), List.copyOf(uploads), List.copyOf(obsolete));
     }
 }

@@ -5,6 +5,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.Timeline;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.port.BaseCopier;
@@ -67,7 +68,7 @@ public final class IcebergCopier implements BaseCopier {
                         .thenCompose(manifests -> LakeStore.inTurns(
                                 manifests,
                                 manifest -> origin.fetch(keyOf(manifest.path()))
-                                        .thenApplyAsync(IcebergCopier::filesIn, executor)))
+                                        .thenApplyAsync(bytes -> filesIn(manifest, bytes), executor)))
                         .thenApply(files -> outline(metadataKey, metadata, files)));
     }
 
@@ -77,6 +78,8 @@ public final class IcebergCopier implements BaseCopier {
                 current == null
                         ? new BaseTable(key, null, null, true)
                         : new BaseTable(key, keyOf(current.manifestList()), current.snapshotId(), true),
+                metadata.lastSequenceNumber(),
+                Metadata.positionIn(metadata.properties()),
                 Summary.of(current).totalGenerations(),
                 metadata.schemas().stream().map(Schema::fromJson).toList(),
                 files.stream().flatMap(List::stream).toList());
@@ -112,8 +115,8 @@ public final class IcebergCopier implements BaseCopier {
                 : origin.fetch(keyOf(current.manifestList())).thenApplyAsync(ManifestLists::read, executor);
     }
 
-    private static List<File> filesIn(byte[] manifest) {
-        return Manifests.parseLocations(manifest).withoutStatistics().stream()
+    private static List<File> filesIn(Manifest manifest, byte[] bytes) {
+        return Manifests.parseLocations(manifest, bytes).withoutStatistics().stream()
                 .map(file -> new File(keyOf(file.location()), file.recordCount(), file.fileSizeInBytes()))
                 .toList();
     }
@@ -149,7 +152,7 @@ public final class IcebergCopier implements BaseCopier {
                                     target.doWithout(manifest.rows(), failure);
                                     return Futures.completed(Optional.<Relisted>empty());
                                 }
-                                return copyAll(filesIn(bytes))
+                                return copyAll(filesIn(manifest, bytes))
                                         .thenComposeAsync(files -> relist(manifest, bytes, files), executor);
                             },
                             executor)
@@ -220,16 +223,18 @@ public final class IcebergCopier implements BaseCopier {
                             .entries(),
                     listLocation,
                     last.schemaId());
+            Timeline timeline = base.numbered(last.sequenceNumber());
             Upload version = rename(
                     base.metadataKey(),
                     metadata.next(table, List.of(first), manifests, metadata.lastUpdatedMs())
                             .with(
                                     listLocation.substring(0, listLocation.lastIndexOf('/')),
                                     SegmentRef.listedIn(metadata, List.of()))
+                            .at(timeline.position(table))
                             .toJson());
             boolean wantsMaintenance = base.wantsMaintenance() || table.schemaId() > metadata.currentSchemaId();
             return Futures.allOf(store(list), store(version))
-                    .thenApply(_ -> new BaseTable(version.key(), list.key(), snapshotId, wantsMaintenance));
+                    .thenApply(_ -> new BaseTable(version.key(), list.key(), snapshotId, wantsMaintenance, timeline));
         }
 
         private Summary summaryOf(List<File> files) {

@@ -137,7 +137,7 @@ public final class FileDetails {
                         readValue(in)));
             }
             return new MergedFile(
-                    specId, location, partition, file.sizeBytes(), offsets, metrics(file.rows(), columns));
+                    specId, location, partition, file.sizeBytes(), offsets, metrics(file.rows(), columns), null);
         } catch (IOException e) {
             throw damaged(file, e);
         }

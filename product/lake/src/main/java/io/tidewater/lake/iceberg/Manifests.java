@@ -21,13 +21,17 @@ import java.util.stream.Collectors;
 import java.util.stream.IntStream;
 import org.apache.avro.generic.GenericRecord;
 import org.apache.iceberg.DataFile;
-import org.apache.iceberg.DataFiles;
-import org.apache.iceberg.FileFormat;
 import org.apache.iceberg.ManifestFiles;
+import org.apache.iceberg.Metrics;
+import org.apache.iceberg.PartitionData;
 import org.apache.iceberg.PartitionSpec;
+import org.apache.iceberg.StructLike;
 
 /** Manifest files, written into memory and read from the store. */
 public final class Manifests {
+    private static final StructLike NO_PARTITION =
+            new PartitionData(PartitionSpec.unpartitioned().partitionType());
+
     private final LakeStore store;
 
     /** Each lasts as long as {@link PartitionSpecs} keeps its spec. */
@@ -161,22 +165,24 @@ public final class Manifests {
         return () -> ManifestFiles.read(manifest, new MemoryFile(bytes), specs).iterator();
     }
 
-    /** The same files with only their locations, sizes and row counts, without setting up Iceberg's reader. */
-    public static Entries parseLocations(byte[] bytes) {
-        return () -> AvroFiles.read(bytes, Manifests::locate).stream()
+    /** The same files with only their locations, sizes, row counts and sequence numbers, without setting up Iceberg's reader. */
+    public static Entries parseLocations(Manifest manifest, byte[] bytes) {
+        return () -> AvroFiles.read(bytes, entry -> locate(manifest, entry)).stream()
                 .flatMap(Optional::stream)
                 .iterator();
     }
 
-    private static Optional<DataFile> locate(GenericRecord entry) {
+    private static Optional<DataFile> locate(Manifest manifest, GenericRecord entry) {
         var file = (GenericRecord) entry.get("data_file");
         return (int) entry.get("status") == Status.DELETED.code
                 ? Optional.empty()
-                : Optional.of(DataFiles.builder(PartitionSpec.unpartitioned())
-                        .withPath(file.get("file_path").toString())
-                        .withFormat(FileFormat.PARQUET)
-                        .withFileSizeInBytes((long) file.get("file_size_in_bytes"))
-                        .withRecordCount((long) file.get("record_count"))
-                        .build());
+                : Optional.of(new MergedFile(
+                        0,
+                        file.get("file_path").toString(),
+                        NO_PARTITION,
+                        (long) file.get("file_size_in_bytes"),
+                        List.of(),
+                        new Metrics((long) file.get("record_count"), null, null, null, null),
+                        Objects.requireNonNullElse((Long) entry.get("sequence_number"), manifest.sequenceNumber())));
     }
 }

@@ -10,11 +10,19 @@ import org.apache.iceberg.StructLike;
 import org.jspecify.annotations.Nullable;
 
 /**
- * A data file that no manifest lists yet. Iceberg's own builder derives and prints an Avro schema of the partition for
+ * A data file as a manifest would list it. Iceberg's own builder derives and prints an Avro schema of the partition for
  * every file, which takes longer than the rest of a commit.
+ *
+ * @param dataSequenceNumber absent until a version holds it
  */
 record MergedFile(
-        int specId, String path, StructLike partition, long fileSizeInBytes, List<Long> splitOffsets, Metrics metrics)
+        int specId,
+        String path,
+        StructLike partition,
+        long fileSizeInBytes,
+        List<Long> splitOffsets,
+        Metrics metrics,
+        @Nullable Long dataSequenceNumber)
         implements DataFile {
     @Override
     public @Nullable Long pos() {
@@ -79,6 +87,7 @@ record MergedFile(
                 partition,
                 fileSizeInBytes,
                 splitOffsets,
-                new Metrics(recordCount(), null, null, null, null));
+                new Metrics(recordCount(), null, null, null, null),
+                dataSequenceNumber);
     }
 }

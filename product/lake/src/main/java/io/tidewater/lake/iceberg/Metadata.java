@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.node.ObjectNode;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.compat.RequiredFields;
@@ -19,6 +20,7 @@ import java.io.UncheckedIOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.stream.IntStream;
 import org.apache.iceberg.PartitionSpec;
@@ -53,6 +55,9 @@ public record Metadata(
         List<Snapshot> snapshots,
         List<LogEntry> snapshotLog,
         List<JsonNode> metadataLog) {
+    /** The property that holds the version's position. Formats 1 and 2 have none. */
+    private static final String POSITION = "tidewater.position";
+
     private static final int FORMAT_VERSION = 2;
     private static final long NO_SNAPSHOT = -1;
     private static final int FIRST_PARTITION_FIELD_ID = 1000;
@@ -178,6 +183,16 @@ public record Metadata(
                 .mapToObj(id -> tree(SchemaParser.toJson(IcebergSchemas.convert(id, Schema.fromJson(schemas.get(id))))))
                 .toList();
         return with(listed, partitionSpecs, lastColumnId, snapshots, snapshotLog, lastUpdatedMs);
+    }
+
+    public Metadata at(Position position) {
+        var all = new TreeMap<>(properties);
+        all.put(POSITION, position.toString());
+        return with(location, all);
+    }
+
+    public static Optional<Position> positionIn(Map<String, String> properties) {
+        return Optional.ofNullable(properties.get(POSITION)).flatMap(Position::parse);
     }
 
     public @Nullable Snapshot currentSnapshot() {

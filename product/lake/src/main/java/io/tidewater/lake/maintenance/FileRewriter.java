@@ -8,17 +8,21 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Lake.Sink;
 import io.tidewater.lake.compat.FileSchemas;
 import io.tidewater.lake.merge.DataFileEncoder;
+import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.scan.OpenFile;
+import io.tidewater.lake.stamp.Stamps;
 import io.tidewater.parquet.RowGroupReader;
 import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Supplier;
 
 /**
  * The one way by which rows go from some data files of a partition into others: many small files to join them, or one to
  * give it the current schema. It reads a row group at a time and stores what it has made as it goes, so memory is bounded
- * however large the files are and however much added columns swell them. One call must end before the next begins.
+ * however large the files are and however much added columns swell them. Each row keeps its stamp (rule R13). One call
+ * must end before the next begins.
  */
 final class FileRewriter {
     /** Less than this goes up with the round's other objects. */
@@ -44,9 +48,18 @@ final class FileRewriter {
 
     /** To be called on the executor. If it fails, the encoder has none of these files' rows. */
     CompletableFuture<Void> rewrite(List<OpenFile> files) {
+        return LakeStore.inTurns(files, OpenFile::fetchStamps)
+                .thenComposeAsync(
+                        stamps -> rewrite(
+                                files,
+                                Stamps.concat(stamps.stream().map(Supplier::get).toList())),
+                        executor);
+    }
+
+    private CompletableFuture<Void> rewrite(List<OpenFile> files, Stamps stamps) {
         FileSchemas.Shape shape = shapeOf(files);
         DataFileEncoder.Output output =
-                encoder.begin(Policy.partitionOf(files.getFirst().file()), shape);
+                encoder.begin(Policy.partitionOf(files.getFirst().file()), shape, stamps);
         Schema filled = shape.filled();
         CompletableFuture<Void> added = storeHeld();
         for (OpenFile file : files) {

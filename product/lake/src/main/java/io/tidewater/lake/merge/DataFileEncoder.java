@@ -14,6 +14,8 @@ import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.parquet.ParquetWriter;
+import io.tidewater.lake.stamp.FileStamps;
+import io.tidewater.lake.stamp.Stamps;
 import io.tidewater.parquet.ParquetReader;
 import io.tidewater.parquet.RowGroupReader;
 import java.io.ByteArrayOutputStream;
@@ -50,9 +52,9 @@ public final class DataFileEncoder {
         this.schemaId = schemaId;
     }
 
-    /** For rows that are all known to have these partition values. One output must end before the next begins. */
-    public Output begin(List<@Nullable Object> partition, FileSchemas.Shape shape) {
-        return new Output(partition, shape);
+    /** For rows that are all known to have these partition values, and these stamps. One output must end before the next begins. */
+    public Output begin(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps) {
+        return new Output(partition, shape, stamps);
     }
 
     public long heldBytes() {
@@ -86,12 +88,15 @@ public final class DataFileEncoder {
         private final List<@Nullable Object> partition;
         private final Schema filled;
         private final FileSchemas.Shape written;
+        private final Stamps stamps;
         private final int firstFile = files.size();
+        private long rowsInFiles;
         private ByteArrayOutputStream bytes = new ByteArrayOutputStream(8 << 10);
         private ParquetWriter writer;
 
-        private Output(List<@Nullable Object> partition, FileSchemas.Shape shape) {
+        private Output(List<@Nullable Object> partition, FileSchemas.Shape shape, Stamps stamps) {
             this.partition = partition;
+            this.stamps = stamps;
             this.filled = shape.filled();
             this.written =
                     new FileSchemas.Shape(PartitionedBlocks.writtenSchema(shape.whole()), shape.highestFilledId());
@@ -135,17 +140,20 @@ public final class DataFileEncoder {
         }
 
         public void end() {
+            Stamps own = stamps.slice(rowsInFiles, rowsInFiles + writer.rowCount());
+            rowsInFiles += own.rows();
+            byte[] stored = own.encode();
             FileSummary summary;
             try {
-                summary = writer.finish();
+                summary = writer.finishWith(stored);
             } catch (IOException e) {
                 throw new UncheckedIOException(e);
             }
             if (summary.rows() == 0) {
                 return;
             }
-            Upload upload =
-                    CheckedKeys.name(FileSchemas.named(stem + nextNumber++, schemaId), ".parquet", bytes.toByteArray());
+            String name = new FileStamps(own.oldest(), own.newest(), stored.length).named(stem + nextNumber++);
+            Upload upload = CheckedKeys.name(FileSchemas.named(name, schemaId), ".parquet", bytes.toByteArray());
             // Its inputs will be deleted, so it must be seen to open.
             ParquetReader.ofDataFile(upload.key(), summary.rows(), upload.bytes());
             held.add(upload);

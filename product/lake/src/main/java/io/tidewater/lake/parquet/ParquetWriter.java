@@ -137,7 +137,18 @@ public final class ParquetWriter {
 
     /** Writes the remaining rows and the footer. */
     public FileSummary finish() throws IOException {
+        return finishWith(new byte[0]);
+    }
+
+    /** The rows that it has taken. */
+    public long rowCount() {
+        return rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum() + rowsInBlocks + pendingRows;
+    }
+
+    /** Finishes with bytes between the rows and the footer, where other readers never look. */
+    public FileSummary finishWith(byte[] aside) throws IOException {
         FileMetaData metadata = finishRowGroups();
+        out.write(aside);
         Footer.write(metadata, out);
         out.flush();
         return new FileSummary(

@@ -5,11 +5,14 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.time.Futures;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.stamp.FileStamps;
+import io.tidewater.lake.stamp.Stamps;
 import io.tidewater.parquet.ParquetReader;
 import io.tidewater.parquet.RowGroupReader;
 import io.tidewater.parquet.RowGroupReader.Range;
 import java.nio.ByteBuffer;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Objects;
@@ -77,6 +80,28 @@ public record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) 
                     ? ByteBuffer.wrap(tail, (int) inTail, range.length())
                     : ByteBuffer.wrap(Futures.await(store.fetchRange(key, range.offset(), range.length())));
         });
+    }
+
+    /** Fetches its rows' stamps. Decoding begins only when the result is taken. */
+    public CompletableFuture<Supplier<Stamps>> fetchStamps() {
+        FileStamps known = FileStamps.of(file);
+        int length = known.storedBytes();
+        if (length == 0) {
+            return Futures.completed(() -> Stamps.of(known.newest(), file.recordCount()));
+        }
+        return Futures.done()
+                .thenCompose(_ -> {
+                    long offset = size() - footerLength() - length;
+                    if (offset < 0) {
+                        throw new TidewaterException(
+                                ErrorCode.CORRUPT, "cannot read " + key + ": its stamps lie outside it");
+                    }
+                    long inTail = offset - (size() - tail.length);
+                    return inTail >= 0
+                            ? Futures.completed(Arrays.copyOfRange(tail, (int) inTail, (int) inTail + length))
+                            : fetchInPieces(new Range(offset, length));
+                })
+                .thenApply(stored -> () -> Stamps.decode(key, file.recordCount(), stored));
     }
 
     private long size() {

@@ -4,6 +4,7 @@ import io.tidewater.api.filter.Filter;
 import io.tidewater.lake.compat.DisputedPartitions;
 import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.Manifest;
+import io.tidewater.lake.stamp.FileStamps;
 import io.tidewater.parquet.RowGroupReader;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
@@ -17,14 +18,16 @@ import org.apache.iceberg.expressions.ManifestEvaluator;
 import org.apache.iceberg.expressions.Projections;
 import org.jspecify.annotations.Nullable;
 
-/** Says which manifests, files and row groups may hold a row that passes a filter. Not thread-safe. */
+/** Says which manifests, files and row groups may hold a row that passes a filter and is new enough. Not thread-safe. */
 final class Pruner {
+    private final long since;
     private final boolean filtered;
     private final ManifestEvaluator manifests;
     private final Evaluator partitions;
     private final InclusiveMetricsEvaluator statistics;
 
-    Pruner(PartitionSpec spec, @Nullable Filter filter) {
+    Pruner(PartitionSpec spec, @Nullable Filter filter, long since) {
+        this.since = since;
         filtered = filter != null;
         Expression rows = filter == null ? Expressions.alwaysTrue() : FilterExpressions.impliedBy(filter);
         // Truncating the lowest integers wraps round to the highest. Column bounds prune such tables just as well.
@@ -38,11 +41,13 @@ final class Pruner {
     }
 
     boolean mayMatch(Manifest manifest) {
-        return manifest.partitionSpecId() == DisputedPartitions.SPEC_ID || manifests.eval(manifest);
+        return manifest.sequenceNumber() > since
+                && (manifest.partitionSpecId() == DisputedPartitions.SPEC_ID || manifests.eval(manifest));
     }
 
     boolean mayMatch(DataFile file) {
-        return (file.specId() == DisputedPartitions.SPEC_ID || partitions.eval(file.partition()))
+        return (since == 0 || FileStamps.of(file).newest() > since)
+                && (file.specId() == DisputedPartitions.SPEC_ID || partitions.eval(file.partition()))
                 && statistics.eval(file);
     }
 

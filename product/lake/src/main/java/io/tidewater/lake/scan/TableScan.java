@@ -9,9 +9,11 @@ import io.tidewater.lake.iceberg.Entries;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.object.LakeStore;
+import io.tidewater.lake.stamp.FileStamps;
 import io.tidewater.parquet.ParquetReader;
 import io.tidewater.parquet.RowGroupReader;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.Collections;
 import java.util.Iterator;
 import java.util.LinkedHashSet;
@@ -47,6 +49,7 @@ public final class TableScan {
     private final Entries extra;
     private final Schema projection;
     private final @Nullable Filter filter;
+    private final long since;
     private final Schema needed;
     private final long neededRowBytes;
     private final Pruner pruner;
@@ -57,7 +60,9 @@ public final class TableScan {
     /** A manifest, a file or a row group, and the position of its first row. */
     private record Placed<T>(T part, long start) {}
 
-    private record Group(OpenFile file, RowGroupReader reader) {
+    /** @param newRows which of its rows were added after {@code since}; absent if all were */
+    private record Group(
+            OpenFile file, RowGroupReader reader, @Nullable BitSet newRows) {
         long sizeBytes() {
             return reader.footerBytes()
                     + reader.ranges().stream()
@@ -66,7 +71,11 @@ public final class TableScan {
         }
     }
 
-    /** It reads the manifests' files, and then the extra files. */
+    /**
+     * It reads the manifests' files, and then the extra files.
+     *
+     * @param since leaves out the rows whose stamps are not above it. It must be 0 with extra files, which have none yet
+     */
     public TableScan(
             LakeStore store,
             Executor decoding,
@@ -74,7 +83,8 @@ public final class TableScan {
             List<Manifest> manifests,
             Entries extra,
             Schema projection,
-            @Nullable Filter filter) {
+            @Nullable Filter filter,
+            long since) {
         this.store = store;
         this.decoding = decoding;
         this.spec = spec;
@@ -82,13 +92,14 @@ public final class TableScan {
         this.extra = extra;
         this.projection = projection;
         this.filter = filter;
+        this.since = since;
         var fields = new LinkedHashSet<>(projection.fields());
         if (filter != null) {
             fields.addAll(filter.fields());
         }
         this.needed = new Schema(List.copyOf(fields));
         this.neededRowBytes = Projections.rowBytes(needed.fields());
-        this.pruner = new Pruner(spec, filter);
+        this.pruner = new Pruner(spec, filter, since);
     }
 
     /** The position after the last row. It reads nothing. */
@@ -109,6 +120,25 @@ public final class TableScan {
 
     private long listedRows() {
         return manifests.stream().mapToLong(Manifest::rows).sum();
+    }
+
+    private boolean isWhollyNew(DataFile file) {
+        return since == 0 || FileStamps.of(file).oldest() > since;
+    }
+
+    /** Decoded, stamps take a few times their stored size, and then a bit for each row. */
+    private long bytesOfStamps(DataFile file) {
+        return isWhollyNew(file)
+                ? 0
+                : (long) COPIES_WHILE_DECODING * FileStamps.of(file).storedBytes() + file.recordCount() / Byte.SIZE;
+    }
+
+    /** @param first the batch's place in its row group */
+    private static RowBatch newAmong(RowBatch batch, @Nullable BitSet newRows, int first) {
+        return newRows == null
+                ? batch
+                : batch.select(
+                        newRows.get(first, first + batch.rowCount()).stream().toArray());
     }
 
     private final class Reading {
@@ -133,10 +163,7 @@ public final class TableScan {
                             .iterator(),
                     some -> some);
             var opened = new ReadAhead<>(
-                    files,
-                    file -> OpenFile.bytesToOpen(file.part),
-                    file -> OpenFile.open(store, file.part).thenApplyAsync(open -> prepare(open, file.start), decoding),
-                    memory);
+                    files, file -> OpenFile.bytesToOpen(file.part) + bytesOfStamps(file.part), this::open, memory);
             var fetched = new ReadAhead<Placed<Group>, Supplier<Iterator<Rows>>>(
                     Iterators.flatMap(opened, Supplier::get),
                     group -> group.part.sizeBytes(),
@@ -153,7 +180,7 @@ public final class TableScan {
                     .thenApplyAsync(
                             bytes -> wantedFiles(
                                     filter == null
-                                            ? Manifests.parseLocations(bytes)
+                                            ? Manifests.parseLocations(manifest.part, bytes)
                                             : Manifests.parse(manifest.part, bytes, spec),
                                     manifest.start),
                             decoding);
@@ -163,31 +190,49 @@ public final class TableScan {
             return wanted(files, start, DataFile::recordCount, pruner::mayMatch, DataFile::copyWithoutStats);
         }
 
+        private CompletableFuture<Supplier<Iterator<Placed<Group>>>> open(Placed<DataFile> file) {
+            return OpenFile.open(store, file.part)
+                    .thenComposeAsync(
+                            open -> isWhollyNew(file.part)
+                                    ? CompletableFuture.completedFuture(prepare(open, file.start, null))
+                                    : open.fetchStamps()
+                                            .thenApplyAsync(
+                                                    stamps -> prepare(
+                                                            open,
+                                                            file.start,
+                                                            stamps.get().after(since)),
+                                                    decoding),
+                            decoding);
+        }
+
         /** A long footer is left for the scan's own thread, which may wait for memory and for the store. */
-        private Supplier<Iterator<Placed<Group>>> prepare(OpenFile file, long start) {
+        private Supplier<Iterator<Placed<Group>>> prepare(OpenFile file, long start, @Nullable BitSet newRows) {
             int length = file.footerLength();
             if (length <= ParquetReader.SHORT_FOOTER_BYTES) {
-                Iterator<Placed<Group>> groups = groupsOf(file, start);
+                Iterator<Placed<Group>> groups = groupsOf(file, start, newRows);
                 return () -> groups;
             }
             return () -> {
                 memory.give(footerBytes);
                 footerBytes = 2L * Math.min(length, ParquetReader.FOOTER_WINDOW_BYTES);
                 memory.take(footerBytes);
-                return groupsOf(file, start);
+                return groupsOf(file, start, newRows);
             };
         }
 
-        private Iterator<Placed<Group>> groupsOf(OpenFile file, long start) {
-            var at = new AtomicLong(start);
-            return Iterators.flatMap(
-                    file.parseFooter().rowGroups(needed),
-                    group -> wanted(
-                            List.of(group),
-                            at.getAndAdd(group.rowCount()),
-                            RowGroupReader::rowCount,
-                            pruner::mayMatch,
-                            reader -> new Group(file, reader)));
+        private Iterator<Placed<Group>> groupsOf(OpenFile file, long start, @Nullable BitSet newRows) {
+            var at = new AtomicLong();
+            return Iterators.flatMap(file.parseFooter().rowGroups(needed), group -> {
+                long first = at.getAndAdd(group.rowCount());
+                BitSet own = newRows == null ? null : newRows.get((int) first, at.intValue());
+                boolean whollyNew = own == null || own.cardinality() == group.rowCount();
+                return wanted(
+                        List.of(group),
+                        start + first,
+                        RowGroupReader::rowCount,
+                        reader -> (own == null || !own.isEmpty()) && pruner.mayMatch(reader),
+                        reader -> new Group(file, reader, whollyNew ? null : own));
+            });
         }
 
         /** What to keep of the parts that may hold a passing row at or after {@link #from}. */
@@ -214,10 +259,11 @@ public final class TableScan {
             memory.take(decodingBytes);
             var end = new AtomicLong(group.start);
             return Iterators.flatMap(
-                    Iterators.flatMap(List.of(batches).iterator(), Supplier::get), stored -> select(stored, end));
+                    Iterators.flatMap(List.of(batches).iterator(), Supplier::get),
+                    stored -> select(group, stored, end));
         }
 
-        private Iterator<Rows> select(RowBatch stored, AtomicLong end) {
+        private Iterator<Rows> select(Placed<Group> group, RowBatch stored, AtomicLong end) {
             int count = stored.rowCount();
             int skipped = Math.clamp(from - end.get(), 0, count);
             end.addAndGet(skipped);
@@ -225,11 +271,12 @@ public final class TableScan {
                 // Its end may lie before the position that the scan began at, and must not become the scan's own.
                 return Collections.emptyIterator();
             }
-            return Iterators.map(
-                    Projections.inSlices(stored.slice(skipped, count), needed),
-                    slice -> new Rows(
-                            (filter == null ? slice : filter.apply(slice)).project(projection),
-                            end.addAndGet(slice.rowCount())));
+            return Iterators.map(Projections.inSlices(stored.slice(skipped, count), needed), slice -> {
+                RowBatch rows = newAmong(slice, group.part.newRows, (int) (end.get() - group.start));
+                return new Rows(
+                        (filter == null ? rows : filter.apply(rows)).project(projection),
+                        end.addAndGet(slice.rowCount()));
+            });
         }
     }
 }

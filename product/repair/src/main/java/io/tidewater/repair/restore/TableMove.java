@@ -7,6 +7,7 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.table.Timeline;
 import io.tidewater.api.text.Words;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.TableFolders;
@@ -69,7 +70,9 @@ final class TableMove implements BaseCopier.Target {
         return new TableMove(table, batch, repacker, cluster, shop).move(table);
     }
 
-    private CompletableFuture<Moved> move(TableImage old) {
+    private CompletableFuture<Moved> move(TableImage source) {
+        Timeline branched = source.base().timeline().branched(source.definition(), cluster.createdAtMillis());
+        var old = new TableImage(source.definition(), source.base().on(branched), source.tablets());
         return moveBase(old)
                 .exceptionallyCompose(failure -> fallBack(old, lost(failure)).thenCompose(this::moveBase))
                 .thenCompose(table -> Futures.all(table.tablets().stream()
@@ -91,7 +94,7 @@ final class TableMove implements BaseCopier.Target {
                         .thenCompose(version -> Futures.all(version.uploads().stream()
                                         .map(upload -> store(upload.key(), upload.bytes()))
                                         .toList())
-                                .thenApply(_ -> version.base()));
+                                .thenApply(_ -> version.base().on(old.base().timeline())));
         return base.thenApply(moved -> {
             var image = new TableImage(table, moved, old.tablets());
             for (String flaw : lostFromBase) {
@@ -161,11 +164,26 @@ final class TableMove implements BaseCopier.Target {
         Map<Integer, Long> held = version.map(BaseCopier.Outline::generations).orElse(Map.of());
         BaseTable base = version.map(BaseCopier.Outline::base)
                 .orElseGet(() -> new BaseTable(old.base().metadataKey(), null, null, false));
-        return new TableImage(table, base, old.tablets()).withTablets(tablet -> {
-            TabletImage fitted = tablet.fittedTo(
-                    held.getOrDefault(tablet.index(), 0L), old.definition().tablets());
-            return fitted.flaws().equals(tablet.flaws()) ? fitted : fitted.withFlaw(String.valueOf(cause.getMessage()));
-        });
+        return new TableImage(table, base.on(timelineOf(version, old.base().timeline())), old.tablets())
+                .withTablets(tablet -> {
+                    TabletImage fitted = tablet.fittedTo(
+                            held.getOrDefault(tablet.index(), 0L),
+                            old.definition().tablets());
+                    return fitted.flaws().equals(tablet.flaws())
+                            ? fitted
+                            : fitted.withFlaw(String.valueOf(cause.getMessage()));
+                });
+    }
+
+    /** The version that was found may be a rival of the one that was committed, so only positions before it are kept. */
+    private static Timeline timelineOf(Optional<BaseCopier.Outline> found, Timeline known) {
+        long sequence = found.map(BaseCopier.Outline::sequence).orElse(0L);
+        long shared = found.flatMap(BaseCopier.Outline::position).stream()
+                .flatMap(position -> known.ended().stream()
+                        .filter(span -> span.id() == position.timeline())
+                        .map(span -> Math.min(span.through(), span.sequenceOf(position) - 1)))
+                .reduce(0L, Math::max);
+        return known.cutAt(shared).at(sequence);
     }
 
     @Override

@@ -80,10 +80,15 @@ public final class ScanApi {
             throw new TidewaterException(
                     ErrorCode.BAD_REQUEST, "skip needs resume, which is for rows in the native or the Arrow format");
         }
+        if (request.since() != null && nameIn(exchange).pin() == null) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "since needs a receipt: checkpoint the table, and scan the receipt's pinned name");
+        }
         try (var lease = node.memory().lease(exchange::await)) {
             Sources sources = resume == null || resume.equals(START)
-                    ? locate(exchange, request.baseOnly(), lease)
-                    : locateAgain(exchange, resume);
+                    ? locate(exchange, request, lease)
+                    : locateAgain(exchange, request, resume);
             var scan = new TableScan(exchange, request, sources, node, lease);
             try {
                 if (request.count() && format != ScanRequest.Format.NATIVE) {
@@ -113,14 +118,20 @@ public final class ScanApi {
     }
 
     /** A plan is not kept while its scan waits for memory: it takes memory too, and could outlive its packs. */
-    private Sources locate(Exchange exchange, boolean baseOnly, ScanMemory.Lease lease) {
+    private Sources locate(Exchange exchange, ScanRequest request, ScanMemory.Lease lease) {
         Name name = nameIn(exchange);
         if (name.pin() != null) {
             var version = pinned.fetch(exchange, name.table(), name.pin());
-            return new Sources(version.definition(), version.base(), name.pin(), List.of(), List.of());
+            return new Sources(
+                    version.definition(),
+                    version.base(),
+                    name.pin(),
+                    List.of(),
+                    List.of(),
+                    version.sequenceOf(request.since()));
         }
         while (true) {
-            Sources sources = sourcesOf(exchange.await(plan(exchange, baseOnly)));
+            Sources sources = sourcesOf(exchange.await(plan(exchange, request.baseOnly())));
             long bytes = sources.heldBytes();
             if (lease.tryTake(Math.max(0, bytes - lease.held()))) {
                 lease.give(lease.held() - bytes);
@@ -132,13 +143,12 @@ public final class ScanApi {
 
     private static Sources sourcesOf(ScanPlan plan) {
         Reply.Table table = plan.table();
-        String pin = Objects.requireNonNull(
-                Name.parse(PinnedName.of(table.receipt())).pin());
-        return new Sources(table.definition(), table.base(), pin, plan.merged(), plan.generations());
+        String pin = PinnedName.idOf(table.receipt());
+        return new Sources(table.definition(), table.base(), pin, plan.merged(), plan.generations(), 0);
     }
 
     /** The base table that an earlier response began with, in that response's schema. */
-    private Sources locateAgain(Exchange exchange, String token) {
+    private Sources locateAgain(Exchange exchange, ScanRequest request, String token) {
         Matcher parts = TOKEN.matcher(token);
         TableName table = nameIn(exchange).table();
         if (parts.matches()) {
@@ -148,7 +158,13 @@ public final class ScanApi {
             int schemaId = Integer.parseInt(parts.group(1));
             if (now.id().equals(version.definition().id()) && schemaId <= now.schemaId()) {
                 TableDefinition then = now.withSchemas(now.schemas().subList(0, schemaId + 1));
-                return new Sources(then, version.base(), parts.group(2), List.of(), List.of());
+                return new Sources(
+                        then,
+                        version.base(),
+                        parts.group(2),
+                        List.of(),
+                        List.of(),
+                        version.sequenceOf(request.since()));
             }
         }
         throw new TidewaterException(

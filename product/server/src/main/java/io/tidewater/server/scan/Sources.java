@@ -11,8 +11,15 @@ import java.util.List;
  * Where a scan's rows lie: in the base table, in merged files that it does not hold yet, and in generations.
  *
  * @param pin the id of the base table's version, as in a pinned name
+ * @param since the sequence above which rows are wanted, which is 0 unless only a receipt is read
  */
-record Sources(TableDefinition table, BaseTable base, String pin, List<DataFile> merged, List<Generation> generations) {
+record Sources(
+        TableDefinition table,
+        BaseTable base,
+        String pin,
+        List<DataFile> merged,
+        List<Generation> generations,
+        long since) {
     /** Packed rows that a scan fetches ahead. */
     static final long HELD_BYTES = 32 << 20;
 

@@ -81,7 +81,7 @@ final class TableScan {
 
     long count() {
         var none = new Schema(List.of());
-        if (filter == null) {
+        if (takesEveryRow()) {
             long unmerged =
                     plan.generations().stream().mapToLong(Generation::rows).sum();
             return Math.min(
@@ -94,6 +94,10 @@ final class TableScan {
         deliverAll(fetchGenerations());
         deliverFiles(plan.base(), plan.merged(), none, 0);
         return delivered;
+    }
+
+    private boolean takesEveryRow() {
+        return filter == null && plan.since() == 0;
     }
 
     /** Says where the rows go. Call it before any of the following. */
@@ -131,7 +135,7 @@ final class TableScan {
     void writeBase(long skip) {
         lease.give(lease.held());
         delivered = Math.min(skip, limit);
-        toSkip = filter == null ? 0 : skip;
+        toSkip = takesEveryRow() ? 0 : skip;
         deliverFiles(plan.base(), List.of(), schema, skip - toSkip);
     }
 
@@ -139,7 +143,7 @@ final class TableScan {
         if (delivered == limit) {
             return;
         }
-        var files = node.lake.scan(plan.table(), base, merged, columns, filter);
+        var files = node.lake.scan(plan.table(), base, merged, columns, filter, plan.since());
         long kept = lease.held();
         var cursor = new FileCursor(position -> files.from(position, lease), start);
         while (delivered < limit && cursor.nextGroup()) {

@@ -2,6 +2,9 @@ package io.tidewater.server.tables;
 
 import static io.tidewater.server.http.Handler.waiting;
 
+import com.fasterxml.jackson.annotation.JsonUnwrapped;
+import io.tidewater.api.checkpoint.PinnedName;
+import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -16,6 +19,9 @@ import java.util.List;
 /** A checkpoint and its steps as routes. The loop lives only as long as the request, and leaves nothing behind. */
 public final class CheckpointsApi {
     record Triggered(List<Reply.Progress> tablets) {}
+
+    /** Saves a caller without a client from working out the name. */
+    record Checkpointed(@JsonUnwrapped Receipt receipt, String pinnedName) {}
 
     private final ClientLogic client;
 
@@ -34,14 +40,18 @@ public final class CheckpointsApi {
         TableName table = exchange.parameters().only().table();
         byte[] body = exchange.takeBody();
         if (body.length == 0) {
-            return Answer.json(exchange.await(client.checkpoints(exchange).checkpoint(table)));
+            return answer(exchange.await(client.checkpoints(exchange).checkpoint(table)));
         }
         Ticket ticket = StrictReader.JSON.read(body, Ticket.class);
         if (!ticket.table().equals(table)) {
             throw new TidewaterException(
                     ErrorCode.BAD_TICKET, "the ticket is for " + ticket.table() + ", not " + table);
         }
-        return Answer.json(exchange.await(client.checkpoints(exchange).finish(ticket)));
+        return answer(exchange.await(client.checkpoints(exchange).finish(ticket)));
+    }
+
+    private static Answer answer(Receipt receipt) {
+        return Answer.json(new Checkpointed(receipt, PinnedName.of(receipt)));
     }
 
     private Answer seal(Exchange exchange) {

@@ -7,6 +7,7 @@ import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Position;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Reply;
@@ -22,6 +23,7 @@ import io.tidewater.server.calls.ReplyMemory;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
+import java.util.Map;
 import org.jspecify.annotations.Nullable;
 
 /** Finds the version of a table that a {@link PinnedName} stands for. */
@@ -37,12 +39,22 @@ public final class PinnedVersions {
         }
     }
 
-    /** The table as it was then, without any columns added since. */
-    public record Version(TableDefinition definition, BaseTable base, byte[] metadataJson) {}
+    /**
+     * The table as it was then, without any columns added since.
+     *
+     * @param current the table's version now, which alone knows the positions that have been undone
+     */
+    public record Version(
+            TableDefinition definition, BaseTable base, byte[] metadataJson, Position position, BaseTable current) {
+        /** The sequence above which this version's rows are new to a reader at that position. */
+        public long sequenceOf(@Nullable String since) {
+            return since == null ? 0 : current.sequenceOf(definition, since, position);
+        }
+    }
 
     /** What a scan needs of a metadata file. Its schemas are skipped, since parsed they would be most of it. */
     @JsonIgnoreProperties(ignoreUnknown = true)
-    record Head(String tableUuid, int currentSchemaId, List<Snapshot> snapshots) {}
+    record Head(String tableUuid, int currentSchemaId, Map<String, String> properties, List<Snapshot> snapshots) {}
 
     /** By the identity of the file's bytes, which its readers share. */
     private final Cache<byte[], Head> heads =
@@ -86,13 +98,15 @@ public final class PinnedVersions {
         var schemas = now.schemas().subList(0, metadata.currentSchemaId() + 1);
         Snapshot snapshot =
                 metadata.snapshots().isEmpty() ? null : metadata.snapshots().getLast();
+        BaseTable base = snapshot == null
+                ? new BaseTable(key, null, null, false)
+                : new BaseTable(key, new LakeStore(store).keyOf(snapshot.manifestList()), snapshot.snapshotId(), false);
         var version = new Version(
                 new TableDefinition(table, now.id(), now.tablets(), schemas, now.partitionBy()),
-                snapshot == null
-                        ? new BaseTable(key, null, null, false)
-                        : new BaseTable(
-                                key, new LakeStore(store).keyOf(snapshot.manifestList()), snapshot.snapshotId(), false),
-                json);
+                base,
+                json,
+                Metadata.positionIn(metadata.properties()).orElseGet(() -> base.position(now)),
+                current.base());
         if (!key.startsWith(folders) && !isInHistory(exchange, version, current.base())) {
             throw unknown(table);
         }

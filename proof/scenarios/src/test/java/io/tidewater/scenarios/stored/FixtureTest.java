@@ -145,7 +145,25 @@ class FixtureTest {
             assertStreamsResume(client, table);
         }
         assertMaintenanceGoesOn(rig);
+        for (int i = 0; i < bases.size(); i++) {
+            assertGivesTheRowsSince(
+                    client, Sample.TABLES.get(i), bases.get(i).receipt().position());
+        }
         rig.killAndVerify();
+    }
+
+    /** The position is that of the base table as it was stored. */
+    private static void assertGivesTheRowsSince(Tidewater client, Sample.Table table, String position) {
+        List<Map<String, Object>> rows = client.scan(
+                        client.checkpoint(table.name()), ScanRequest.all().withSince(position))
+                .readAll()
+                .rows();
+        int later = client.listStreams(table.name()).size()
+                + (table.name().equals(Sample.COMPACTED) ? COMMITS_FOR_A_ROUND : 0);
+        assertThat(rows)
+                .map(row -> ((Number) row.get("id")).longValue())
+                .hasSize((int) (table.rows() - table.baseRows() + later))
+                .allMatch(id -> id == -1 || id >= table.baseRows());
     }
 
     private static void assertScans(Tidewater client, Sample.Table table) {

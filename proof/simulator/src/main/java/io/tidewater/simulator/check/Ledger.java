@@ -27,6 +27,7 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
     private final World world;
     private final Losses losses;
+    private final Positions positions;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Session> sessions = new ArrayList<>();
     private final Map<String, List<Batch>> batchesByTable = new HashMap<>();
@@ -35,6 +36,11 @@ public final class Ledger {
     public Ledger(World world) {
         this.world = world;
         this.losses = new Losses(world);
+        this.positions = new Positions(world, losses);
+    }
+
+    Positions positions() {
+        return positions;
     }
 
     public Losses losses() {

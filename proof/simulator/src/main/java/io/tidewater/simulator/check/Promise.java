@@ -9,6 +9,7 @@ public enum Promise {
     OffsetsAreExact,
     CheckpointCoversEarlierWrites,
     ReceiptsStayReadable,
+    SinceGivesExactlyTheNewRows,
     MergeCommitsAtMostOnce,
     MarksNeverGoBack,
     NoCheckpointState,

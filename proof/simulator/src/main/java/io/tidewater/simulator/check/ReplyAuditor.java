@@ -4,6 +4,8 @@ import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.core.shard.state.Tablet;
+import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.simulator.world.Host;
 import io.tidewater.simulator.world.Network;
 import io.tidewater.simulator.world.SimulatedStore;
@@ -64,6 +66,7 @@ final class ReplyAuditor implements Network.Observer, SimulatedStore.Observer {
         Receipt receipt = receiptIn(reply);
         if (receipt != null && !ledger.losses().touchedSince(receipt.tableId(), arrivedAtStep)) {
             remember(receipt);
+            readSinceEarlier(receipt, arrivedAtStep);
         }
     }
 
@@ -91,6 +94,22 @@ final class ReplyAuditor implements Network.Observer, SimulatedStore.Observer {
             case Reply.Progress progress -> progress.receipt();
             default -> null;
         };
+    }
+
+    private void readSinceEarlier(Receipt receipt, long arrivedAtStep) {
+        Metadata version = archive.version(Auditors.versionKeyOf(receipt));
+        boolean isNew = ledger.positions().given(receipt, arrivedAtStep, () -> archive.idsIn(version.files()));
+        Tablet home = isNew ? history.tablet(receipt.table(), 0) : null;
+        if (home != null) {
+            Metadata now = archive.version(home.home().base().metadataKey());
+            ledger.positions()
+                    .check(
+                            home,
+                            now,
+                            archive.idsIn(now.files()),
+                            home.definition().id(),
+                            Long.MAX_VALUE);
+        }
     }
 
     private void remember(Receipt receipt) {

@@ -30,6 +30,7 @@ import java.util.BitSet;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
@@ -41,6 +42,7 @@ public final class RestoreAuditor {
     private final Ledger ledger;
     private final SimulatedStore bucket;
     private final ObjectStore store;
+    private final Map<String, Tablet> homes = new TreeMap<>();
 
     /** A restored table, and its rows in order. */
     public record Table(String id, List<Long> rows, List<StreamState> streams, boolean published) {}
@@ -79,6 +81,7 @@ public final class RestoreAuditor {
     private Table tableOf(List<Tablet> tablets) {
         Tablet home = tablets.getFirst();
         TableDefinition table = home.definition();
+        homes.put(table.id(), home);
         require(tablets.size() == table.tablets(), table.name() + " has the tablets " + tablets);
         var files = new ArrayList<>(
                 Metadata.decode(bytesOf(home.home().base().metadataKey())).files());
@@ -122,12 +125,21 @@ public final class RestoreAuditor {
         require(!table.id.equals(oldId), "table " + oldId + " has kept its id");
         long[] ids = table.rows.stream().mapToLong(Long::longValue).toArray();
         BitSet held = ledger.restored(oldId, began, ids);
+        checkPositions(Objects.requireNonNull(homes.get(table.id)), oldId, began);
         var streams = new TreeMap<String, StreamState>();
         table.streams.forEach(stream -> streams.put(stream.name(), stream));
         ledger.batchesOf(oldId).stream()
                 .sorted(Comparator.comparingLong(batch -> WriterTokens.counterIn(batch.session.opened.token())))
                 .collect(Collectors.groupingBy(batch -> batch.session.opened.name(), TreeMap::new, Collectors.toList()))
                 .forEach((name, sent) -> checkStream(streams.get(name), sent, held, began));
+    }
+
+    private void checkPositions(Tablet home, String oldId, long began) {
+        Metadata version = Metadata.decode(bytesOf(home.home().base().metadataKey()));
+        long[] ids = version.files().stream()
+                .flatMapToLong(key -> Arrays.stream(ToyLake.idsIn(bytesOf(key))))
+                .toArray();
+        ledger.positions().check(home, version, ids, oldId, began);
     }
 
     /** A batch without rows leaves no trace but its cursor, so it may be held or not unless it was acknowledged in time. */

@@ -5,6 +5,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.BaseCopier;
 import java.util.List;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
@@ -16,7 +17,13 @@ public final class ToyCopier implements BaseCopier {
         return origin.fetch(metadataKey).thenApply(Metadata::decode).thenApply(version -> {
             var generations = new TreeMap<Integer, Long>();
             version.added().forEach(added -> generations.put(added.tablet(), added.to()));
-            return new Outline(new BaseTable(metadataKey, null, 1L, false), generations, List.of(), filesOf(version));
+            return new Outline(
+                    new BaseTable(metadataKey, null, 1L, false),
+                    version.sequence(),
+                    Optional.empty(),
+                    generations,
+                    List.of(),
+                    filesOf(version));
         });
     }
 
@@ -32,11 +39,23 @@ public final class ToyCopier implements BaseCopier {
             return Futures.all(filesOf(old).stream().map(target::copy).toList())
                     .thenApply(kept -> IntStream.range(0, kept.size())
                             .filter(kept::get)
-                            .mapToObj(i -> target.keyFor(old.files().get(i)))
+                            .boxed()
                             .toList())
-                    .thenCompose(files ->
-                            target.store(key, new Metadata(table.id(), old.schemaId(), files, old.added()).encode()))
-                    .thenApply(_ -> new BaseTable(key, null, base.snapshotId(), base.wantsMaintenance()));
+                    .thenCompose(kept -> target.store(
+                            key,
+                            new Metadata(
+                                            table.id(),
+                                            old.schemaId(),
+                                            kept.stream()
+                                                    .map(old.files()::get)
+                                                    .map(target::keyFor)
+                                                    .toList(),
+                                            old.added(),
+                                            old.sequence(),
+                                            kept.stream().map(old.stamps()::get).toList())
+                                    .encode()))
+                    .thenApply(
+                            _ -> new BaseTable(key, null, base.snapshotId(), base.wantsMaintenance(), base.timeline()));
         });
     }
 

@@ -5,11 +5,13 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.Timeline;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.port.Block;
 import io.tidewater.core.port.BlockCodec;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.TableChange;
+import io.tidewater.lake.stamp.Stamps;
 import io.tidewater.simulator.world.Cost;
 import io.tidewater.store.ObjectStore;
 import java.nio.ByteBuffer;
@@ -19,6 +21,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
 import java.util.stream.IntStream;
@@ -104,7 +107,11 @@ public final class ToyLake implements Lake {
     @Override
     public CompletableFuture<Version> create(TableDefinition table, String keyPrefix, long nowMillis) {
         return CompletableFuture.supplyAsync(
-                () -> version(new Metadata(table.id(), table.schemaId(), List.of(), List.of()), keyPrefix, List.of()),
+                () -> version(
+                        new Metadata(table.id(), table.schemaId(), List.of(), List.of(), 0, List.of()),
+                        Timeline.FIRST,
+                        keyPrefix,
+                        List.of()),
                 threads);
     }
 
@@ -116,11 +123,17 @@ public final class ToyLake implements Lake {
             boolean outdated = isOutdated(parent.metadataKey());
             var files = new ArrayList<>(before.files());
             var added = new ArrayList<>(before.added());
+            var stamps = new ArrayList<>(before.stamps());
             var obsolete = new ArrayList<String>();
+            long sequence = before.sequence() + 1;
+            Consumer<DataFile> add = file -> {
+                files.add(file.key());
+                stamps.add(Metadata.Stamped.of(Stamps.of(sequence, file.rows())));
+            };
             switch (change) {
                 case TableChange.Append(var merges) -> {
                     for (Merge merge : merges) {
-                        merge.files().forEach(file -> files.add(file.key()));
+                        merge.files().forEach(add);
                         added.add(new Metadata.Added(merge.tablet(), merge.from(), merge.to()));
                     }
                 }
@@ -130,15 +143,22 @@ public final class ToyLake implements Lake {
                 }
                 case TableChange.Replace(var rewrite) -> {
                     var compaction = (Compaction) rewrite;
-                    files.removeAll(compaction.replaced);
+                    var joined = new ArrayList<Stamps>();
+                    for (String replaced : compaction.replaced) {
+                        joined.add(stamps.remove(files.indexOf(replaced)).decode());
+                        files.remove(replaced);
+                    }
+                    stamps.add(Metadata.Stamped.of(Stamps.concat(joined)));
                     files.add(compaction.compacted.key());
                     obsolete.addAll(compaction.replaced);
                     outdated &= compaction.schemaId < schemaId;
                 }
             }
             obsolete.add(parent.metadataKey());
+            boolean appends = !(change instanceof TableChange.Alter || change instanceof TableChange.Replace);
             return version(
-                    new Metadata(table.id(), schemaId, files, added),
+                    new Metadata(table.id(), schemaId, files, added, sequence, stamps),
+                    appends ? parent.timeline().at(sequence) : parent.timeline(),
                     outdated ? keyPrefix + OUTDATED : keyPrefix,
                     obsolete);
         });
@@ -189,10 +209,10 @@ public final class ToyLake implements Lake {
         return store.get(base.metadataKey()).thenApplyAsync(Metadata::decode, threads);
     }
 
-    private static Version version(Metadata metadata, String keyPrefix, List<String> obsolete) {
+    private static Version version(Metadata metadata, Timeline timeline, String keyPrefix, List<String> obsolete) {
         String key = keyPrefix + "version" + METADATA_SUFFIX;
         Long snapshotId = metadata.added().isEmpty() ? null : Long.valueOf(key.hashCode());
-        var base = new BaseTable(key, null, snapshotId, metadata.files().size() >= FILES_WORTH_REWRITING);
+        var base = new BaseTable(key, null, snapshotId, metadata.files().size() >= FILES_WORTH_REWRITING, timeline);
         return new Version(base, List.of(new Upload(key, metadata.encode())), obsolete);
     }
 

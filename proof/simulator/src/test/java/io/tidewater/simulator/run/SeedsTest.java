@@ -40,6 +40,8 @@ class SeedsTest {
                                 "a repeated write landed in a trimmed hole",
                                 "a loss was accepted",
                                 "a batch was given up",
+                                "an undone position was refused",
+                                "another table's position was refused",
                                 "streams were stopped",
                                 "a write from before an accepted loss landed after it",
                                 "torn cache file",

@@ -57,7 +57,13 @@ class CheckpointTest {
 
     static List<Reply> done(Receipt old, String tableId, List<Long> published) {
         var receipt = new Receipt(
-                old.table(), tableId, old.metadataLocation(), old.snapshotId(), old.readableUntilMillis(), published);
+                old.table(),
+                tableId,
+                old.metadataLocation(),
+                old.snapshotId(),
+                old.readableUntilMillis(),
+                published,
+                old.position());
         return List.of(new Reply.Progress(State.DONE, 0, null, receipt));
     }
 

@@ -1,6 +1,8 @@
 package io.tidewater.core.format.record;
 
 import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Timeline;
+import java.util.List;
 import org.jspecify.annotations.Nullable;
 
 /** A {@link BaseTable} as it is stored. */
@@ -8,12 +10,32 @@ public record SavedBase(
         String metadataKey,
         @Nullable String manifestListKey,
         @Nullable Long snapshotId,
-        boolean wantsMaintenance) {
+        boolean wantsMaintenance,
+        long sequence,
+        long branch,
+        List<EndedTimeline> ended) {
+    /** A {@link Timeline.Span} as it is stored. */
+    public record EndedTimeline(long id, long offset, long through) {}
+
     public static SavedBase of(BaseTable base) {
-        return new SavedBase(base.metadataKey(), base.manifestListKey(), base.snapshotId(), base.wantsMaintenance());
+        Timeline timeline = base.timeline();
+        return new SavedBase(
+                base.metadataKey(),
+                base.manifestListKey(),
+                base.snapshotId(),
+                base.wantsMaintenance(),
+                timeline.sequence(),
+                timeline.branch(),
+                timeline.ended().stream()
+                        .map(span -> new EndedTimeline(span.id(), span.offset(), span.through()))
+                        .toList());
     }
 
     public BaseTable restore() {
-        return new BaseTable(metadataKey, manifestListKey, snapshotId, wantsMaintenance);
+        var spans = ended.stream()
+                .map(span -> new Timeline.Span(span.id, span.offset, span.through))
+                .toList();
+        return new BaseTable(
+                metadataKey, manifestListKey, snapshotId, wantsMaintenance, new Timeline(sequence, branch, spans));
     }
 }

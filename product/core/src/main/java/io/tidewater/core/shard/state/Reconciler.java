@@ -242,6 +242,8 @@ public final class Reconciler {
                 .max(Comparator.comparingLong(GenerationNumbering::base))
                 .orElseThrow();
         tablets.forEach(tablet -> tablet.renumber(lost ? latest.next(nowMillis) : latest));
+        // Even where no loss shows, since it costs no position that the table has reached.
+        home.branchTimeline(nowMillis);
     }
 
     /** A tablet that numbered new rows as generations that are published already would see them retired unmerged. */

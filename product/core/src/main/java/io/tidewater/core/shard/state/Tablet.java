@@ -1,6 +1,7 @@
 package io.tidewater.core.shard.state;
 
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedMerge;
@@ -157,6 +158,13 @@ public final class Tablet {
     /** See {@link Reconciler}. */
     void renumber(GenerationNumbering next) {
         numbering = next;
+    }
+
+    /** See {@link Reconciler}. */
+    void branchTimeline(long nowMillis) {
+        Home old = home();
+        BaseTable base = old.base().on(old.base().timeline().branched(definition, nowMillis));
+        home = new Home(base, old.published(), old.installedSchemas(), old.dropped());
     }
 
     void drop() {

@@ -33,7 +33,8 @@ public final class Views {
                 store.locationOf(base.metadataKey()),
                 base.snapshotId(),
                 readableUntilMillis.getAsLong(),
-                home.numbering().shown(home.home().published()));
+                home.numbering().shown(home.home().published()),
+                base.position(home.definition()).toString());
     }
 
     public Reply.Table table(Tablet home) {

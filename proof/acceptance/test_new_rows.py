@@ -1,0 +1,82 @@
+"""The rows since a position, from each interface, and what a restore does to positions."""
+
+import json
+import re
+import urllib.request
+
+import pyarrow as pa
+import pytest
+import tidewater
+
+from frail import FrailCluster
+from harness import wait_until
+from repairs import post, shards_of
+from test_backup import connect
+
+CLICKS = "web.clicks"
+IDS = pa.schema({"id": pa.int64()})
+
+
+def produce(tw: tidewater.Client, end: int) -> tidewater.Receipt:
+    """Sends the ids below `end` that the table lacks."""
+    with tw.stream(CLICKS, "producer") as stream:
+        stream.append([{"id": n} for n in range(stream.next_offset, end)])
+    return tw.checkpoint(CLICKS)
+
+
+def ids(scan: tidewater.Scan) -> list[int]:
+    return sorted(scan.to_arrow()["id"].to_pylist())
+
+
+def assert_refused(scan: tidewater.Scan, why: str) -> None:
+    with pytest.raises(tidewater.TidewaterError, match=why) as refusal:
+        scan.to_arrow()
+    assert refusal.value.code == "bad_position"
+
+
+def test_every_interface_gives_the_rows_since_a_position(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    with connect(frail) as tw:
+        tw.create_table(CLICKS, IDS)
+        receipts = [tw.checkpoint(CLICKS), *(produce(tw, end) for end in range(10, 180, 10))]
+        frail.run("shard", "split", shards_of(frail, CLICKS)[0], "--yes")
+        tw.add_column(CLICKS, "url", pa.string())
+        wait_until(lambda: "-v-3o-" not in tw.checkpoint(CLICKS).metadata_location, "every file to be rewritten")
+        last = produce(tw, 200)
+
+        for n, earlier in enumerate(receipts):
+            assert ids(last.scan(since=earlier.position)) == list(range(10 * n, 200))
+        position = receipts[3].position
+        assert last.scan(since=None).count() == 200
+        assert last.scan(since=position).count() == 170
+        assert ids(tw.scan(last.pinned_name, where="id < 32", since=position)) == [30, 31]
+        assert ids(receipts[5].scan(since=position)) == list(range(30, 50))
+        nothing = last.scan(since=last.position).to_arrow()
+        assert (nothing.num_rows, nothing.column_names) == (0, ["id", "url"])
+
+        def over_http(query: str) -> tuple[str, list[int]]:
+            url = f"{frail.urls[0]}/v1/tables/{answer['pinned_name']}/scan?{query}"
+            with urllib.request.urlopen(url, json.dumps({"since": position, "format": "arrow"}).encode()) as response:
+                return response.headers["Tidewater-Resume"], pa.ipc.open_stream(response).read_all()["id"].to_pylist()
+
+        answer = post(frail, f"{CLICKS}/checkpoint")
+        assert answer["position"] == last.position
+        token, whole = over_http("resume=start")
+        assert sorted(whole) == list(range(30, 200))
+        assert over_http(f"resume={token}&skip=45")[1] == whole[45:]
+        assert "needs a receipt" in post(frail, f"{CLICKS}/scan", b'{"since": "start"}')["message"]
+
+        line = frail.json("checkpoint", CLICKS)
+        assert line["position"] == last.position
+        with tw.stream(CLICKS, "producer") as stream:
+            stream.append([{"id": 200}])
+        assert frail.count(line["pinned_name"], "--since", "start") == 200
+        printed = frail.run("scan", CLICKS, "--since", last.position, "--columns", "id", "--format", "jsonl")
+        assert json.loads(printed.stdout) == {"id": 200}
+        assert re.findall("position: (.*)", printed.stderr.decode()) == [tw.checkpoint(CLICKS).position]
+
+        assert_refused(receipts[2].scan(since=position), "later than this receipt")
+        assert_refused(last.scan(since=""), "must be a receipt's position")
+        tw.drop_table(CLICKS)
+        tw.create_table(CLICKS, IDS)
+        assert_refused(produce(tw, 10).scan(since=receipts[0].position), "another table")
