@@ -1,14 +1,16 @@
 """The Python client of Tidewater.
 
-`stream`, `checkpoint` and `scan` use the cluster at `TIDEWATER_URL`. `connect` gives a client with every operation.
+`stream`, `checkpoint`, `scan`, `transaction` and `stage` use the cluster at `TIDEWATER_URL`.
+`connect` gives a client with every operation.
 """
 
 from ._checkpoint import Progress, Ticket
-from ._client import Client, checkpoint, connect, scan, stream
+from ._client import Client, checkpoint, connect, scan, stage, stream, transaction
 from ._errors import ErrorCode, TidewaterError
 from ._results import Receipt, Scan
 from ._stream import Stream
 from ._tables import StreamState, Table
+from ._transaction import Transaction, TransactionState
 
 __all__ = [
     "Client",
@@ -21,8 +23,12 @@ __all__ = [
     "Table",
     "Ticket",
     "TidewaterError",
+    "Transaction",
+    "TransactionState",
     "checkpoint",
     "connect",
     "scan",
+    "stage",
     "stream",
+    "transaction",
 ]

@@ -82,7 +82,7 @@ def check_size(size: int, rows: int) -> None:
 
 def divide(rows: pa.Table) -> Iterator[pa.Table]:
     """Each slice is measured again, since rows may be of very uneven size."""
-    size = 0 if rows.num_rows <= 1 or _is_small(rows) else max(rows.nbytes, _least_bytes(rows))
+    size = 0 if rows.num_rows <= 1 or _is_small(rows) else max(rows.nbytes, least_bytes(rows))
     if size <= PART_BYTES:
         yield rows
         return
@@ -94,10 +94,10 @@ def divide(rows: pa.Table) -> Iterator[pa.Table]:
 
 def _is_small(rows: pa.Table) -> bool:
     """Far quicker than `nbytes`, but it counts the whole of whatever the rows are a slice of."""
-    return bool(rows.get_total_buffer_size() <= PART_BYTES) and _least_bytes(rows) <= PART_BYTES
+    return bool(rows.get_total_buffer_size() <= PART_BYTES) and least_bytes(rows) <= PART_BYTES
 
 
-def _least_bytes(rows: pa.Table) -> int:
+def least_bytes(rows: pa.Table) -> int:
     nested = [rows.column(at) for at, arrow in enumerate(rows.schema.types) if arrow.num_fields]
     values = rows.num_rows * (rows.num_columns - len(nested))
     values += sum(len(part) for column in nested for chunk in column.chunks for part in _with_parts(chunk))

@@ -2,7 +2,7 @@
 
 import os
 import threading
-from collections.abc import Awaitable, Callable, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Sequence
 from pathlib import Path
 from typing import Any, Self, TypeVar, overload
 from weakref import WeakSet
@@ -12,15 +12,17 @@ import pyarrow as pa
 from . import _schema
 from ._checkpoint import Checkpoints, Progress, Ticket
 from ._errors import ErrorCode, TidewaterError
-from ._fitting import ArrowStream, Fitter, OnRejected, schema_of
+from ._fitting import ArrowStream, Fitter, OnRejected, Rows, schema_of
 from ._http import parse_url
 from ._outbox import Outbox
+from ._parts import PartWriter, fitter_for
 from ._results import Receipt, Scan
 from ._router import Router
 from ._session import Session, Settings
 from ._stream import Stream
 from ._tables import StreamState, Table, Tables
 from ._timing import together
+from ._transaction import Transaction, Transactions, TransactionState
 
 T = TypeVar("T")
 OnProgress = Callable[[Progress], None] | None
@@ -130,6 +132,31 @@ class Client:
     def delete_stream(self, table: str, name: str) -> None:
         """Forgets the stream's offset and cursor, and fences its writer. Its rows stay."""
         self._run(lambda router: Tables(router).delete_stream(table, name))
+
+    def transaction(self, table: str, name: str, *, on_rejected: OnRejected | None = None) -> Transaction:
+        """Fences the name's earlier holders, and gives a transaction that has the last committed cursor.
+
+        `on_rejected` is as for a stream.
+        """
+        session = self._session()
+        return Transaction(session, session.run(lambda: Transactions(session.router).open(table, name)), on_rejected)
+
+    def stage(self, table: str, rows: Rows | Iterable[ArrowStream], *, on_rejected: OnRejected | None = None) -> str:
+        """Stages any number of rows as a part, and returns the text by which a transaction of the table can commit it.
+
+        Nobody sees the rows of a part that is never committed, and it needs no cleaning up.
+        """
+        session, described = self._session(), self.describe_table(table)
+        part = PartWriter(session, described, fitter_for(session, described, on_rejected), 0)
+        part.append(rows)
+        return str(part.finish())
+
+    def list_transactions(self, table: str) -> list[TransactionState]:
+        return self._run(lambda router: Transactions(router).states(table))
+
+    def delete_transaction(self, table: str, name: str) -> None:
+        """Forgets the name's cursor, and fences its holder. Its rows stay."""
+        self._run(lambda router: Transactions(router).delete(table, name))
 
     @overload
     def checkpoint(  # type: ignore[overload-overlap]  # A str is a sequence of str too.
@@ -241,3 +268,5 @@ _shared = Client()
 stream = _shared.stream
 checkpoint = _shared.checkpoint
 scan = _shared.scan
+transaction = _shared.transaction
+stage = _shared.stage

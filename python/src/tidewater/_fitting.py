@@ -163,9 +163,9 @@ class Fitter:
                 self._on_rejected(row_at(number), _refusal(number, rejected[number]))
         if not parts:
             return pa.Table.from_batches([], self.schema)
-        return self._joined(parts)
+        return self.joined(parts)
 
-    def _joined(self, tables: list[pa.Table]) -> pa.Table:
+    def joined(self, tables: list[pa.Table]) -> pa.Table:
         if len(tables) > 1 and any(table.schema != tables[0].schema for table in tables):
             wide = self._with_doubles
             tables = [
@@ -322,7 +322,7 @@ class Fitter:
         def in_halves() -> pa.Table:
             half = len(numbers) // 2
             halves = iter([(rows[:half], numbers[:half]), (rows[half:], numbers[half:])])
-            return self._joined(self._converted(halves, rejected))
+            return self.joined(self._converted(halves, rejected))
 
         tagged = isinstance(rows, list)
         encoded = _tagged.dumps(rows) if tagged else stream_of(rows)
@@ -361,7 +361,7 @@ class Fitter:
             sources[at] = None
         for source, at in enumerate(accepted, packed.num_rows):
             sources[at] = source
-        both = self._joined([packed, converted]) if accepted else packed
+        both = self.joined([packed, converted]) if accepted else packed
         return both.take(pc.drop_null(pa.array(sources, pa.int32())))
 
 

@@ -20,6 +20,13 @@ from ._small_frames import as_dicts
 _MAX_CURSOR_BYTES = 16 << 10
 
 
+def check_cursor(cursor: str | None) -> None:
+    if not isinstance(cursor, str | None):
+        raise TypeError(f"a cursor is text, not {type(cursor).__name__}")
+    if cursor is not None and len(cursor.encode()) > _MAX_CURSOR_BYTES:
+        raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
+
+
 class Stream:
     """Appends batches exactly once and in order, each atomic with its cursor. Thread-safe.
 
@@ -76,10 +83,7 @@ class Stream:
         return acknowledged
 
     def _take(self, rows: Rows, cursor: str | None) -> Future[int]:
-        if not isinstance(cursor, str | None):
-            raise TypeError(f"a cursor is text, not {type(cursor).__name__}")
-        if cursor is not None and len(cursor.encode()) > _MAX_CURSOR_BYTES:
-            raise TidewaterError(ErrorCode.LIMIT_EXCEEDED, f"a cursor holds at most {_MAX_CURSOR_BYTES} bytes")
+        check_cursor(cursor)
         self._outbox.check_open()
         dicts = rows if isinstance(rows, list | tuple) else as_dicts(rows)
         if dicts is not None and (few := self._encoder.encode(dicts)) is not None:

@@ -35,6 +35,12 @@ public final class Limits {
     /** Streams are remembered until they are deleted, so this bounds a tablet's part of its manifest. */
     public static final int MAX_STREAMS_PER_TABLET = 100_000;
 
+    /** A transaction's name is remembered until it is deleted, with its cursor. */
+    public static final int MAX_TRANSACTIONS_PER_TABLE = 100_000;
+
+    /** Parts in one commit, each of any size. Their names must fit in one call. */
+    public static final int MAX_PARTS_PER_COMMIT = 100_000;
+
     /** Characters in the id that a writer draws when it opens a stream. */
     public static final int MAX_WRITER_ID_LENGTH = 128;
 

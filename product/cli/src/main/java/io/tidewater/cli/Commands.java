@@ -29,6 +29,7 @@ import io.tidewater.cli.operate.VerifyCommand;
 import io.tidewater.cli.rows.AppendCommand;
 import io.tidewater.cli.rows.ScanCommand;
 import io.tidewater.cli.rows.StreamCommand;
+import io.tidewater.cli.rows.TransactionCommand;
 import io.tidewater.cli.serve.BlobCommand;
 import io.tidewater.cli.serve.DevCommand;
 import io.tidewater.cli.serve.NodeCommand;
@@ -83,6 +84,7 @@ final class Commands implements Group {
                 CheckpointCommand.class,
                 StatusCommand.class,
                 StreamCommand.class,
+                TransactionCommand.class,
                 SealCommand.class,
                 CompactCommand.class,
                 ManifestCommand.class,

@@ -4,6 +4,7 @@ import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
+import io.tidewater.client.transaction.Transactions;
 import io.tidewater.protocol.routing.Router;
 
 /**
@@ -12,4 +13,10 @@ import io.tidewater.protocol.routing.Router;
  *
  * @param router sends any single call of the protocol
  */
-public record AsyncTidewater(Tables tables, Streams streams, Checkpoints checkpoints, Scans scans, Router router) {}
+public record AsyncTidewater(
+        Tables tables,
+        Streams streams,
+        Transactions transactions,
+        Checkpoints checkpoints,
+        Scans scans,
+        Router router) {}

@@ -11,6 +11,7 @@ import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.transaction.TransactionState;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.checkpoint.CheckpointListener;
@@ -25,6 +26,7 @@ import io.tidewater.client.stream.OpenWriters;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
+import io.tidewater.client.transaction.Transactions;
 import io.tidewater.protocol.routing.Router;
 import io.tidewater.protocol.routing.RouterOptions;
 import java.nio.file.Path;
@@ -79,6 +81,7 @@ public final class Tidewater implements AutoCloseable {
         async = new AsyncTidewater(
                 new Tables(router, scheduler),
                 new Streams(router, scheduler, writers),
+                new Transactions(router, scheduler),
                 new Checkpoints(router, scheduler, writers),
                 new Scans(router, transport, writers),
                 router);
@@ -149,6 +152,25 @@ public final class Tidewater implements AutoCloseable {
 
     public void deleteStream(String table, String name) {
         await(async.streams().delete(TableName.parse(table), name));
+    }
+
+    /** Fences the name's earlier holders, and gives a transaction that has the last committed cursor. */
+    public Transaction transaction(String table, String name) {
+        return new Transaction(await(async.transactions().open(TableName.parse(table), name)), waiter);
+    }
+
+    /** Begins a part. Nobody sees its rows unless a transaction of the table commits it. */
+    public StagedPart stage(String table) {
+        return new StagedPart(async.transactions().stage(describeTable(table)), waiter);
+    }
+
+    public List<TransactionState> listTransactions(String table) {
+        return await(async.transactions().list(TableName.parse(table)));
+    }
+
+    /** Forgets the name's cursor, and fences its holder. Its rows stay. */
+    public void deleteTransaction(String table, String name) {
+        await(async.transactions().delete(TableName.parse(table), name));
     }
 
     /**

@@ -89,7 +89,8 @@ public final class IcebergLake implements Lake {
         this.history = new History(store, keepHistory, maintenance);
         this.wholeHistory = new WholeHistory(store, decoding, cacheBytes / 4);
         this.rewriter = new Rewriter(store, manifests, history, maintenance);
-        this.committer = new Committer(commits, manifests, history, new Rewriter(store, manifests, history, decoding));
+        this.committer =
+                new Committer(commits, manifests, history, new Rewriter(store, manifests, history, decoding), decoding);
     }
 
     /** For a command. It reads each version once, so a cache would only take memory. */

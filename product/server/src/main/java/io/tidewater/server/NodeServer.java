@@ -36,6 +36,7 @@ import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.StreamsApi;
 import io.tidewater.server.tables.TablesApi;
+import io.tidewater.server.tables.TransactionsApi;
 import io.tidewater.server.threads.NodeThreads;
 import io.tidewater.store.Bucket;
 import io.tidewater.store.MemoryBucket;
@@ -178,6 +179,7 @@ public final class NodeServer implements AutoCloseable {
                 .endpoint());
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
+        endpoints.addAll(new TransactionsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new CheckpointsApi(client).endpoints());
         endpoints.addAll(new CatalogApi(client, lake, store, storage.endpoints(), storage.region()).endpoints());
         endpoints.addAll(

@@ -151,6 +151,86 @@ paths:
           content:
             application/json: {schema: {$ref: '#/components/schemas/AppendedReply'}}
         default: {$ref: '#/components/responses/Failure'}
+  /v1/tables/{table}/transactions:
+    parameters: [{$ref: '#/components/parameters/table'}]
+    get:
+      operationId: listTransactions
+      summary: Lists a table's transactions.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/TransactionsReply'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/tables/{table}/transactions/{name}:
+    parameters: [{$ref: '#/components/parameters/table'}, {$ref: '#/components/parameters/name'}]
+    delete:
+      operationId: deleteTransaction
+      summary: Forgets a transaction's cursor. Its rows stay.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/DoneReply'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/tables/{table}/transactions/{name}/open:
+    parameters: [{$ref: '#/components/parameters/table'}, {$ref: '#/components/parameters/name'}]
+    post:
+      operationId: openTransaction
+      summary: Fences the name's earlier holders, and gives the last committed cursor.
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/CommitHandle'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/tables/{table}/transactions/{name}/commit:
+    parameters: [{$ref: '#/components/parameters/table'}, {$ref: '#/components/parameters/name'}]
+    post:
+      operationId: commit
+      summary: Stores one batch of rows, or none, with a cursor. Safe to send again unchanged.
+      parameters:
+        - {name: handle, in: query, required: true, schema: {type: string}}
+        - {name: cursor, in: query, schema: {type: string}}
+      requestBody:
+        content:
+          application/jsonl: {}
+          application/vnd.apache.arrow.stream: {}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/CommitHandle'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/tables/{table}/transactions/{name}/commit-parts:
+    parameters: [{$ref: '#/components/parameters/table'}, {$ref: '#/components/parameters/name'}]
+    post:
+      operationId: commitParts
+      summary: Stores staged parts with a cursor. Safe to send again unchanged.
+      requestBody:
+        content:
+          application/json: {schema: {$ref: '#/components/schemas/PartsToCommit'}}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/CommitHandle'}}
+        default: {$ref: '#/components/responses/Failure'}
+  /v1/tables/{table}/parts:
+    parameters: [{$ref: '#/components/parameters/table'}]
+    post:
+      operationId: stage
+      summary: Stages one batch of rows as a part, which nobody sees unless a commit names it.
+      requestBody:
+        content:
+          application/jsonl: {}
+          application/vnd.apache.arrow.stream: {}
+      responses:
+        '200':
+          description: Success
+          content:
+            application/json: {schema: {$ref: '#/components/schemas/StagedPart'}}
+        default: {$ref: '#/components/responses/Failure'}
   /v1/tables/{table}/scan:
     parameters: [{$ref: '#/components/parameters/table'}]
     post:
@@ -292,6 +372,7 @@ components:
   parameters:
     table: {name: table, in: path, required: true, schema: {$ref: '#/components/schemas/TableName'}}
     stream: {name: stream, in: path, required: true, schema: {type: string}}
+    name: {name: name, in: path, required: true, schema: {type: string}}
   responses:
     Failure:
       description: The request failed. Send it again if retry_after_millis is present.
@@ -309,6 +390,10 @@ components:
         - $ref: '#/components/schemas/AppendCall'
         - $ref: '#/components/schemas/ListStreamsCall'
         - $ref: '#/components/schemas/DeleteStreamCall'
+        - $ref: '#/components/schemas/OpenTransactionCall'
+        - $ref: '#/components/schemas/CommitPartsCall'
+        - $ref: '#/components/schemas/ListTransactionsCall'
+        - $ref: '#/components/schemas/DeleteTransactionCall'
         - $ref: '#/components/schemas/ConvertRowsCall'
         - $ref: '#/components/schemas/SealCall'
         - $ref: '#/components/schemas/CompactCall'
@@ -412,6 +497,43 @@ components:
         tablet: {type: integer, format: int32}
         stream: {type: string}
         token: {type: integer, format: int64}
+    OpenTransactionCall:
+      type: object
+      description: Takes a name from the holder whose token it replaces, or 0 for none.
+      required: [op, table, name, token, replaces]
+      properties:
+        op: {const: open_transaction}
+        table: {$ref: '#/components/schemas/TableName'}
+        name: {type: string}
+        token: {type: integer, format: int64}
+        replaces: {type: integer, format: int64}
+    CommitPartsCall:
+      type: object
+      required: [op, table, table_id, name, token, number, parts]
+      properties:
+        op: {const: commit_parts}
+        table: {$ref: '#/components/schemas/TableName'}
+        table_id: {type: string}
+        name: {type: string}
+        token: {type: integer, format: int64}
+        number: {type: integer, format: int64}
+        cursor: {type: string}
+        parts: {type: array, items: {$ref: '#/components/schemas/Part'}}
+    ListTransactionsCall:
+      type: object
+      required: [op, table]
+      properties:
+        op: {const: list_transactions}
+        table: {$ref: '#/components/schemas/TableName'}
+    DeleteTransactionCall:
+      type: object
+      required: [op, table, table_id, name, token]
+      properties:
+        op: {const: delete_transaction}
+        table: {$ref: '#/components/schemas/TableName'}
+        table_id: {type: string}
+        name: {type: string}
+        token: {type: integer, format: int64}
     ConvertRowsCall:
       type: object
       description: Fits rows to a schema by the value rules, and stores nothing.
@@ -494,6 +616,8 @@ components:
         - $ref: '#/components/schemas/TablesReply'
         - $ref: '#/components/schemas/OpenedReply'
         - $ref: '#/components/schemas/StreamsReply'
+        - $ref: '#/components/schemas/TransactionReply'
+        - $ref: '#/components/schemas/TransactionsReply'
         - $ref: '#/components/schemas/AppendedReply'
         - $ref: '#/components/schemas/ConvertedReply'
         - $ref: '#/components/schemas/SealedReply'
@@ -550,6 +674,21 @@ components:
       properties:
         result: {const: appended}
         next_offset: {type: integer, format: int64}
+    TransactionReply:
+      type: object
+      description: Without a definition nothing was opened, and the token is the one to replace.
+      required: [result, transaction]
+      properties:
+        result: {const: transaction}
+        transaction: {$ref: '#/components/schemas/TransactionState'}
+        definition: {$ref: '#/components/schemas/TableDefinition'}
+    TransactionsReply:
+      type: object
+      required: [result, table_id, transactions]
+      properties:
+        result: {const: transactions}
+        table_id: {type: string}
+        transactions: {type: array, items: {$ref: '#/components/schemas/TransactionState'}}
     ConvertedReply:
       type: object
       required: [result, rejected, rows]
@@ -615,6 +754,7 @@ components:
         settled: {type: boolean}
     ErrorCode:
       enum: [bad_request, bad_rows, limit_exceeded, unauthenticated, forbidden, no_such_table, no_such_stream,
+             no_such_transaction, no_such_part, transaction_fenced, commit_conflict, commit_forgotten,
              table_exists, schema_conflict, stream_fenced, offset_gap, offset_overlap, bad_ticket, bad_position, busy,
              replaying, moved, unavailable, corrupt, internal]
     TableName: {type: string, examples: [web.clicks]}
@@ -672,6 +812,41 @@ components:
         readable_until_millis: {type: integer, format: int64}
         position: {type: string, examples: [57-5f0c2a527d1e]}
         published: {type: array, items: {type: integer, format: int64}}
+    TransactionState:
+      type: object
+      required: [name, token, commits, rows]
+      properties:
+        name: {type: string}
+        token: {type: integer, format: int64}
+        commits: {type: integer, format: int64}
+        rows: {type: integer, format: int64}
+        cursor: {type: string}
+    Part:
+      type: object
+      required: [id, batches]
+      properties:
+        id: {type: string}
+        batches: {type: integer, format: int32}
+    CommitHandle:
+      type: object
+      description: The handle is good for the next commit.
+      required: [handle, commits]
+      properties:
+        handle: {type: string}
+        commits: {type: integer, format: int64}
+        cursor: {type: string}
+    StagedPart:
+      type: object
+      required: [part]
+      properties:
+        part: {type: string}
+    PartsToCommit:
+      type: object
+      required: [handle, parts]
+      properties:
+        handle: {type: string}
+        cursor: {type: string}
+        parts: {type: array, items: {type: string}}
     StreamState:
       type: object
       required: [name, token, next_offset, epoch]

@@ -16,11 +16,21 @@ public enum ErrorCode {
     /** No table has this name, or the table with this id was dropped. */
     NO_SUCH_TABLE(404, Remedy.FIX_REQUEST),
     NO_SUCH_STREAM(404, Remedy.FIX_REQUEST),
+    /** The name was never opened, or has been deleted with all that was known of its commits. */
+    NO_SUCH_TRANSACTION(404, Remedy.FIX_REQUEST),
+    /** A commit names a part that is not staged, or not any more. */
+    NO_SUCH_PART(404, Remedy.FIX_REQUEST),
     TABLE_EXISTS(409, Remedy.FIX_REQUEST),
     /** The schema changed after the caller read it. */
     SCHEMA_CONFLICT(409, Remedy.FIX_REQUEST),
     /** Another writer has opened the stream, or holds it with a higher writer epoch. */
     STREAM_FENCED(409, Remedy.FIX_REQUEST),
+    /** Another holder has opened the transaction's name. This commit is not stored, and never will be. */
+    TRANSACTION_FENCED(409, Remedy.FIX_REQUEST),
+    /** A commit's number is not the next, and it is no repeat of the last. */
+    COMMIT_CONFLICT(409, Remedy.FIX_REQUEST),
+    /** So many holders have committed since this one was fenced that nobody knows any more whose commit had its number. */
+    COMMIT_FORGOTTEN(410, Remedy.FIX_REQUEST),
     /** The batch starts beyond the stream's next offset. */
     OFFSET_GAP(409, Remedy.FIX_REQUEST),
     /** The batch starts below the stream's next offset and ends above it. */

@@ -10,6 +10,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.transaction.Part;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -188,6 +189,35 @@ public sealed interface Call<R extends Reply> {
                     purpose);
         }
     }
+
+    /**
+     * Takes a transaction's name, which fences its earlier holders.
+     *
+     * @param token drawn at random for each call, so that a repeat fences nobody
+     * @param replaces the token of the only holder that it may fence, or 0 for none. So a late copy cannot fence a newer one
+     */
+    @JsonTypeName("open_transaction")
+    record OpenTransaction(TableName table, String name, long token, long replaces)
+            implements ToTablet<Reply.Transaction> {}
+
+    /** Commits staged parts with a cursor. A commit that has none is an {@link Append}. */
+    @JsonTypeName("commit_parts")
+    record CommitParts(
+            TableName table,
+            String tableId,
+            String name,
+            long token,
+            long number,
+            @Nullable String cursor,
+            List<Part> parts)
+            implements ToTablet<Reply.Done> {}
+
+    @JsonTypeName("list_transactions")
+    record ListTransactions(TableName table) implements ToTablet<Reply.Transactions> {}
+
+    @JsonTypeName("delete_transaction")
+    record DeleteTransaction(TableName table, String tableId, String name, long token)
+            implements ToTablet<Reply.Done> {}
 
     /**
      * Asks any node to fit rows to a schema by the value rules, for a client that has no copy of them. Nothing is stored.

@@ -14,6 +14,7 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.transaction.TransactionState;
 import java.util.List;
 import java.util.Locale;
 import org.jspecify.annotations.Nullable;
@@ -77,6 +78,19 @@ public sealed interface Reply {
     /** The batch is stored, by this call or an earlier copy. {@code nextOffset} is the offset that follows it. */
     @JsonTypeName("appended")
     record Appended(long nextOffset) implements Reply {}
+
+    /**
+     * A name and its holder.
+     *
+     * @param definition absent if nothing was opened, because the holder is not the one that the open replaces. Only that
+     *     holder's token then counts, for the next try
+     */
+    @JsonTypeName("transaction")
+    record Transaction(
+            TransactionState transaction, @Nullable TableDefinition definition) implements Reply {}
+
+    @JsonTypeName("transactions")
+    record Transactions(String tableId, List<TransactionState> transactions) implements Reply {}
 
     /** The rows that do not fit, counted from 0, and the others as an Arrow stream. */
     @JsonTypeName("converted")

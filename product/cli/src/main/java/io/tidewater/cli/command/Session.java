@@ -12,6 +12,7 @@ import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.scan.Scans;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
+import io.tidewater.client.transaction.Transactions;
 import io.tidewater.server.settings.Spelling;
 import java.time.Duration;
 import java.util.LinkedHashMap;
@@ -54,6 +55,10 @@ public final class Session implements AutoCloseable {
 
     public Streams streams() {
         return client.async().streams();
+    }
+
+    public Transactions transactions() {
+        return client.async().transactions();
     }
 
     public Checkpoints checkpoints() {

@@ -14,6 +14,8 @@ import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.Units;
 import io.tidewater.client.stream.StreamOptions;
 import io.tidewater.client.stream.StreamWriter;
+import io.tidewater.client.transaction.TransactionWriter;
+import io.tidewater.client.transaction.Transactions;
 import io.tidewater.formats.batch.SendableBatches.Encoded;
 import io.tidewater.formats.csv.CsvOptions.UnendedLine;
 import java.io.IOException;
@@ -21,6 +23,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Objects;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
@@ -70,6 +73,12 @@ public final class AppendCommand extends ClientAction {
                     + " every row lands once. A name belongs to one list of files.")
     private @Nullable String stream;
 
+    @Option(
+            names = "--atomic",
+            description =
+                    "Store every row or none, so that no reader ever sees a part of the load. With --stream, a second run after a whole one stores nothing.")
+    private boolean atomic;
+
     @Mixin
     private InputFlags inputFlags;
 
@@ -78,21 +87,18 @@ public final class AppendCommand extends ClientAction {
         String name = stream != null ? stream : "append-" + UUID.randomUUID();
         try (var lastWord = new LastWord(terminal, "Stopped before any row was sent.");
                 var kept = new KeptBatches(KeptBatches.roomHere())) {
-            var inputs = new ArrayList<Input>();
             var notes = new Notes(terminal);
-            List<Path> found = FileList.expand(files, notes);
-            for (Path file : found) {
-                inputs.add(new Input(
-                        file.toString(), found.size() > 1 || !found.equals(files), inputFlags, terminal, notes));
-            }
+            List<Input> inputs = Input.allOf(files, inputFlags, terminal, notes);
 
             TableDefinition definition =
                     session.await(table, session.tables().describe(table)).definition();
             notes.ofIdleFolders(inputs, definition.schema());
 
             var run = new Run(definition, name, session, terminal, lastWord);
-            Result result =
-                    stream == null && inputs.size() == 1 && inputs.getFirst().isPipe()
+            refuseNameOfTheOtherKind(session);
+            Result result = atomic
+                    ? run.appendAtomically(new AtomicLoad(inputs, notes, session, terminal))
+                    : stream == null && inputs.size() == 1 && inputs.getFirst().isPipe()
                             ? run.appendPipe(inputs.getFirst())
                             : run.appendFiles(inputs, kept, notes);
             // The stream is all that knows what is stored, so it stays until that has been said.
@@ -101,6 +107,22 @@ public final class AppendCommand extends ClientAction {
             run.deleteOwnStream();
             lastWord.withdraw();
             return Exit.DONE;
+        }
+    }
+
+    /** Streams and transactions have names of their own, so a load that changed its kind would store its rows again. */
+    private void refuseNameOfTheOtherKind(Session session) {
+        boolean taken = stream != null
+                && (atomic
+                        ? session.await(session.streams().list(table)).stream()
+                                .anyMatch(each -> each.name().equals(stream) && each.nextOffset() > 0)
+                        : session.await(session.transactions().list(table)).stream()
+                                .anyMatch(each -> each.name().equals(stream) && each.commits() > 0));
+        if (taken) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "rows were stored under the name \"" + stream + "\" " + (atomic ? "without" : "with")
+                            + " --atomic, so nothing was appended. Run the load as it began, or give this one a --stream name of its own.");
         }
     }
 
@@ -116,7 +138,7 @@ public final class AppendCommand extends ClientAction {
         return "The whole input is stored: " + Words.counted(rows, "row") + ". There is nothing to send again.";
     }
 
-    /** Sends the rows through one stream, and keeps the last word true as it goes. */
+    /** Sends the rows through one stream or transaction, and keeps the last word true as it goes. */
     private final class Run {
         private final TableDefinition definition;
         private final String name;
@@ -152,6 +174,39 @@ public final class AppendCommand extends ClientAction {
                         "the stream ends at " + end + ", but " + load.rowCount() + " rows were checked");
             }
             return new Result(table, end - stored, stored);
+        }
+
+        Result appendAtomically(AtomicLoad load) throws IOException {
+            String fingerprint = stream == null ? null : load.fingerprint(definition.schema(), inputFlags.rowWords());
+            TransactionWriter out = session.await(session.transactions().open(table, name));
+            if (out.commits() > 0) {
+                if (!Objects.equals(fingerprint, out.cursor())) {
+                    throw new TidewaterException(
+                            ErrorCode.BAD_REQUEST,
+                            out
+                                    + " holds other rows than these files give under these flags, so nothing was appended. Give this load a --stream name of its own.");
+                }
+                return new Result(
+                        table,
+                        0,
+                        Transactions.find(
+                                        table,
+                                        name,
+                                        session.await(session.transactions().list(table)))
+                                .rows());
+            }
+            lastWord.set(() -> {
+                if (stream == null) {
+                    Session.endsWithin(session.transactions().delete(table, name), LAST_WAIT);
+                }
+                return "No rows went in.";
+            });
+            long rows = load.send(out.schema(), out::appendEncoded);
+            lastWord.set(() -> "Every row went in, or none. They did if `"
+                    + cluster.commandLine("transaction", "open", table, name) + "` shows a commit.");
+            session.await(out.commit(fingerprint));
+            lastWord.set(() -> allStored(rows));
+            return new Result(table, rows, 0);
         }
 
         Result appendPipe(Input input) throws IOException {
@@ -193,10 +248,14 @@ public final class AppendCommand extends ClientAction {
         void deleteOwnStream() {
             try {
                 if (stream == null) {
-                    session.await(session.streams().delete(table, name));
+                    session.await(
+                            atomic
+                                    ? session.transactions().delete(table, name)
+                                    : session.streams().delete(table, name));
                 }
             } catch (TidewaterException e) {
-                terminal.note("note: the load's stream, " + name + ", could not be deleted: " + e.getMessage());
+                terminal.note("note: the load's " + (atomic ? "transaction, " : "stream, ") + name
+                        + ", could not be deleted: " + e.getMessage());
             }
         }
 

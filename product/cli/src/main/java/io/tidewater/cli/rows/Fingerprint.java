@@ -31,4 +31,9 @@ final class Fingerprint {
         digest.update(String.join("\n", parts).getBytes(StandardCharsets.UTF_8));
         return of(digest);
     }
+
+    /** With the flags that change which rows a file stands for. */
+    static String of(List<String> parts, List<String> flags) {
+        return (of(parts) + " " + String.join(" ", flags)).strip();
+    }
 }

@@ -32,6 +32,7 @@ import java.nio.channels.Channels;
 import java.nio.channels.SeekableByteChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
@@ -83,6 +84,16 @@ public final class Input {
                 name,
                 new EmptyRows.Skipped(this::skipped, () -> hasRowsOfSpaces = true),
                 mayBeCut ? line -> unendedLine = line : null);
+    }
+
+    /** One for each file that these files, folders and globs stand for. */
+    static List<Input> allOf(List<Path> files, InputFlags flags, Terminal terminal, Notes notes) throws IOException {
+        var inputs = new ArrayList<Input>();
+        List<Path> found = files.isEmpty() ? files : FileList.expand(files, notes);
+        for (Path file : found) {
+            inputs.add(new Input(file.toString(), found.size() > 1 || !found.equals(files), flags, terminal, notes));
+        }
+        return inputs;
     }
 
     /** Hive leaves files of no bytes, in any format. pandas saves an empty frame as JSON in two, without a line break. */

@@ -60,8 +60,8 @@ final class Load {
         for (Input input : inputs) {
             input.pin().checkContents();
         }
-        this.fingerprint = (Fingerprint.of(withFolders) + " " + String.join(" ", flags)).strip();
-        this.fingerprintOfBytes = (Fingerprint.of(ofBytes) + " " + String.join(" ", flags)).strip();
+        this.fingerprint = Fingerprint.of(withFolders, flags);
+        this.fingerprintOfBytes = Fingerprint.of(ofBytes, flags);
     }
 
     long rowCount() {
@@ -112,10 +112,15 @@ final class Load {
     }
 
     private void read(Input input, long skip, Consumer<Encoded> sink) throws IOException {
+        read(input, inputs.size() == 1, table, skip, sink);
+    }
+
+    /** A failure names the input, unless it is the only one. */
+    static void read(Input input, boolean alone, Schema table, long skip, Consumer<Encoded> sink) throws IOException {
         try {
             input.read(table, skip, sink);
         } catch (TidewaterException e) {
-            boolean named = inputs.size() == 1 || String.valueOf(e.getMessage()).contains(input.name());
+            boolean named = alone || String.valueOf(e.getMessage()).contains(input.name());
             throw named ? e : new TidewaterException(e.code(), input.name() + ": " + e.getMessage(), e);
         }
     }

@@ -16,8 +16,8 @@ import java.util.Map;
  * Rows that have passed the server's own checks. Bad rows must be found before a batch gets its offset: renumbering the
  * batches behind a refused one would give one offset two meanings, and a late copy of the first could then be stored.
  */
-record EncodedBatch(int schemaId, int rowCount, RowFormat format, byte[] bytes) {
-    static EncodedBatch of(TableDefinition table, RowBatch batch, StreamOptions.RejectedRows onRejected) {
+public record EncodedBatch(int schemaId, int rowCount, RowFormat format, byte[] bytes) {
+    public static EncodedBatch of(TableDefinition table, RowBatch batch, StreamOptions.RejectedRows onRejected) {
         if (!table.schemas().contains(batch.schema())) {
             throw notOf(table, batch.schema());
         }
@@ -46,7 +46,7 @@ record EncodedBatch(int schemaId, int rowCount, RowFormat format, byte[] bytes) 
     }
 
     /** Encoded rows of one of the table's schemas, or of one of those with doubles. */
-    static EncodedBatch of(TableDefinition table, Schema schema, byte[] bytes) {
+    public static EncodedBatch of(TableDefinition table, Schema schema, byte[] bytes) {
         int schemaId = table.schemas().lastIndexOf(schema);
         if (schemaId >= 0) {
             return new EncodedBatch(schemaId, BatchCodec.validate(schema, bytes), RowFormat.NATIVE, bytes);

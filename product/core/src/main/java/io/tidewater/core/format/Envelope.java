@@ -25,6 +25,7 @@ public enum Envelope {
     /** A pack is a row of these, so that any range of it can be checked alone. Its pages are compressed already. */
     PACK_BLOCK('P'),
     MERGE_LIST('M'),
+    FILE_LIST('D'),
     /** The index of a backup, and the runs of a backup or a restore. */
     BACKUP('B'),
     TRASH_FATE('F'),

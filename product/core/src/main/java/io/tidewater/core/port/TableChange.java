@@ -1,8 +1,11 @@
 package io.tidewater.core.port;
 
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Merge;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
 
 /**
  * One step from a version of a base table to the next. A table's changes take turns at its home. Each is worked out against
@@ -12,10 +15,11 @@ import java.util.List;
  *
  * <table>
  *   <caption>What happens to a change, by what overtook it</caption>
- *   <tr><th></th><th>an append</th><th>an alter</th><th>a replace</th></tr>
+ *   <tr><th></th><th>an append or a commit</th><th>an alter</th><th>a replace</th></tr>
  *   <tr><th>{@link Append}</th><td>follows on</td><td>goes ahead</td><td>goes ahead</td></tr>
  *   <tr><th>{@link Alter}</th><td>goes ahead</td><td>is dropped</td><td>goes ahead</td></tr>
  *   <tr><th>{@link Replace}</th><td>goes ahead</td><td>is given up if its files were listed again</td><td>fails</td></tr>
+ *   <tr><th>{@link Commit}</th><td>goes ahead, unless it was that one</td><td>goes ahead</td><td>goes ahead</td></tr>
  * </table>
  *
  * <p>A new kind adds its row and column here. The switches over this type have no default, so the compiler finds the rest.
@@ -27,6 +31,14 @@ public sealed interface TableChange {
      * @param merges each must directly follow its tablet's last, in the parent or in this list
      */
     record Append(List<Merge> merges) implements TableChange {}
+
+    /**
+     * Adds a transaction's staged files, as one {@code append} snapshot. Its record is refused if its holder has been
+     * fenced, or one of its parts has gone.
+     *
+     * @param batches each reads one staged batch's files, since all of them together need not fit in memory
+     */
+    record Commit(List<Supplier<CompletableFuture<List<DataFile>>>> batches) implements TableChange {}
 
     /**
      * Gives the table its next schema, and changes no row. Widening a column takes as long as listing every file again.

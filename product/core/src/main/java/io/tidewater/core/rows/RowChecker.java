@@ -120,6 +120,7 @@ public final class RowChecker {
                 call.cursor(),
                 rows,
                 batch,
-                rows == 0 ? null : SavedDigest.of(BatchDigest.of(schema, batch)));
+                rows == 0 ? null : SavedDigest.of(BatchDigest.of(schema, batch)),
+                call.purpose() == Call.Append.Purpose.COMMIT);
     }
 }

@@ -23,6 +23,7 @@ import java.util.stream.Stream;
  * @param backlogBytes a node's unmerged rows, past which only tablets that have none take more
  * @param retention how long a receipt stays readable
  * @param packRetention how long a spent pack stays, for scans that planned to read it
+ * @param partRetention how long a staged part waits for its commit, from its last batch
  * @param sweepInterval how often each shard deletes what has outlived its waiting period
  * @param failureTimeout how long a node may show no sign of life before its shards are taken
  * @param standby whether a node follows the logs and copies the packs of the shards that it would inherit
@@ -44,6 +45,7 @@ public record Settings(
         long backlogBytes,
         Duration retention,
         Duration packRetention,
+        Duration partRetention,
         Duration sweepInterval,
         Duration failureTimeout,
         boolean standby) {
@@ -61,7 +63,14 @@ public record Settings(
                 LongStream.of(mergeBytes, passBytes, memoryBytes, backlogBytes).allMatch(size -> size > 0),
                 "sizes must be positive");
         require(
-                Stream.of(packInterval, mergeAge, retention, packRetention, sweepInterval, failureTimeout)
+                Stream.of(
+                                packInterval,
+                                mergeAge,
+                                retention,
+                                packRetention,
+                                partRetention,
+                                sweepInterval,
+                                failureTimeout)
                         .allMatch(time -> time.toMillis() > 0),
                 "intervals must be at least 1 ms");
         // Other intervals are multiples of these two.
@@ -107,6 +116,7 @@ public record Settings(
         private long backlogBytes = 64L << 30;
         private Duration retention = Duration.ofHours(1);
         private Duration packRetention = Duration.ofMinutes(1);
+        private Duration partRetention = Duration.ofDays(7);
         private Duration sweepInterval = Duration.ofSeconds(20);
         private Duration failureTimeout = Duration.ofMillis(1200);
 
@@ -194,6 +204,11 @@ public record Settings(
             return this;
         }
 
+        public Builder partRetention(Duration value) {
+            partRetention = value;
+            return this;
+        }
+
         public Builder sweepInterval(Duration value) {
             sweepInterval = value;
             return this;
@@ -227,6 +242,7 @@ public record Settings(
                     backlogBytes,
                     retention,
                     packRetention,
+                    partRetention,
                     sweepInterval,
                     failureTimeout,
                     standby);

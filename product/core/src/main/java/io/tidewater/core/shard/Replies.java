@@ -11,6 +11,7 @@ final class Replies {
         return switch (outcome) {
             case Outcome.Done _ -> new Reply.Done();
             case Outcome.Opened opened -> new Reply.Opened(opened.stream());
+            case Outcome.Held held -> new Reply.Transaction(held.transaction(), held.table());
             case Outcome.Sealed sealed ->
                 new Reply.Sealed(sealed.tableId(), sealed.tablets(), sealed.generation(), null);
             case Outcome.Refused refused -> Reply.Failure.of(refused.code(), refused.message());

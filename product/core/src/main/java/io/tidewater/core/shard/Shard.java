@@ -20,11 +20,13 @@ import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.deletion.AncestorCleaner;
 import io.tidewater.core.shard.deletion.OrphanSweeper;
+import io.tidewater.core.shard.deletion.PartCollector;
 import io.tidewater.core.shard.deletion.TrashCollector;
 import io.tidewater.core.shard.ingest.OfferedLoad;
 import io.tidewater.core.shard.ingest.WaitingAppends;
 import io.tidewater.core.shard.merge.MergeTrigger;
 import io.tidewater.core.shard.merge.Merger;
+import io.tidewater.core.shard.merge.Stager;
 import io.tidewater.core.shard.pack.Packer;
 import io.tidewater.core.shard.state.Manifest;
 import io.tidewater.core.shard.state.Tablet;
@@ -64,6 +66,7 @@ public final class Shard {
     private final TableCalls tables;
     private final StreamCalls streams;
     private final CheckpointCalls checkpoints;
+    private final TransactionCalls transactions;
     private @Nullable CompletableFuture<Void> splitting;
 
     /**
@@ -101,7 +104,11 @@ public final class Shard {
         var views = new Views(manifest, node.env().store(), context.log()::readableUntilMillis);
         reinstaller = new Reinstaller(context);
         tables = new TableCalls(context, lookup, intents, tombstones, views, publisher, waiters, reinstaller);
-        streams = new StreamCalls(context, lookup, leases, mergeTrigger, load);
+        var parts = new PartCollector(context);
+        parts.start();
+        transactions = new TransactionCalls(context, lookup, merger, publisher, waiters);
+        streams =
+                new StreamCalls(context, lookup, leases, new Stager(context, leases, parts::watch), mergeTrigger, load);
         checkpoints = new CheckpointCalls(context, lookup, views, merger, publisher, waiters, lacks);
     }
 
@@ -175,6 +182,10 @@ public final class Shard {
             case Call.OpenStream call -> streams.open(call, request.reply());
             case Call.ListStreams call -> streams.list(call);
             case Call.DeleteStream call -> streams.delete(call);
+            case Call.OpenTransaction call -> transactions.open(call);
+            case Call.CommitParts call -> transactions.commit(call);
+            case Call.ListTransactions call -> transactions.list(call);
+            case Call.DeleteTransaction call -> transactions.delete(call);
             case Call.Seal call -> checkpoints.seal(call);
             case Call.Compact call -> checkpoints.compact(call);
             case Call.Watch call -> checkpoints.watch(call, request.reply());

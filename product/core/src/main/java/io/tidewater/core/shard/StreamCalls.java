@@ -19,6 +19,7 @@ import io.tidewater.core.shard.ingest.LargeBatches;
 import io.tidewater.core.shard.ingest.OfferedLoad;
 import io.tidewater.core.shard.ingest.SchemaFeed;
 import io.tidewater.core.shard.merge.MergeTrigger;
+import io.tidewater.core.shard.merge.Stager;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.WriterTokens;
 import java.time.Duration;
@@ -42,6 +43,7 @@ final class StreamCalls {
     private final Backpressure backpressure;
     private final MergeTrigger mergeTrigger;
     private final LargeBatches batches;
+    private final Stager stager;
     private final OfferedLoad load;
 
     private final Opens opens;
@@ -50,7 +52,13 @@ final class StreamCalls {
     private @Nullable String lastRefusal;
     private long refusedAtNanos;
 
-    StreamCalls(ShardContext context, Lookup lookup, Leases leases, MergeTrigger mergeTrigger, OfferedLoad load) {
+    StreamCalls(
+            ShardContext context,
+            Lookup lookup,
+            Leases leases,
+            Stager stager,
+            MergeTrigger mergeTrigger,
+            OfferedLoad load) {
         this.context = context;
         this.lookup = lookup;
         this.checker = new RowChecker(context.env().decoder());
@@ -59,6 +67,7 @@ final class StreamCalls {
         this.backpressure = new Backpressure(context, leases.rows(), mergeTrigger);
         this.mergeTrigger = mergeTrigger;
         this.batches = new LargeBatches(context, leases.rows(), leases.workers());
+        this.stager = stager;
         this.load = load;
         this.opens = new Opens(context, lookup);
         this.rowsCounted = context.manifest().rowsAdded();
@@ -135,7 +144,9 @@ final class StreamCalls {
                 && RowChecker.stillHolds(checked, call, tablet.definition().schemas());
         LogRecord.Append record = holds ? checked : checkOnLoop(call, tablet);
         // A batch stays behind its stream's earlier ones, wherever they are.
-        return record == null || decodeQueue.holdsStreamOf(call) ? appendSlowly(call, tablet) : log(record, tablet);
+        return record == null || decodeQueue.holdsStreamOf(call)
+                ? appendSlowly(call, tablet)
+                : log(call, record, tablet);
     }
 
     private LogRecord.@Nullable Append checkOnLoop(Call.Append call, Tablet tablet) {
@@ -158,12 +169,18 @@ final class StreamCalls {
             return context.env()
                     .offload(() -> checker.checkInFull(call, known))
                     .whenComplete((_, _) -> decodeQueue.endTurnSoon())
-                    .thenCompose(record -> log(record, tablet));
+                    .thenCompose(record -> log(call, record, tablet));
         });
     }
 
-    private CompletableFuture<Reply> log(LogRecord.Append sent, Tablet tablet) {
-        LogRecord.Append record = sent.withToken(tablet.streams().counterOf(sent.stream(), sent.token()));
+    private CompletableFuture<Reply> log(Call.Append call, LogRecord.Append sent, Tablet tablet) {
+        if (call.purpose() == Call.Append.Purpose.PART) {
+            return stager.stage(sent, tablet)
+                    .thenApply(outcome ->
+                            outcome instanceof Outcome.Done ? new Reply.Appended(sent.rows()) : Replies.of(outcome));
+        }
+        LogRecord.Append record =
+                sent.commit() ? sent : sent.withToken(tablet.streams().counterOf(sent.stream(), sent.token()));
         return batches.submit(record, tablet).thenApply(outcome -> {
             if (!(outcome instanceof Outcome.Done)) {
                 return Replies.of(outcome);

@@ -9,11 +9,15 @@ import io.tidewater.api.table.Merge;
 import io.tidewater.api.time.Futures;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Deadlines;
+import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.SavedBase;
+import io.tidewater.core.format.record.StagedCommit;
 import io.tidewater.core.log.ShardLog;
 import io.tidewater.core.port.Lake;
 import io.tidewater.core.port.TableChange;
 import io.tidewater.core.runtime.Counters;
+import io.tidewater.core.runtime.Environment;
 import io.tidewater.core.shard.context.ShardContext;
 import io.tidewater.core.shard.context.Uploads;
 import io.tidewater.core.shard.state.Manifest;
@@ -64,11 +68,15 @@ public final class Publisher {
     }
 
     /** @param otherUploads those that the change's own objects were stored under before its turn */
-    private record Step(TableChange change, List<Long> otherUploads, Due due) {
+    private record Step(
+            TableChange change,
+            List<Long> otherUploads,
+            @Nullable StagedCommit staged,
+            Due due) {
         List<Merge> added() {
             return switch (change) {
                 case TableChange.Append append -> append.merges();
-                case TableChange.Alter _, TableChange.Replace _ -> List.of();
+                case TableChange.Commit _, TableChange.Alter _, TableChange.Replace _ -> List.of();
             };
         }
 
@@ -76,7 +84,7 @@ public final class Publisher {
         Schema schema() {
             return switch (change) {
                 case TableChange.Alter alter -> alter.schema();
-                case TableChange.Append _, TableChange.Replace _ -> null;
+                case TableChange.Append _, TableChange.Commit _, TableChange.Replace _ -> null;
             };
         }
     }
@@ -215,7 +223,26 @@ public final class Publisher {
                                 new Step(
                                         change,
                                         uploads,
+                                        null,
                                         context.dueNow(home.ref().table()))));
+    }
+
+    /** Completes once a version holds the transaction's parts. Fails if the record is refused, as a repeat's is. */
+    public CompletableFuture<Void> publish(Tablet home, StagedCommit staged) {
+        Environment env = context.env();
+        var change = new TableChange.Commit(staged.batches().stream()
+                .<Supplier<CompletableFuture<List<DataFile>>>>map(
+                        batch -> () -> FileList.fetch(env.store(), batch.listKey(), env.background()))
+                .toList());
+        return inTurn(
+                home,
+                () -> commit(
+                        home,
+                        new Step(
+                                change,
+                                List.of(),
+                                staged,
+                                context.dueNow(home.ref().table()))));
     }
 
     /** The rules that need a table's files are the lake's. */
@@ -223,7 +250,7 @@ public final class Publisher {
         return switch (change) {
             case TableChange.Alter alter ->
                 alter.fromSchemaId() != home.definition().schemaId();
-            case TableChange.Append _, TableChange.Replace _ -> false;
+            case TableChange.Append _, TableChange.Commit _, TableChange.Replace _ -> false;
         };
     }
 
@@ -322,7 +349,7 @@ public final class Publisher {
     }
 
     private static Step appending(List<Merge> merges, Due due) {
-        return new Step(new TableChange.Append(merges), List.of(), due);
+        return new Step(new TableChange.Append(merges), List.of(), null, due);
     }
 
     private CompletableFuture<Void> commit(Tablet home, Step step) {
@@ -348,26 +375,30 @@ public final class Publisher {
             var record = new LogRecord.Published(
                     home.ref(),
                     parent.metadataKey(),
-                    version.base(),
+                    SavedBase.of(version.base()),
                     step.added().stream().map(LogRecord.Span::of).toList(),
                     step.schema(),
                     version.obsolete(),
-                    uploads);
+                    uploads,
+                    step.staged());
             return context.upload(version.uploads(), step.due()).thenApply(_ -> record);
         });
     }
 
     private CompletableFuture<Void> swap(Tablet home, LogRecord.Published version, List<Merge> added) {
-        long rows = added.stream()
-                .flatMap(merge -> merge.files().stream())
-                .mapToLong(DataFile::rows)
-                .sum();
+        StagedCommit staged = version.commit();
+        long rows = staged != null
+                ? staged.rows()
+                : added.stream()
+                        .flatMap(merge -> merge.files().stream())
+                        .mapToLong(DataFile::rows)
+                        .sum();
         return context.log().commit(version, waiters.paceFor(home)).thenRun(() -> {
             context.counters().increment(Counters.Count.PUBLISHES);
             context.counters().add(Counters.Count.MERGED_ROWS, rows);
             renewals.published(home, version.schema() != null);
             waiters.changed(home);
-            if (!added.isEmpty()) {
+            if (!added.isEmpty() || staged != null) {
                 // In a turn of its own, so that the checkpoints which waited for this version are answered first.
                 context.chores().after(Duration.ZERO, () -> onUpkeep.accept(home));
             }

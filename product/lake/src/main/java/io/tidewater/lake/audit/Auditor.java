@@ -116,8 +116,10 @@ public final class Auditor {
             problems.add("snapshot %d counts generations %s, but its history makes %s"
                     .formatted(snapshot.snapshotId(), summary.totalGenerations(), expected));
         }
+        // A restored table's first snapshot adds all its rows, however they came.
+        boolean mayAddRows = summary.addedMerges() > 0 || snapshot.parentSnapshotId() == null;
         if (summary.total().rows() != parent.total().rows() + summary.netAddedRows()
-                || (summary.addedGenerations().isEmpty() && summary.netAddedRows() != 0)) {
+                || (!mayAddRows && summary.netAddedRows() != 0)) {
             problems.add("the rows of snapshot " + snapshot.snapshotId() + " do not follow from its parent's");
         }
     }

@@ -19,6 +19,7 @@ import io.tidewater.lake.maintenance.Rewriter;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /** Works out the version that a {@link TableChange} makes of its parent. Thread-safe. */
@@ -27,9 +28,15 @@ public final class Committer {
     private final Manifests manifests;
     private final History history;
     private final Rewriter relister;
+    private final Executor listing;
 
-    /** @param relister lists files again for a widening. Checkpoints wait for that, so it must not queue behind compactions */
-    public Committer(Commit.Factory commits, Manifests manifests, History history, Rewriter relister) {
+    /**
+     * @param relister lists files again for a widening. Checkpoints wait for that, so it must not queue behind compactions
+     * @param listing writes a transaction's manifests, which may be many
+     */
+    public Committer(
+            Commit.Factory commits, Manifests manifests, History history, Rewriter relister, Executor listing) {
+        this.listing = listing;
         this.commits = commits;
         this.manifests = manifests;
         this.history = history;
@@ -46,6 +53,9 @@ public final class Committer {
                         keyPrefix,
                         nowMillis,
                         commit -> append(commit, table, parent, merges, keyPrefix, nowMillis));
+            case TableChange.Commit staged ->
+                listStaged(table, parent, staged, keyPrefix, nowMillis, sink)
+                        .thenCompose(build -> commits.after(parent, table, keyPrefix, nowMillis, build));
             case TableChange.Alter alter -> {
                 TableDefinition altered = table.withSchema(alter.schema());
                 yield alterTo(altered, parent, keyPrefix, nowMillis, sink)
@@ -77,6 +87,36 @@ public final class Committer {
             added.add(written.manifest());
         }
         commit.addSnapshot(snapshotId, commit.manifests(), added, summary);
+        return finishAppend(commit, table, parent, nowMillis);
+    }
+
+    /** Stores the manifests of a transaction's files, and gives what then finishes the commit. */
+    private CompletableFuture<Function<Commit, Version>> listStaged(
+            TableDefinition table,
+            BaseTable parent,
+            TableChange.Commit staged,
+            String keyPrefix,
+            long nowMillis,
+            Sink sink) {
+        return commits.metadataOf(parent, table).thenCompose(metadata -> {
+            long snapshotId = SnapshotIds.ofAppendTo(metadata, nowMillis);
+            var spec = commits.specs().of(table);
+            return new StagedManifests(
+                            (files, prefix) -> manifests.writeFresh(spec, files, snapshotId, prefix),
+                            keyPrefix,
+                            sink,
+                            listing)
+                    .list(staged)
+                    .thenApply(listed -> commit -> {
+                        Summary summary = commit.parentSummary()
+                                .afterCommit(staged.batches().size(), listed.amount());
+                        commit.addSnapshot(snapshotId, commit.manifests(), listed.manifests(), summary);
+                        return finishAppend(commit, table, parent, nowMillis);
+                    });
+        });
+    }
+
+    private Version finishAppend(Commit commit, TableDefinition table, BaseTable parent, long nowMillis) {
         return commit.finish(parent.wantsMaintenance()
                 || Policy.isDue(table, commit.manifests(), commit.mergesSinceRewrite())
                 || history.isOverdue(commit.parent(), nowMillis));

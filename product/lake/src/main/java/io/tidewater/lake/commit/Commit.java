@@ -97,6 +97,15 @@ public final class Commit {
                             executor);
         }
 
+        /** For what must be stored before a commit on this parent begins. */
+        public CompletableFuture<Metadata> metadataOf(BaseTable parent, TableDefinition table) {
+            return contentsOf(parent)
+                    .thenApplyAsync(
+                            contents -> contents.map(Contents::parseMetadata)
+                                    .orElseGet(() -> Metadata.blank(table.id(), specs.of(table))),
+                            executor);
+        }
+
         /** A version without rows says nothing that the table's definition does not, so it is not worth a read. */
         private CompletableFuture<Optional<Contents>> contentsOf(BaseTable parent) {
             return parent.manifestListKey() == null && !cache.holds(parent)

@@ -24,6 +24,9 @@ public record Summary(Map<String, String> entries) {
     /** The keys that the parent reaches and this snapshot does not, so that expiring the parent reads nothing. */
     private static final String REPLACED = "tidewater.replaced";
 
+    /** How many staged batches this snapshot added, if it is a transaction's commit. */
+    private static final String STAGED_BATCHES = "tidewater.staged-batches";
+
     /** An amount of data files. */
     public record Amount(long files, long rows, long bytes) {
         static final Amount NONE = new Amount(0, 0, 0);
@@ -33,6 +36,10 @@ public record Summary(Map<String, String> entries) {
                     files.size(),
                     files.stream().mapToLong(file -> file.rows()).sum(),
                     files.stream().mapToLong(file -> file.sizeBytes()).sum());
+        }
+
+        public Amount plus(Amount more) {
+            return new Amount(files + more.files, rows + more.rows, bytes + more.bytes);
         }
 
         public static Amount of(List<DataFile> files) {
@@ -68,6 +75,13 @@ public record Summary(Map<String, String> entries) {
                 merges.stream()
                         .map(merge -> merge.tablet() + ":" + merge.from() + "-" + merge.to())
                         .collect(joining(",")));
+        return new Summary(child);
+    }
+
+    /** The summary of a child that adds a transaction's staged batches, which are of no generation. */
+    public Summary afterCommit(int batches, Amount added) {
+        var child = child("append", added, Amount.NONE, totalGenerations());
+        child.put(STAGED_BATCHES, Integer.toString(batches));
         return new Summary(child);
     }
 
@@ -130,8 +144,9 @@ public record Summary(Map<String, String> entries) {
         return number("added-records") - number("deleted-records");
     }
 
+    /** A staged batch makes files as a merge does, and counts as one. */
     public int addedMerges() {
-        return list(GENERATIONS).size();
+        return list(GENERATIONS).size() + (int) number(STAGED_BATCHES);
     }
 
     public List<GenerationRange> addedGenerations() {

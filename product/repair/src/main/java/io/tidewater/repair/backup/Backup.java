@@ -5,12 +5,15 @@ import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.Envelope;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.backup.Copy;
 import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.backup.Provenance;
 import io.tidewater.core.format.backup.RunEntry;
 import io.tidewater.core.format.backup.RunResult;
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.port.BaseCopier;
 import io.tidewater.lake.object.LakeStore;
@@ -23,6 +26,7 @@ import io.tidewater.repair.copy.Unreadable;
 import io.tidewater.repair.copy.Workshop;
 import io.tidewater.store.ObjectStore;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -219,17 +223,53 @@ public final class Backup implements Source.Sink {
         CompletableFuture<?> packed = Futures.all(table.ranges().stream()
                 .map(range -> Objects.requireNonNull(packs.get(range.key())))
                 .toList());
-        return Futures.allOf(base, merged, packed)
+        CompletableFuture<List<StagedCopy>> staged = LakeStore.inTurns(
+                        table.staged(), each -> copyStaged(table, each, batch))
+                .thenApply(copies -> copies.stream().flatMap(Optional::stream).toList());
+        return Futures.allOf(base, merged, packed, staged)
                 .thenApply(_ -> {
                     shop.countTable();
                     tables.increment();
                     rows.add(base.join().rows() + table.rowsOutsideBase());
-                    return Optional.of(Index.entryOf(table, base.join(), merged.join()));
+                    var files = new ArrayList<>(merged.join());
+                    staged.join().forEach(copy -> files.addAll(copy.objects()));
+                    List<StagedBatch> kept =
+                            staged.join().stream().map(StagedCopy::batch).toList();
+                    return Optional.of(Index.entryOf(
+                            table.withTablets(tablet -> tablet.index() == 0 ? tablet.withStaged(kept) : tablet),
+                            base.join(),
+                            files));
                 })
                 .exceptionally(failure -> {
                     Unreadable object = Unreadable.from(failure);
                     if (batch.isLost(table.name(), object.key())) {
                         throw damage("in " + table.name() + ", " + object.getMessage());
+                    }
+                    return Optional.empty();
+                });
+    }
+
+    private record StagedCopy(StagedBatch batch, List<Copy> objects) {}
+
+    /** A batch that has lost an object is left out, so that its commit fails. It must not keep committed rows from their backup. */
+    private CompletableFuture<Optional<StagedCopy>> copyStaged(
+            TableImage table, StagedBatch staged, Source.Batch batch) {
+        return batch.fetchFiles(staged, shop)
+                .thenCompose(files -> LakeStore.inTurns(files, file -> copyFile(file.key(), file.sizeBytes(), batch))
+                        .thenCombine(
+                                copyUnlessHeld(
+                                        staged.listKey(),
+                                        0,
+                                        0,
+                                        () -> Futures.completed(FileList.encode(files, Levels.LOWEST))),
+                                (copies, list) -> Optional.of(new StagedCopy(
+                                        staged,
+                                        Stream.concat(copies.stream(), Stream.of(list))
+                                                .toList()))))
+                .exceptionally(failure -> {
+                    Unreadable object = Unreadable.from(failure);
+                    if (!batch.isLost(table.name(), object.key())) {
+                        throw object;
                     }
                     return Optional.empty();
                 });

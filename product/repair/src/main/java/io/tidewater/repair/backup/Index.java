@@ -42,6 +42,8 @@ final class Index {
         return new IndexPart.IndexedTablet(
                 tablet.streams(),
                 tablet.lastToken(),
+                tablet.transactions(),
+                tablet.staged(),
                 tablet.published(),
                 tablet.merges().stream().map(SavedMerge::of).toList(),
                 tablet.generations().stream().map(SavedGeneration::of).toList(),
@@ -62,6 +64,8 @@ final class Index {
                 index,
                 tablet.streams(),
                 tablet.lastToken(),
+                tablet.transactions(),
+                tablet.staged(),
                 tablet.published(),
                 tablet.merges().stream().map(SavedMerge::restore).toList(),
                 tablet.generations().stream().map(SavedGeneration::restore).toList(),

@@ -1,10 +1,13 @@
 package io.tidewater.repair.copy;
 
+import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Futures;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.core.format.backup.Provenance;
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.StagedBatch;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -35,6 +38,15 @@ public interface Source {
         List<TableImage> tables();
 
         CompletableFuture<byte[]> fetch(String key);
+
+        /** A staged batch's list of files. It has its checksum inside, and not in its name. */
+        default CompletableFuture<List<DataFile>> fetchFiles(StagedBatch staged, Workshop shop) {
+            String key = staged.listKey();
+            return shop.transfer(
+                    0,
+                    () -> Unreadable.ifDamaged(
+                            key, fetch(key).thenApplyAsync(bytes -> FileList.decode(key, bytes), shop.background())));
+        }
 
         CompletableFuture<byte[]> fetchRange(String key, long offset, int length);
 

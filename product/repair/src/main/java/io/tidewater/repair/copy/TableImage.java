@@ -5,6 +5,7 @@ import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
+import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.record.TabletRef;
 import java.util.List;
 import java.util.function.UnaryOperator;
@@ -57,5 +58,9 @@ public record TableImage(TableDefinition definition, BaseTable base, List<Tablet
 
     TabletRef refOf(TabletImage tablet) {
         return new TabletRef(definition.name(), definition.id(), tablet.index());
+    }
+
+    public List<StagedBatch> staged() {
+        return tablets.getFirst().staged();
     }
 }

@@ -3,6 +3,8 @@ package io.tidewater.repair.copy;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.text.Words;
+import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Streams;
@@ -11,11 +13,13 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
  * One tablet at one instant: its streams, and the rows that its table's base does not hold.
  *
+ * @param staged the parts that any holder may commit. No holder outlives a restore, so neither do its own
  * @param published the last generation that it leaves to the base table. The merges follow on, and then the others
  * @param sealedThrough a later generation may have gained rows since, which these offsets do not count
  * @param flaws what it has lost, each as a clause
@@ -24,6 +28,8 @@ public record TabletImage(
         int index,
         List<StreamEntry> streams,
         long lastToken,
+        List<SavedTransaction> transactions,
+        List<StagedBatch> staged,
         long published,
         List<Merge> merges,
         List<Generation> generations,
@@ -31,7 +37,7 @@ public record TabletImage(
         List<String> flaws) {
 
     static TabletImage empty(int index) {
-        return new TabletImage(index, List.of(), 0, 0, List.of(), List.of(), 0, List.of());
+        return new TabletImage(index, List.of(), 0, List.of(), List.of(), 0, List.of(), List.of(), 0, List.of());
     }
 
     static TabletImage of(Tablet tablet) {
@@ -41,6 +47,10 @@ public record TabletImage(
                 tablet.index(),
                 tablet.streams().entries(),
                 tablet.streams().lastToken(),
+                tablet.transactions().entries(),
+                tablet.staged().batches().stream()
+                        .filter(batch -> batch.token() == 0)
+                        .toList(),
                 rows.retiredThrough(),
                 List.copyOf(rows.merges()),
                 unmerged,
@@ -115,19 +125,50 @@ public record TabletImage(
 
     /** Nothing says whose rows are gone, so no offset can be put right. */
     public TabletImage lacking(String flaw) {
-        return withStreams(Streams::stopThoseWithRows).withFlaw(flaw);
+        return withStreams(Streams::stopThoseWithRows)
+                .withTransactions(SavedTransaction::stoppedIfItHasRows)
+                .withFlaw(flaw);
     }
 
     public TabletImage withFlaw(String flaw) {
         List<String> all = Stream.concat(flaws.stream(), Stream.of(flaw)).toList();
-        return new TabletImage(index, streams, lastToken, published, merges, generations, sealedThrough, all);
+        return new TabletImage(
+                index, streams, lastToken, transactions, staged, published, merges, generations, sealedThrough, all);
     }
 
     public TabletImage withStreams(Consumer<Streams> change) {
         var changed = new Streams(streams, List.of(), lastToken);
         change.accept(changed);
         return new TabletImage(
-                index, changed.entries(), changed.lastToken(), published, merges, generations, sealedThrough, flaws);
+                index,
+                changed.entries(),
+                changed.lastToken(),
+                transactions,
+                staged,
+                published,
+                merges,
+                generations,
+                sealedThrough,
+                flaws);
+    }
+
+    public TabletImage withTransactions(UnaryOperator<SavedTransaction> change) {
+        return new TabletImage(
+                index,
+                streams,
+                lastToken,
+                transactions.stream().map(change).toList(),
+                staged,
+                published,
+                merges,
+                generations,
+                sealedThrough,
+                flaws);
+    }
+
+    public TabletImage withStaged(List<StagedBatch> others) {
+        return new TabletImage(
+                index, streams, lastToken, transactions, others, published, merges, generations, sealedThrough, flaws);
     }
 
     public TabletImage withGenerations(List<Generation> others) {
@@ -139,6 +180,7 @@ public record TabletImage(
     }
 
     private TabletImage withRows(long inBase, List<Merge> merged, List<Generation> unmerged) {
-        return new TabletImage(index, streams, lastToken, inBase, merged, unmerged, sealedThrough, flaws);
+        return new TabletImage(
+                index, streams, lastToken, transactions, staged, inBase, merged, unmerged, sealedThrough, flaws);
     }
 }

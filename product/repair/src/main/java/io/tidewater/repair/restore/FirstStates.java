@@ -91,6 +91,8 @@ final class FirstStates {
                 tablet.streams(),
                 List.of(),
                 tablet.lastToken(),
+                tablet.withTransactions(entry -> entry.heldBy(0)).transactions(),
+                tablet.staged(),
                 tablet.published(),
                 tablet.merges().stream().map(SavedMerge::of).toList(),
                 generations,

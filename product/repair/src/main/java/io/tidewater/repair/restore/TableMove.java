@@ -10,8 +10,12 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.table.Timeline;
 import io.tidewater.api.text.Words;
 import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.Levels;
 import io.tidewater.core.format.TableFolders;
 import io.tidewater.core.format.UploadKey;
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.core.port.BaseCopier;
@@ -119,7 +123,7 @@ final class TableMove implements BaseCopier.Target {
 
     /**
      * The table on the newest whole version in its folders, as when their bucket is from another instant than its home's.
-     * Even one that was never committed holds only sealed generations, whole.
+     * Even one that was never committed holds only sealed generations and staged commits, each whole.
      */
     private CompletableFuture<TableImage> fallBack(TableImage old, Unreadable cause) {
         return batch.listFolders(old.definition())
@@ -169,6 +173,12 @@ final class TableMove implements BaseCopier.Target {
                     TabletImage fitted = tablet.fittedTo(
                             held.getOrDefault(tablet.index(), 0L),
                             old.definition().tablets());
+                    if (tablet.transactions().stream().anyMatch(entry -> !entry.stopped())) {
+                        fitted = fitted.withTransactions(SavedTransaction::asStopped)
+                                .withStaged(List.of())
+                                .withFlaw(
+                                        "the base table is another version than its home named, so its transactions' cursors may not match its rows");
+                    }
                     return fitted.flaws().equals(tablet.flaws())
                             ? fitted
                             : fitted.withFlaw(String.valueOf(cause.getMessage()));
@@ -246,19 +256,48 @@ final class TableMove implements BaseCopier.Target {
                                 moved = moved.lacking(flaw);
                             }
                             return moved;
-                        });
+                        })
+                .thenCombine(
+                        LakeStore.inTurns(old.staged(), this::moveStaged),
+                        (moved, staged) -> moved.withStaged(
+                                staged.stream().flatMap(Optional::stream).toList()));
+    }
+
+    /** A batch that has lost an object is left out. None of its rows was committed, and a commit that names it fails. */
+    private CompletableFuture<Optional<StagedBatch>> moveStaged(StagedBatch old) {
+        String listKey = keyFor(old.listKey());
+        return batch.fetchFiles(old, shop)
+                .thenCompose(files -> LakeStore.inTurns(files, this::moveFile).whenComplete((_, failure) -> {
+                    if (failure != null) {
+                        files.forEach(file -> keys.remove(keyFor(file.key())));
+                    }
+                }))
+                .thenCompose(files -> store(listKey, FileList.encode(files, Levels.LOWEST)))
+                .handle((_, failure) -> {
+                    if (failure != null) {
+                        var _ = lost(failure);
+                        return Optional.empty();
+                    }
+                    // Its wait for a commit begins again, however old the backup is.
+                    return Optional.of(new StagedBatch(
+                            old.part(), old.index(), 0, listKey, old.rows(), cluster.createdAtMillis()));
+                });
+    }
+
+    private CompletableFuture<DataFile> moveFile(DataFile file) {
+        return copyFile(file.key(), file.sizeBytes())
+                .thenApply(_ -> new DataFile(keyFor(file.key()), file.rows(), file.sizeBytes(), file.details()));
     }
 
     private CompletableFuture<Merge> moveMerge(Merge merge, Set<String> flaws) {
         return LakeStore.inTurns(
                         merge.files(),
-                        file -> copyFile(file.key(), file.sizeBytes()).handle((_, failure) -> {
+                        file -> moveFile(file).handle((moved, failure) -> {
                             if (failure != null) {
                                 flaws.add(wentWith(file.rows(), failure));
                                 return Stream.<DataFile>empty();
                             }
-                            return Stream.of(
-                                    new DataFile(keyFor(file.key()), file.rows(), file.sizeBytes(), file.details()));
+                            return Stream.of(moved);
                         }))
                 .thenApply(files -> new Merge(
                         merge.tablet(),

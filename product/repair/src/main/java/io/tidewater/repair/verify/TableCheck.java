@@ -8,6 +8,9 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.format.TableFolders;
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.shard.state.Generations;
 import io.tidewater.core.shard.state.Home;
 import io.tidewater.core.shard.state.Manifest;
@@ -33,6 +36,7 @@ final class TableCheck {
     final LongAdder baseRows = new LongAdder();
     final LongAdder unpublishedRows = new LongAdder();
 
+    private final ObjectStore objects;
     private final LakeStore store;
     private final IcebergLake lake;
     private final List<Manifest> manifests;
@@ -40,6 +44,7 @@ final class TableCheck {
     private final Faults faults;
 
     TableCheck(ObjectStore store, List<Manifest> manifests, Inventory inventory, Faults faults) {
+        this.objects = store;
         this.store = new LakeStore(store);
         this.lake = IcebergLake.forOneReading(store);
         this.manifests = manifests;
@@ -73,7 +78,11 @@ final class TableCheck {
             checkGenerations(table, home, base);
         }
         long unpublished = 0;
-        long acknowledged = 0;
+        long acknowledged = first.transactions().entries().stream()
+                .filter(entry -> !entry.stopped())
+                .mapToLong(SavedTransaction::rows)
+                .sum();
+        faults.checkEach(first.staged().batches(), FILES_AT_ONCE, this::checkStaged);
         for (Tablet tablet : tabletsOf(first)) {
             unpublished += checkTablet(tablet, home.published().get(tablet.index()));
             acknowledged += tablet.streams().acknowledgedRows();
@@ -130,6 +139,15 @@ final class TableCheck {
                 .filter(merge -> merge.to() > published)
                 .flatMap(merge -> merge.files().stream())
                 .toList();
+    }
+
+    private void checkStaged(StagedBatch batch) {
+        inventory.use(batch.listKey());
+        List<DataFile> files = await(FileList.fetch(objects, batch.listKey(), Runnable::run));
+        if (files.stream().mapToLong(DataFile::rows).sum() != batch.rows()) {
+            faults.add("%s does not list the %d rows that were staged in it", batch.listKey(), batch.rows());
+        }
+        files.forEach(this::checkFile);
     }
 
     private void checkFile(DataFile file) {

@@ -72,6 +72,8 @@ public record Grant(Map<String, Role> roles) {
         return switch (call) {
             case Call.Append _, Call.OpenStream _, Call.DeleteStream _ -> Role.WRITE;
             case Call.DescribeTable _, Call.ListStreams _, Call.ReadTablet _ -> Role.READ;
+            case Call.OpenTransaction _, Call.CommitParts _, Call.DeleteTransaction _ -> Role.WRITE;
+            case Call.ListTransactions _ -> Role.READ;
             case Call.Seal _, Call.Compact _, Call.Watch _ -> Role.READ;
             default -> Role.ADMIN;
         };

@@ -7,8 +7,11 @@ import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.api.transaction.Part;
 import io.tidewater.api.wire.Call;
+import java.util.HashSet;
 import java.util.List;
+import java.util.UUID;
 import java.util.regex.Pattern;
 import org.jspecify.annotations.Nullable;
 
@@ -45,6 +48,22 @@ public final class CallRules {
             case Call.DeleteStream delete -> {
                 stream(delete.tableId(), delete.stream());
                 within("token", delete.token(), 0, Long.MAX_VALUE);
+            }
+            case Call.OpenTransaction open -> {
+                name("name", open.name(), Limits.MAX_STREAM_NAME_LENGTH);
+                within("token", open.token(), 1, Long.MAX_VALUE);
+            }
+            case Call.CommitParts commit -> {
+                tableId(commit.tableId());
+                name("name", commit.name(), Limits.MAX_STREAM_NAME_LENGTH);
+                within("token", commit.token(), 1, Long.MAX_VALUE);
+                within("number", commit.number(), 1, MAX_COUNTER);
+                cursor(commit.cursor());
+                parts(commit.parts());
+            }
+            case Call.DeleteTransaction delete -> {
+                tableId(delete.tableId());
+                name("name", delete.name(), Limits.MAX_STREAM_NAME_LENGTH);
             }
             case Call.CreateTable create -> {
                 require(UUID.matcher(create.tableId()).matches(), "table_id must be a UUID in lower case");
@@ -97,6 +116,26 @@ public final class CallRules {
         within("offset", append.offset(), 0, MAX_COUNTER);
         within("sequence", append.sequence(), 0, Long.MAX_VALUE);
         cursor(append.cursor());
+        if (append.purpose() != null) {
+            require(append.tablet() == 0 && append.offset() == 0, "a transaction's rows have tablet 0 and offset 0");
+        }
+        if (append.purpose() == Call.Append.Purpose.COMMIT) {
+            within("token", append.token(), 1, Long.MAX_VALUE);
+        } else if (append.purpose() == Call.Append.Purpose.PART) {
+            require(UUID.matcher(append.stream()).matches(), "a part's id must be a UUID in lower case");
+            require(append.cursor() == null, "a part has no cursor: give it to the commit");
+            within("sequence", append.sequence(), 0, Integer.MAX_VALUE - 1);
+        }
+    }
+
+    private static void parts(List<Part> parts) {
+        within("the length of parts", parts.size(), 1, Limits.MAX_PARTS_PER_COMMIT);
+        var ids = new HashSet<String>();
+        for (Part part : parts) {
+            require(UUID.matcher(part.id()).matches(), "a part's id must be a UUID in lower case");
+            within("batches", part.batches(), 1, Integer.MAX_VALUE);
+            require(ids.add(part.id()), "the commit names part " + part + " twice");
+        }
     }
 
     private static void stream(String tableId, String stream) {

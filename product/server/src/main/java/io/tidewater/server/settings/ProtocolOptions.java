@@ -118,6 +118,12 @@ final class ProtocolOptions {
                     Settings.Builder::packRetention,
                     "How long a merged pack stays, for scans that planned to read it."),
             tunable(
+                    "part-retention",
+                    Kind.DURATION,
+                    Settings::partRetention,
+                    Settings.Builder::partRetention,
+                    "How long a staged part waits for a commit to name it, from its last rows. Then it is deleted, and a commit that names it fails."),
+            tunable(
                     "sweep-interval",
                     Kind.DURATION,
                     Settings::sweepInterval,

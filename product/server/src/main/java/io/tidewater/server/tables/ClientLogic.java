@@ -1,12 +1,16 @@
 package io.tidewater.server.tables;
 
+import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.time.Scheduler;
+import io.tidewater.api.wire.RowFormat;
 import io.tidewater.client.checkpoint.Checkpoints;
 import io.tidewater.client.stream.Streams;
 import io.tidewater.client.table.Tables;
+import io.tidewater.client.transaction.Transactions;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.protocol.routing.Ids;
 import io.tidewater.server.calls.Gateway;
+import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
 
 /** The Java client's own logic, run for the life of one request with the rights of its sender. */
@@ -27,7 +31,21 @@ public record ClientLogic(Gateway gateway, Scheduler scheduler) {
         return new Streams(caller(exchange), scheduler);
     }
 
+    Transactions transactions(Exchange exchange) {
+        return new Transactions(caller(exchange), scheduler);
+    }
+
     String drawId() {
         return Ids.draw(scheduler);
+    }
+
+    /** The table in the request's path. It blocks. */
+    TableDefinition describe(Exchange exchange) {
+        return exchange.await(tables(exchange).describe(exchange.parameters().table()))
+                .definition();
+    }
+
+    static RowFormat formatOf(Exchange exchange) {
+        return exchange.hasContentType(Answer.ARROW) ? RowFormat.ARROW : RowFormat.JSONL;
     }
 }

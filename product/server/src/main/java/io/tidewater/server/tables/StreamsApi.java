@@ -9,7 +9,6 @@ import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
-import io.tidewater.api.wire.RowFormat;
 import io.tidewater.server.calls.LargeReplies;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
@@ -56,7 +55,7 @@ public final class StreamsApi {
         Parameters given = exchange.parameters().only("epoch");
         long epoch = given.number("epoch", 0, Long.MAX_VALUE).orElse(0L);
         String stream = given.path("stream");
-        TableDefinition table = describe(exchange);
+        TableDefinition table = client.describe(exchange);
         var open = new Call.OpenStream(
                 table.name(), table.id(), HashSpace.tabletOf(stream, table.tablets()), stream, client.drawId(), epoch);
         StreamState state = exchange.await(client.streams(exchange).take(open));
@@ -77,7 +76,7 @@ public final class StreamsApi {
             throw missing("sequence, which orders batches that have no rows");
         }
         String stream = given.path("stream");
-        TableDefinition table = describe(exchange);
+        TableDefinition table = client.describe(exchange);
         if (!table.id().equals(handle.group(1))) {
             throw new TidewaterException(
                     ErrorCode.NO_SUCH_TABLE, "the handle is not of the table that is now called " + table.name());
@@ -92,7 +91,7 @@ public final class StreamsApi {
                 sequence.orElse(0L),
                 table.schemaId(),
                 given.text("cursor").orElse(null),
-                exchange.hasContentType(Answer.ARROW) ? RowFormat.ARROW : RowFormat.JSONL,
+                ClientLogic.formatOf(exchange),
                 rows);
         var sent = CompletableFuture.supplyAsync(
                 () -> exchange.tie(client.caller(exchange).call(append)), bulk);
@@ -102,12 +101,6 @@ public final class StreamsApi {
     private Answer delete(Exchange exchange) {
         Parameters given = exchange.parameters().only();
         return Answer.json(exchange.await(client.streams(exchange).delete(given.table(), given.path("stream"))));
-    }
-
-    private TableDefinition describe(Exchange exchange) {
-        return exchange.await(
-                        client.tables(exchange).describe(exchange.parameters().table()))
-                .definition();
     }
 
     private static TidewaterException missing(String parameter) {

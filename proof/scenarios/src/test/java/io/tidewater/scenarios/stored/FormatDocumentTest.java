@@ -18,6 +18,7 @@ import io.tidewater.core.format.TrashFate;
 import io.tidewater.core.format.TrashList;
 import io.tidewater.core.format.backup.IndexPart;
 import io.tidewater.core.format.backup.RunEntry;
+import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.MergeList;
@@ -62,6 +63,7 @@ class FormatDocumentTest {
                         Heartbeat.class,
                         LogObject.class,
                         MergeList.class,
+                        FileList.class,
                         IndexPart.class,
                         RunEntry.class,
                         Snapshot.class,

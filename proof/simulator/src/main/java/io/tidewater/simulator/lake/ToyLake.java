@@ -24,6 +24,7 @@ import java.util.concurrent.Executor;
 import java.util.function.Consumer;
 import java.util.function.ObjLongConsumer;
 import java.util.function.Predicate;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
@@ -118,7 +119,10 @@ public final class ToyLake implements Lake {
     @Override
     public CompletableFuture<Version> commit(
             TableDefinition table, BaseTable parent, TableChange change, String keyPrefix, long nowMillis, Sink sink) {
-        return load(parent).thenApply(before -> {
+        CompletableFuture<List<List<DataFile>>> batches = change instanceof TableChange.Commit commit
+                ? Futures.all(commit.batches().stream().map(Supplier::get).toList())
+                : Futures.completed(List.of());
+        return load(parent).thenCombine(batches, (before, staged) -> {
             int schemaId = table.schemaId();
             boolean outdated = isOutdated(parent.metadataKey());
             var files = new ArrayList<>(before.files());
@@ -137,6 +141,7 @@ public final class ToyLake implements Lake {
                         added.add(new Metadata.Added(merge.tablet(), merge.from(), merge.to()));
                     }
                 }
+                case TableChange.Commit _ -> staged.forEach(batch -> batch.forEach(file -> files.add(file.key())));
                 case TableChange.Alter _ -> {
                     schemaId++;
                     outdated = !files.isEmpty();
@@ -211,7 +216,8 @@ public final class ToyLake implements Lake {
 
     private static Version version(Metadata metadata, Timeline timeline, String keyPrefix, List<String> obsolete) {
         String key = keyPrefix + "version" + METADATA_SUFFIX;
-        Long snapshotId = metadata.added().isEmpty() ? null : Long.valueOf(key.hashCode());
+        Long snapshotId =
+                metadata.added().isEmpty() && metadata.files().isEmpty() ? null : Long.valueOf(key.hashCode());
         var base = new BaseTable(key, null, snapshotId, metadata.files().size() >= FILES_WORTH_REWRITING, timeline);
         return new Version(base, List.of(new Upload(key, metadata.encode())), obsolete);
     }

@@ -3,7 +3,9 @@ package io.tidewater.core.format.backup;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedDefinition;
 import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.snapshot.SavedGeneration;
+import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.StreamEntry;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,7 +23,7 @@ public record IndexPart(List<IndexedTable> tables, List<Copy> packs) {
      *
      * @param baseRows how many the base table holds
      * @param baseObjects all that the base table's current snapshot reaches
-     * @param mergedFiles those of merges that are not in the base table
+     * @param mergedFiles those of merges that are not in the base table, and the files and lists of staged parts
      */
     public record IndexedTable(
             SavedDefinition definition,
@@ -35,6 +37,8 @@ public record IndexPart(List<IndexedTable> tables, List<Copy> packs) {
     public record IndexedTablet(
             List<StreamEntry> streams,
             long lastToken,
+            List<SavedTransaction> transactions,
+            List<StagedBatch> staged,
             long published,
             List<SavedMerge> merges,
             List<SavedGeneration> generations,

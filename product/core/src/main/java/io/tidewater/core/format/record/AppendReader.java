@@ -16,33 +16,31 @@ final class AppendReader extends JsonDeserializer<LogRecord.Append> {
         var tablet = new TabletRef(
                 TableName.parse(text(in)), optionalText(in), number(in).getIntValue());
         next(in, JsonToken.END_ARRAY);
-        return new LogRecord.Append(
-                tablet,
-                text(in),
-                number(in).getLongValue(),
-                number(in).getLongValue(),
-                number(in).getLongValue(),
-                number(in).getIntValue(),
-                optionalText(in),
-                number(in).getIntValue(),
-                next(in, JsonToken.VALUE_EMBEDDED_OBJECT).getBinaryValue(),
-                lastDigest(in));
-    }
-
-    /** Reads to the append's end. Before format 3 the batch was its last item. */
-    private static @Nullable SavedDigest lastDigest(JsonParser in) throws IOException {
-        if (in.nextToken() == JsonToken.END_ARRAY) {
-            return null;
-        }
+        String stream = text(in);
+        long token = number(in).getLongValue();
+        long offset = number(in).getLongValue();
+        long sequence = number(in).getLongValue();
+        int schemaId = number(in).getIntValue();
+        String cursor = optionalText(in);
+        int rows = number(in).getIntValue();
+        byte[] batch = next(in, JsonToken.VALUE_EMBEDDED_OBJECT).getBinaryValue();
         SavedDigest digest = null;
-        if (!in.hasToken(JsonToken.VALUE_NULL)) {
-            require(in, JsonToken.START_ARRAY);
-            digest = new SavedDigest(
-                    number(in).getLongValue(),
-                    number(in).getLongValue(),
-                    number(in).getLongValue());
+        boolean commit = false;
+        // Before format 3 the batch was the last item.
+        if (in.nextToken() != JsonToken.END_ARRAY) {
+            digest = in.hasToken(JsonToken.VALUE_NULL) ? null : digest(in);
+            in.nextToken();
+            commit = in.getBooleanValue();
             next(in, JsonToken.END_ARRAY);
         }
+        return new LogRecord.Append(
+                tablet, stream, token, offset, sequence, schemaId, cursor, rows, batch, digest, commit);
+    }
+
+    private static SavedDigest digest(JsonParser in) throws IOException {
+        require(in, JsonToken.START_ARRAY);
+        var digest = new SavedDigest(
+                number(in).getLongValue(), number(in).getLongValue(), number(in).getLongValue());
         next(in, JsonToken.END_ARRAY);
         return digest;
     }

@@ -21,7 +21,7 @@ final class AppendWriter extends JsonSerializer<LogRecord.Append> {
     @Override
     public void serialize(LogRecord.Append append, JsonGenerator out, SerializerProvider provider) throws IOException {
         TabletRef tablet = append.tablet();
-        out.writeStartArray(append, 10);
+        out.writeStartArray(append, 11);
         out.writeStartArray(tablet, 3);
         out.writeString(tablet.table().toString());
         out.writeString(tablet.tableId());
@@ -45,6 +45,7 @@ final class AppendWriter extends JsonSerializer<LogRecord.Append> {
             out.writeNumber(digest.lastRow());
             out.writeEndArray();
         }
+        out.writeBoolean(append.commit());
         out.writeEndArray();
     }
 }

@@ -35,6 +35,10 @@ import org.jspecify.annotations.Nullable;
     @JsonSubTypes.Type(value = LogRecord.Delete.class, name = "delete"),
     @JsonSubTypes.Type(value = LogRecord.Append.class, name = "append"),
     @JsonSubTypes.Type(value = LogRecord.Uploaded.class, name = "uploaded"),
+    @JsonSubTypes.Type(value = LogRecord.Hold.class, name = "hold"),
+    @JsonSubTypes.Type(value = LogRecord.Forget.class, name = "forget"),
+    @JsonSubTypes.Type(value = LogRecord.Staged.class, name = "staged"),
+    @JsonSubTypes.Type(value = LogRecord.Unstaged.class, name = "unstaged"),
     @JsonSubTypes.Type(value = LogRecord.Seal.class, name = "seal"),
     @JsonSubTypes.Type(value = LogRecord.Merged.class, name = "merged"),
     @JsonSubTypes.Type(value = LogRecord.Published.class, name = "published"),
@@ -108,6 +112,7 @@ public sealed interface LogRecord {
      * One validated batch in the native encoding. Stored as an array, because nearly every record is one of these.
      *
      * @param digest absent if there are no rows, and before format 3
+     * @param commit it is all of commit number {@code sequence} of the transaction named {@code stream}
      */
     @JsonFormat(shape = JsonFormat.Shape.ARRAY)
     @JsonPropertyOrder({
@@ -120,7 +125,8 @@ public sealed interface LogRecord {
         "cursor",
         "rows",
         "batch",
-        "digest"
+        "digest",
+        "commit"
     })
     @JsonSerialize(using = AppendWriter.class)
     @JsonDeserialize(using = AppendReader.class)
@@ -134,14 +140,31 @@ public sealed interface LogRecord {
             @Nullable String cursor,
             int rows,
             byte[] batch,
-            @Nullable SavedDigest digest)
+            @Nullable SavedDigest digest,
+            boolean commit)
             implements OfTablet {
+        /** A stream's batch. */
+        public Append(
+                TabletRef tablet,
+                String stream,
+                long token,
+                long offset,
+                long sequence,
+                int schemaId,
+                @Nullable String cursor,
+                int rows,
+                byte[] batch,
+                @Nullable SavedDigest digest) {
+            this(tablet, stream, token, offset, sequence, schemaId, cursor, rows, batch, digest, false);
+        }
+
         public Append withToken(long other) {
-            return new Append(tablet, stream, other, offset, sequence, schemaId, cursor, rows, batch, digest);
+            return new Append(tablet, stream, other, offset, sequence, schemaId, cursor, rows, batch, digest, commit);
         }
 
         public Append withoutBatch() {
-            return new Append(tablet, stream, token, offset, sequence, schemaId, cursor, rows, new byte[0], digest);
+            return new Append(
+                    tablet, stream, token, offset, sequence, schemaId, cursor, rows, new byte[0], digest, commit);
         }
     }
 
@@ -158,6 +181,18 @@ public sealed interface LogRecord {
         }
     }
 
+    /** At the home: a transaction's name passes from the holder with the token {@code replaces} to another. */
+    record Hold(TabletRef tablet, String name, long token, long replaces) implements OfTablet {}
+
+    /** At the home: deletes a transaction's name. */
+    record Forget(TabletRef tablet, String name, long token) implements OfTablet {}
+
+    /** At the home: a batch's files are stored, and stay until they are committed or unstaged. */
+    record Staged(TabletRef tablet, StagedBatch batch, long upload) implements OfTablet {}
+
+    /** At the home: no commit may have this batch any more, so its list and its {@code files} are garbage. */
+    record Unstaged(TabletRef tablet, StagedBatch batch, List<String> files) implements OfTablet {}
+
     record Seal(TabletRef tablet) implements OfTablet {}
 
     /** Commits a merge whose files are stored. */
@@ -173,6 +208,7 @@ public sealed interface LogRecord {
      * @param added the merges that the new version adds, in order for each tablet
      * @param schema the table's next schema, if it changes
      * @param obsolete keys that no version from this one on reaches
+     * @param commit the staged parts that the new version adds, and the cursor that goes with them
      */
     record Published(
             TabletRef tablet,
@@ -181,7 +217,8 @@ public sealed interface LogRecord {
             List<Span> added,
             @Nullable Schema schema,
             List<String> obsolete,
-            List<Long> uploads)
+            List<Long> uploads,
+            @Nullable StagedCommit commit)
             implements OfTablet {
         public Published(
                 TabletRef tablet,
@@ -191,7 +228,7 @@ public sealed interface LogRecord {
                 @Nullable Schema schema,
                 List<String> obsolete,
                 List<Long> uploads) {
-            this(tablet, parent, SavedBase.of(base), added, schema, obsolete, uploads);
+            this(tablet, parent, SavedBase.of(base), added, schema, obsolete, uploads, null);
         }
     }
 

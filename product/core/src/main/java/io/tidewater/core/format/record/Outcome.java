@@ -3,6 +3,8 @@ package io.tidewater.core.format.record;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.StreamState;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.transaction.TransactionState;
 
 /** What applying a {@link LogRecord} came to. It is never stored or sent: the call that logged the record makes the reply. */
 public sealed interface Outcome {
@@ -12,6 +14,9 @@ public sealed interface Outcome {
     record Done() implements Outcome {}
 
     record Opened(StreamState stream) implements Outcome {}
+
+    /** A transaction's name just after the record, whether or not that has changed its holder. */
+    record Held(TransactionState transaction, TableDefinition table) implements Outcome {}
 
     /** The tablet is sealed through {@code generation}. */
     record Sealed(String tableId, int tablets, long generation) implements Outcome {}

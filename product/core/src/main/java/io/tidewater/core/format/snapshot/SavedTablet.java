@@ -5,6 +5,7 @@ import com.fasterxml.jackson.annotation.JsonPropertyOrder;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.record.SavedBase;
 import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.record.StagedBatch;
 import java.util.List;
 import org.jspecify.annotations.Nullable;
 
@@ -25,6 +26,8 @@ public record SavedTablet(
         List<StreamEntry> streams,
         List<FormerWriter> formerWriters,
         long lastToken,
+        List<SavedTransaction> transactions,
+        List<StagedBatch> staged,
         long retiredThrough,
         List<SavedMerge> merges,
         List<SavedGeneration> generations,
@@ -55,6 +58,8 @@ public record SavedTablet(
                 streams,
                 formerWriters,
                 lastToken,
+                transactions,
+                staged,
                 retiredThrough,
                 merges,
                 generations.stream().map(SavedGeneration::withoutRows).toList(),

@@ -12,6 +12,8 @@ import io.tidewater.core.format.record.Bars;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.record.StagedCommit;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.InheritedPacks;
 import io.tidewater.core.format.snapshot.SavedTablet;
@@ -65,7 +67,7 @@ public final class Manifest implements LogState {
     private boolean partial;
 
     private @Nullable Long ration;
-    private long streamBytes;
+    private long writerBytes;
     private long tabletsAdded;
 
     public Manifest(Snapshot saved) {
@@ -153,9 +155,9 @@ public final class Manifest implements LogState {
                     return noSuchTable(ofTablet.tablet());
                 }
                 lastChanged.add(tablet);
-                long before = tablet.streams().sizeBytes();
+                long before = tablet.writerBytes();
                 Outcome outcome = apply(ofTablet, tablet);
-                streamBytes += tablet.streams().sizeBytes() - before;
+                writerBytes += tablet.writerBytes() - before;
                 return outcome;
             }
             case LogRecord.Create create -> {
@@ -217,6 +219,24 @@ public final class Manifest implements LogState {
             case LogRecord.Delete delete -> {
                 return tablet.streams().delete(delete, writtenAtMillis);
             }
+            case LogRecord.Hold hold -> {
+                return tablet.transactions()
+                        .hold(hold, rationBytes())
+                        .orElseGet(() -> new Outcome.Held(
+                                tablet.transactions().named(hold.name()).state(), tablet.definition()));
+            }
+            case LogRecord.Forget forget -> {
+                return tablet.transactions().forget(forget);
+            }
+            case LogRecord.Staged staged -> {
+                return stage(staged, tablet);
+            }
+            case LogRecord.Unstaged unstaged -> {
+                if (tablet.staged().remove(unstaged.batch())) {
+                    garbage.addFile(unstaged.batch().listKey());
+                    unstaged.files().forEach(garbage::addFile);
+                }
+            }
             case LogRecord.Seal _ -> {
                 tablet.generations().seal();
                 return new Outcome.Sealed(
@@ -231,8 +251,20 @@ public final class Manifest implements LogState {
                 ledger.commit(merged.upload());
             }
             case LogRecord.Published published -> {
+                StagedCommit commit = published.commit();
+                Outcome obstacle = commit == null ? null : obstacleTo(commit, tablet);
+                if (obstacle != null) {
+                    return obstacle;
+                }
                 if (!tablet.publish(published, schemas)) {
                     return outOfTurn("a version", tablet);
+                }
+                if (commit != null) {
+                    tablet.transactions().take(Transactions.Attempt.of(commit), commit.rows(), writtenAtMillis);
+                    for (StagedBatch batch : commit.batches()) {
+                        tablet.staged().remove(batch);
+                        garbage.addFile(batch.listKey());
+                    }
                 }
                 published.uploads().forEach(ledger::commit);
                 published.obsolete().forEach(garbage::addFile);
@@ -244,7 +276,49 @@ public final class Manifest implements LogState {
         return Outcome.DONE;
     }
 
+    /** The version of a repeat is refused too, since an earlier one has its rows. */
+    private @Nullable Outcome obstacleTo(StagedCommit commit, Tablet home) {
+        if (!commit.batches().stream().allMatch(home.staged()::has)) {
+            return new Outcome.Refused(ErrorCode.BUSY, "a part of " + home + " was committed or removed meanwhile");
+        }
+        return home.transactions()
+                .obstacleTo(Transactions.Attempt.of(commit), rationBytes())
+                .map(outcome -> outcome instanceof Outcome.Refused ? outcome : outOfTurn("a commit", home))
+                .orElse(null);
+    }
+
+    /** A second copy's upload is not committed, so its files are orphans. */
+    private Outcome stage(LogRecord.Staged staged, Tablet home) {
+        if (home.staged().hasACopyOf(staged.batch())) {
+            return Outcome.DONE;
+        }
+        if (home.staged().sizeBytes() >= rationBytes()) {
+            return new Outcome.Refused(
+                    ErrorCode.LIMIT_EXCEEDED,
+                    "the node of " + home
+                            + " has no room to remember more staged parts. Commit some, drop tables or add nodes");
+        }
+        home.staged().add(staged.batch());
+        ledger.commit(staged.upload());
+        return Outcome.DONE;
+    }
+
+    private Outcome commit(LogRecord.Append small, Tablet home, Runnable addRows) {
+        var attempt = Transactions.Attempt.of(small);
+        return home.transactions().obstacleTo(attempt, rationBytes()).orElseGet(() -> {
+            home.transactions().take(attempt, small.rows(), writtenAtMillis);
+            if (small.rows() > 0) {
+                addRows.run();
+                rowsAdded += small.rows();
+            }
+            return Outcome.DONE;
+        });
+    }
+
     private Outcome append(LogRecord.Append append, Tablet tablet, Runnable addRows) {
+        if (append.commit()) {
+            return commit(append, tablet, addRows);
+        }
         switch (tablet.streams().append(append, rationBytes())) {
             case Streams.Refused refused -> {
                 return refused.failure();
@@ -309,7 +383,7 @@ public final class Manifest implements LogState {
             lastChanged.add(tablet);
             tablet.remove();
             tablet.definition().schemas().forEach(schemas::release);
-            streamBytes -= tablet.streams().sizeBytes();
+            writerBytes -= tablet.writerBytes();
             remove.files().forEach(garbage::addFile);
             tablets.remove(new Key(remove.table(), remove.index()));
         }
@@ -384,7 +458,7 @@ public final class Manifest implements LogState {
         lastChanged.add(tablet);
         tablet.placeAt(tabletsAdded++);
         tablet.shareSchemas(schemas);
-        streamBytes += tablet.streams().sizeBytes();
+        writerBytes += tablet.writerBytes();
         tablets.put(new Key(tablet.definition().name(), tablet.index()), tablet);
     }
 
@@ -534,11 +608,11 @@ public final class Manifest implements LogState {
         return ledger;
     }
 
-    /** About how much memory its tablets, schemas, streams and tombstones take. Rows are counted by {@link #holdings}. */
+    /** About how much memory its tablets, schemas, writers and tombstones take. Rows are counted by {@link #holdings}. */
     public long stateBytes() {
         return (long) TABLET_BYTES * tablets.size()
                 + schemas.sizeBytes()
-                + streamBytes
+                + writerBytes
                 + (long) TOMBSTONE_BYTES * tombstones.size();
     }
 

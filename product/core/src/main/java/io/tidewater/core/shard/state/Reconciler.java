@@ -5,6 +5,7 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.Snapshot;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -61,7 +62,14 @@ public final class Reconciler {
         manifests.stream()
                 .filter(manifest -> woundBack.contains(manifest.shard()))
                 .flatMap(manifest -> manifest.tablets().stream())
-                .forEach(tablet -> tablet.streams().replaceTokens(LEAP));
+                .forEach(Reconciler::fenceWriters);
+    }
+
+    /** The lost part of the log may have committed a staged part or let go of it, and its files may be gone since. */
+    private static void fenceWriters(Tablet tablet) {
+        tablet.streams().replaceTokens(LEAP);
+        tablet.transactions().replaceAll(entry -> entry.heldBy(0));
+        tablet.staged().forgetAll();
     }
 
     /** The shards of a whole cluster that lack something which another's tablet shows that they had logged. Changes nothing. */
@@ -199,6 +207,7 @@ public final class Reconciler {
     private void noteHole(Tablet tablet) {
         holed.add(tablet.ref().table());
         tablet.streams().stopThoseWithRows();
+        tablet.transactions().replaceAll(SavedTransaction::stoppedIfItHasRows);
     }
 
     private void matchHomes(Manifest manifest) {

@@ -5,9 +5,11 @@ import io.tidewater.api.table.BaseTable;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.SavedMerge;
+import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.format.record.TabletRef;
 import io.tidewater.core.format.snapshot.SavedGeneration;
 import io.tidewater.core.format.snapshot.SavedTablet;
+import io.tidewater.core.format.snapshot.SavedTransaction;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -22,6 +24,8 @@ public final class Tablet {
 
     private final TabletRef ref;
     private final Streams streams;
+    private final Transactions transactions;
+    private final StagedParts staged;
     private final Generations generations;
     private TableDefinition definition;
     private @Nullable Home home;
@@ -29,10 +33,19 @@ public final class Tablet {
     private long place;
     private boolean removed;
 
-    Tablet(TableDefinition definition, int index, Streams streams, Generations generations, @Nullable Home home) {
+    Tablet(
+            TableDefinition definition,
+            int index,
+            Streams streams,
+            List<SavedTransaction> transactions,
+            List<StagedBatch> staged,
+            Generations generations,
+            @Nullable Home home) {
         this.ref = new TabletRef(definition.name(), definition.id(), index);
         this.definition = definition;
         this.streams = streams;
+        this.transactions = new Transactions(definition.name(), transactions);
+        this.staged = new StagedParts(staged);
         this.generations = generations;
         this.home = home;
     }
@@ -42,6 +55,8 @@ public final class Tablet {
                 definition,
                 index,
                 new Streams(List.of(), List.of(), 0),
+                List.of(),
+                List.of(),
                 new Generations(holdings, 0, List.of(), List.of(), 1),
                 home);
     }
@@ -64,6 +79,8 @@ public final class Tablet {
                 definition,
                 saved.index(),
                 new Streams(saved.streams(), saved.formerWriters(), saved.lastToken()),
+                saved.transactions(),
+                saved.staged(),
                 generations,
                 saved.home() == null ? null : Home.restore(saved.home()));
         if (saved.ticketBase() != null) {
@@ -89,6 +106,8 @@ public final class Tablet {
                 streams.entries(),
                 streams.formerWriters(),
                 streams.lastToken(),
+                transactions.entries(),
+                staged.batches(),
                 generations.retiredThrough(),
                 generations.merges().stream().map(SavedMerge::of).toList(),
                 generations.unmerged().stream().map(SavedGeneration::of).toList(),
@@ -110,6 +129,20 @@ public final class Tablet {
 
     public Streams streams() {
         return streams;
+    }
+
+    /** Only a home has any. */
+    public Transactions transactions() {
+        return transactions;
+    }
+
+    public StagedParts staged() {
+        return staged;
+    }
+
+    /** About how much memory it keeps for its writers, besides rows. */
+    long writerBytes() {
+        return streams.sizeBytes() + transactions.sizeBytes() + staged.sizeBytes();
     }
 
     public Generations generations() {

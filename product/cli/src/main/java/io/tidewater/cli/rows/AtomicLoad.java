@@ -1,0 +1,46 @@
+package io.tidewater.cli.rows;
+
+import io.tidewater.api.schema.Schema;
+import io.tidewater.cli.command.Session;
+import io.tidewater.cli.terminal.ProgressBar;
+import io.tidewater.cli.terminal.Terminal;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BiFunction;
+
+/** Files whose rows go into one commit. They are read once, since a bad row found midway leaves nothing stored. */
+record AtomicLoad(List<Input> inputs, Notes notes, Session session, Terminal terminal) {
+    /** Gives every row to a transaction or a part, and returns their count. */
+    long send(Schema table, BiFunction<Schema, byte[], CompletableFuture<Void>> writer) throws IOException {
+        var bar = new ProgressBar(terminal, "Staging", 0);
+        var rows = new AtomicLong();
+        for (Input input : inputs) {
+            Optional<PinnedFile> file = input.isPipe() ? Optional.empty() : Optional.of(input.pin());
+            Load.read(input, inputs.size() == 1, table, 0, batch -> {
+                session.await(writer.apply(batch.schema(), batch.bytes()));
+                bar.show(rows.addAndGet(batch.rowCount()));
+            });
+            input.refuseUnendedLine();
+            input.noteSkippedRows();
+            if (file.isPresent()) {
+                file.get().checkContents();
+            }
+        }
+        notes.ofValuesGiven(inputs);
+        return rows.get();
+    }
+
+    /** The same for two loads only if they give the same rows. */
+    String fingerprint(Schema table, List<String> flags) throws IOException {
+        var parts = new ArrayList<String>();
+        for (Input input : inputs) {
+            parts.add(input.pin().fingerprint());
+            parts.addAll(input.folders().usedBy(table));
+        }
+        return Fingerprint.of(parts, flags);
+    }
+}

@@ -1,0 +1,218 @@
+package io.tidewater.cli.rows;
+
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.text.Words;
+import io.tidewater.api.transaction.CommitHandle;
+import io.tidewater.api.transaction.Part;
+import io.tidewater.api.transaction.TransactionState;
+import io.tidewater.cli.command.ClientAction;
+import io.tidewater.cli.command.Consent;
+import io.tidewater.cli.command.Exit;
+import io.tidewater.cli.command.Group;
+import io.tidewater.cli.command.Session;
+import io.tidewater.cli.terminal.Terminal;
+import io.tidewater.cli.terminal.TextTable;
+import io.tidewater.cli.terminal.Units;
+import io.tidewater.client.transaction.PartWriter;
+import io.tidewater.client.transaction.TransactionWriter;
+import io.tidewater.client.transaction.Transactions;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import org.jspecify.annotations.Nullable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+
+/** Groups the commands about transactions. */
+@Command(
+        name = "transaction",
+        header = "Store a job's rows together with its cursor, or not at all.",
+        footer = "tidewater transaction list web.clicks")
+public final class TransactionCommand implements Group {
+    private static final String FILES = "Files, folders or globs, or - for standard input.";
+
+    @Override
+    public List<Class<?>> members() {
+        return List.of(Open.class, Stage.class, Commit.class, ListTransactions.class, Delete.class);
+    }
+
+    /** The two words that name a transaction. */
+    static final class Name {
+        @Parameters(index = "0", paramLabel = "TABLE", description = "The table.")
+        private TableName table;
+
+        @Parameters(index = "1", paramLabel = "NAME", description = "The transaction's name.")
+        private String name;
+    }
+
+    @Command(
+            name = "open",
+            header = "Fence a name's earlier holders, and print its cursor and a handle to commit with.",
+            footer = "tidewater transaction open web.clicks nightly --json")
+    static final class Open extends ClientAction {
+        private record Opened(
+                String handle, long commits, @Nullable String cursor) {}
+
+        @Mixin
+        private Name of;
+
+        @Override
+        protected Exit run(Session session, Terminal terminal) {
+            TransactionWriter out =
+                    session.await(of.table, session.transactions().open(of.table, of.name));
+            var text = new TextTable()
+                    .row("HANDLE", "COMMITS", "CURSOR")
+                    .row(out.handle(), Units.number(out.commits()), Objects.toString(out.cursor(), "-"));
+            return report(terminal, new Opened(out.handle().toString(), out.commits(), out.cursor()), text.toString());
+        }
+    }
+
+    @Command(
+            name = "stage",
+            header = "Stage the rows of files as a part, which nobody sees unless a commit names it.",
+            footer = "echo '{\"id\": 3}' | tidewater transaction stage web.clicks - --format jsonl")
+    static final class Stage extends ClientAction {
+        private record Staged(String part, long rows) {}
+
+        @Parameters(index = "0", paramLabel = "TABLE", description = "The table.")
+        private TableName table;
+
+        @Parameters(index = "1..*", arity = "1..*", paramLabel = "FILE", description = FILES)
+        private List<Path> files;
+
+        @Mixin
+        private InputFlags inputFlags;
+
+        @Override
+        protected Exit run(Session session, Terminal terminal) throws IOException {
+            TableDefinition definition =
+                    session.await(table, session.tables().describe(table)).definition();
+            PartWriter out = session.transactions().stage(definition);
+            long rows = loadOf(files, inputFlags, definition, session, terminal).send(out.schema(), out::appendEncoded);
+            String part = session.await(out.finish()).toString();
+            return report(terminal, new Staged(part, rows), part);
+        }
+    }
+
+    @Command(
+            name = "commit",
+            header = "Store the rows of files, staged parts and a cursor together.",
+            footer =
+                    "echo '{\"id\": 4}' | tidewater transaction commit web.clicks nightly - --format jsonl --cursor day-1 --handle \"$(tidewater transaction open web.clicks nightly | awk 'NR == 2 {print $1}')\"")
+    static final class Commit extends ClientAction {
+        /** @param handle for the holder's next commit */
+        private record Committed(String handle, long commits, long rows) {}
+
+        @Mixin
+        private Name of;
+
+        @Parameters(index = "2..*", arity = "0..*", paramLabel = "FILE", description = FILES)
+        private List<Path> files = new ArrayList<>();
+
+        @Option(
+                names = "--handle",
+                required = true,
+                paramLabel = "HANDLE",
+                description = "From opening the transaction, or from its last commit.")
+        private String handle;
+
+        @Option(names = "--cursor", paramLabel = "TEXT", description = "The new cursor. Without it the last one stays.")
+        private @Nullable String cursor;
+
+        @Option(names = "--part", paramLabel = "PART", split = ",", description = "A staged part to commit too.")
+        private List<String> parts = new ArrayList<>();
+
+        @Mixin
+        private InputFlags inputFlags;
+
+        @Override
+        protected Exit run(Session session, Terminal terminal) throws IOException {
+            var next = CommitHandle.parse(handle);
+            List<Part> staged = parts.stream().map(Part::parse).toList();
+            TableDefinition definition =
+                    session.await(of.table, session.tables().describe(of.table)).definition();
+            TransactionWriter out = session.transactions().resume(definition, of.name, next);
+            long rows = loadOf(files, inputFlags, definition, session, terminal).send(out.schema(), out::appendEncoded);
+            long number = session.await(out.commit(cursor, staged));
+            return report(
+                    terminal,
+                    new Committed(out.handle().toString(), number, rows),
+                    "Committed " + Words.counted(rows, "row")
+                            + (staged.isEmpty() ? "" : " and " + Words.counted(staged.size(), "part")) + " to "
+                            + of.table + ", as commit " + number + ".");
+        }
+    }
+
+    private static AtomicLoad loadOf(
+            List<Path> files, InputFlags flags, TableDefinition table, Session session, Terminal terminal)
+            throws IOException {
+        var notes = new Notes(terminal);
+        List<Input> inputs = Input.allOf(files, flags, terminal, notes);
+        notes.ofIdleFolders(inputs, table.schema());
+        return new AtomicLoad(inputs, notes, session, terminal);
+    }
+
+    @Command(
+            name = "list",
+            header = "List a table's transactions, with their cursors.",
+            footer = "tidewater transaction list web.clicks")
+    static final class ListTransactions extends ClientAction {
+        private record Line(
+                String transaction,
+                long commits,
+                long rows,
+                @Nullable String cursor) {}
+
+        @Parameters(paramLabel = "TABLE", description = "The table.")
+        private TableName table;
+
+        @Override
+        protected Exit run(Session session, Terminal terminal) {
+            List<Line> lines = session.await(table, session.transactions().list(table)).stream()
+                    .map(state -> new Line(state.name(), state.commits(), state.rows(), state.cursor()))
+                    .toList();
+            var text = new TextTable().row("TRANSACTION", "COMMITS", "ROWS", "CURSOR");
+            for (Line line : lines) {
+                text.row(
+                        line.transaction(),
+                        Units.number(line.commits()),
+                        Units.number(line.rows()),
+                        Objects.toString(line.cursor(), "-"));
+            }
+            return report(terminal, lines, text.toString());
+        }
+    }
+
+    @Command(
+            name = "delete",
+            header = "Forget a transaction's cursor, and fence its holder. Its rows stay.",
+            footer = "tidewater transaction delete web.clicks nightly --dry-run")
+    static final class Delete extends ClientAction {
+        @Mixin
+        private Name of;
+
+        @Mixin
+        private Consent consent;
+
+        @Override
+        protected Exit run(Session session, Terminal terminal) throws IOException {
+            TransactionState state = Transactions.find(
+                    of.table,
+                    of.name,
+                    session.await(of.table, session.transactions().list(of.table)));
+            String deed = "delete transaction \"%s\" of %s, which has %s"
+                    .formatted(of.name, of.table, Words.counted(state.commits(), "commit"));
+            if (!consent.given(deed, terminal, json())) {
+                return Exit.DONE;
+            }
+            session.await(session.transactions().delete(of.table, of.name));
+            return report(terminal, Map.of("deleted", of.name), "Deleted transaction \"" + of.name + "\".");
+        }
+    }
+}

@@ -1,0 +1,84 @@
+package io.tidewater.client;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.transaction.Part;
+import io.tidewater.client.transaction.TransactionWriter;
+import java.util.List;
+import java.util.Map;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * Stores rows together with a cursor, or not at all, for one thread that may block. It may commit several times.
+ *
+ * <pre>{@code
+ * try (var out = tidewater.transaction("web.visits", "sessionize")) {
+ *     out.append(rowsAfter(out.cursor()));
+ *     out.commit(newCursor);
+ * }
+ * }</pre>
+ */
+public final class Transaction implements AutoCloseable {
+    private final TransactionWriter writer;
+    private final Waiter waiter;
+    private final RowFeed feed;
+
+    Transaction(TransactionWriter writer, Waiter waiter) {
+        this.writer = writer;
+        this.waiter = waiter;
+        this.feed = new RowFeed(writer.schema(), writer::append, writer::abandon, waiter);
+    }
+
+    public Schema schema() {
+        return writer.schema();
+    }
+
+    /** The last committed cursor, or null if there is none. */
+    public @Nullable String cursor() {
+        return writer.cursor();
+    }
+
+    /** The number of the name's last commit, or 0. */
+    public long commits() {
+        return writer.commits();
+    }
+
+    /** Adds rows to the next commit. If they are refused, none is added. */
+    public void append(RowBatch batch) {
+        feed.append(batch);
+    }
+
+    /** The same for any number of rows. A failure after the first of them were taken ends the transaction. */
+    public void append(Iterable<? extends Map<String, ?>> rows) {
+        feed.append(rows);
+    }
+
+    /** Returns the commit's number once it is durable. Without a cursor the last one stays. */
+    public long commit(@Nullable String cursor) {
+        return commit(cursor, List.of());
+    }
+
+    /** The same, and commits the parts that {@link StagedPart#finish} gave, in any process. */
+    public long commit(@Nullable String cursor, List<String> parts) {
+        return waiter.await(
+                writer.commit(cursor, parts.stream().map(Part::parse).toList()));
+    }
+
+    /** Ends it on purpose without the rows since the last commit. */
+    public void abandon() {
+        writer.abandon();
+    }
+
+    /** Stores nothing, and throws if that leaves out rows. */
+    @Override
+    public void close() {
+        if (writer.abandon()) {
+            throw new TidewaterException(
+                    ErrorCode.BAD_REQUEST,
+                    "rows were appended to " + writer
+                            + " and not committed, so they are not stored: call commit, or abandon");
+        }
+    }
+}

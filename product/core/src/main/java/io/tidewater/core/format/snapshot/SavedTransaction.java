@@ -1,0 +1,87 @@
+package io.tidewater.core.format.snapshot;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.annotation.JsonFormat;
+import com.fasterxml.jackson.annotation.JsonPropertyOrder;
+import io.tidewater.api.rows.BatchDigest;
+import io.tidewater.api.transaction.Part;
+import io.tidewater.api.transaction.TransactionState;
+import java.util.List;
+import java.util.UUID;
+import org.jspecify.annotations.Nullable;
+
+/**
+ * What a table's home remembers under one transaction name.
+ *
+ * @param token the holder's, or 0 if there is none
+ * @param commits the number of the last commit
+ * @param last what that commit held
+ * @param committers the latest holders that committed, oldest first. A holder whose reply was lost learns its outcome here
+ * @param forgottenThrough commits through this one were made by holders that are no longer listed
+ * @param stopped the table has lost rows that the cursor may count, so the name cannot be opened
+ */
+public record SavedTransaction(
+        String name,
+        long token,
+        long commits,
+        long rows,
+        @Nullable String cursor,
+        @Nullable CommitDigest last,
+        List<PastCommitter> committers,
+        long forgottenThrough,
+        boolean stopped) {
+
+    /**
+     * Tells a repeat of a commit from another one with its number.
+     *
+     * @param schemaId that of the rows in the commit's record, or {@link #OF_PARTS} if it has none
+     * @param hash of those rows' values, or of the parts' names
+     */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    @JsonPropertyOrder({"schema_id", "hash"})
+    public record CommitDigest(int schemaId, long hash) {
+        private static final int OF_PARTS = -1;
+
+        public static CommitDigest of(List<Part> parts) {
+            return new CommitDigest(
+                    OF_PARTS,
+                    parts.stream()
+                            .mapToLong(part -> UUID.nameUUIDFromBytes(
+                                            part.toString().getBytes(UTF_8))
+                                    .getMostSignificantBits())
+                            .sum());
+        }
+
+        public boolean differsFrom(CommitDigest other) {
+            return BatchDigest.differ(
+                    hash, other.hash, schemaId == other.schemaId || Math.min(schemaId, other.schemaId) == OF_PARTS);
+        }
+    }
+
+    /** A holder, and the number and time of the last commit that it made. */
+    @JsonFormat(shape = JsonFormat.Shape.ARRAY)
+    @JsonPropertyOrder({"token", "number", "at_millis"})
+    public record PastCommitter(long token, long number, long atMillis) {}
+
+    public static SavedTransaction unused(String name) {
+        return new SavedTransaction(name, 0, 0, 0, null, null, List.of(), 0, false);
+    }
+
+    public SavedTransaction heldBy(long holder) {
+        return new SavedTransaction(name, holder, commits, rows, cursor, last, committers, forgottenThrough, stopped);
+    }
+
+    /** For a table that has lost rows. Nothing says whose they were. */
+    public SavedTransaction stoppedIfItHasRows() {
+        return rows == 0 ? this : asStopped();
+    }
+
+    public SavedTransaction asStopped() {
+        return new SavedTransaction(name, 0, commits, rows, cursor, last, List.of(), commits, true);
+    }
+
+    public TransactionState state() {
+        return new TransactionState(name, token, commits, rows, cursor);
+    }
+}

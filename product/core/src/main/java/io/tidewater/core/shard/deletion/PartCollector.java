@@ -1,0 +1,110 @@
+package io.tidewater.core.shard.deletion;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.snapshot.SavedTransaction;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.runtime.Environment;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Tablet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
+import java.util.stream.Gatherers;
+import java.util.stream.Stream;
+
+/**
+ * Lets go of the staged parts that nobody will commit: those of a holder that has been fenced, and those that have waited too
+ * long. The clock only chooses when. A record makes the garbage, and a commit that comes after it fails (rule R12). Runs on the loop.
+ */
+public final class PartCollector {
+    private static final int AT_ONCE = 16;
+
+    private final ShardContext context;
+    private final Set<Tablet> homes = new LinkedHashSet<>();
+    private boolean running;
+
+    public PartCollector(ShardContext context) {
+        this.context = context;
+    }
+
+    public void start() {
+        context.manifest().tablets().forEach(this::watch);
+    }
+
+    /** Must be told of each home that has taken a batch. A shard that never has any runs no timer. */
+    public void watch(Tablet home) {
+        if (!home.staged().isEmpty() && homes.add(home) && !running) {
+            running = true;
+            context.chores().repeatInSteps(context.settings().sweepInterval(), this::round);
+        }
+    }
+
+    private CompletableFuture<Void> round(Runnable stepped) {
+        homes.removeIf(home -> home.isDropped() || home.staged().isEmpty());
+        CompletableFuture<Void> all = Futures.done();
+        for (Tablet home : List.copyOf(homes)) {
+            // A table whose bucket is down holds up no other, and still fails the round.
+            CompletableFuture<Void> before = all;
+            all = before.exceptionally(_ -> null)
+                    .thenComposeAsync(_ -> collect(home, stepped), context.env().loop())
+                    .thenCompose(_ -> before);
+        }
+        return all;
+    }
+
+    private CompletableFuture<Void> collect(Tablet home, Runnable stepped) {
+        CompletableFuture<Void> done = Futures.done();
+        for (List<StagedBatch> some :
+                spentIn(home).gather(Gatherers.windowFixed(AT_ONCE)).toList()) {
+            done = done.thenCompose(_ -> Futures.all(
+                            some.stream().map(batch -> unstage(home, batch)).toList()))
+                    .thenRun(stepped);
+        }
+        return done;
+    }
+
+    private Stream<StagedBatch> spentIn(Tablet home) {
+        List<StagedBatch> batches = home.staged().batches();
+        long oldest =
+                context.commitTimeMillis() - context.settings().partRetention().toMillis();
+        Set<String> fresh = batches.stream()
+                .filter(batch -> batch.stagedAtMillis() >= oldest)
+                .map(StagedBatch::part)
+                .collect(Collectors.toSet());
+        Set<Long> holders = home.transactions().entries().stream()
+                .map(SavedTransaction::token)
+                .collect(Collectors.toSet());
+        return batches.stream()
+                .filter(batch ->
+                        !fresh.contains(batch.part()) || (batch.token() != 0 && !holders.contains(batch.token())));
+    }
+
+    /** If the list is damaged its files stay, since nothing else names them. */
+    private CompletableFuture<Outcome> unstage(Tablet home, StagedBatch batch) {
+        Environment env = context.env();
+        return context.resume(FileList.fetch(env.store(), batch.listKey(), env.background()))
+                .exceptionally(failure -> {
+                    TidewaterException cause = TidewaterException.from(failure);
+                    if (cause.code() != ErrorCode.CORRUPT) {
+                        throw cause;
+                    }
+                    return List.of();
+                })
+                .thenCompose(files -> context.log()
+                        .submit(
+                                new LogRecord.Unstaged(
+                                        home.ref(),
+                                        batch,
+                                        files.stream().map(DataFile::key).toList()),
+                                ShardLog.Pace.GATHER));
+    }
+}

@@ -1,0 +1,141 @@
+package io.tidewater.core.shard.merge;
+
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.lease.PackReads;
+import io.tidewater.core.lease.Workers;
+import io.tidewater.core.pack.UnmergedRows;
+import io.tidewater.core.port.Block;
+import io.tidewater.core.port.Lake;
+import io.tidewater.core.runtime.DecodingMemory;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Tablet;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Makes rows into data files and stores them, for a merge or a staged batch. It works on a few pieces at once, and lets go
+ * of each file once it is stored. Used once, on the loop.
+ */
+final class PassFiles {
+    private static final int PIECES_AT_ONCE = 4;
+
+    /** Until the commit, a file's details are copied into a manifest and a log record, through buffers that double. */
+    private static final int DETAIL_COPIES = 6;
+
+    private final ShardContext context;
+    private final PackReads reader;
+    private final Tablet tablet;
+    private final Queue<PassChunk> pieces;
+    private final int pieceCount;
+    private final List<DataFile> files = new ArrayList<>();
+    private final List<CompletableFuture<Void>> uploads = new ArrayList<>();
+    private long unstoredBytes;
+
+    /** Some files of a piece, and the rest of it. */
+    private record Step(Lake.Encoded encoded, Iterator<Lake.Encoded> rest) {
+        static Step of(Iterator<Lake.Encoded> steps) {
+            return new Step(steps.next(), steps);
+        }
+    }
+
+    PassFiles(ShardContext context, PackReads reader, Tablet tablet, List<PassChunk> pieces) {
+        this.context = context;
+        this.reader = reader;
+        this.tablet = tablet;
+        this.pieces = new ArrayDeque<>(pieces);
+        this.pieceCount = pieces.size();
+    }
+
+    /** Gives the files once all are encoded. The last ones may not be {@link #stored} yet. */
+    CompletableFuture<List<DataFile>> make(String keyPrefix, Workers.Worker worker) {
+        return Futures.allOf(IntStream.range(0, PIECES_AT_ONCE)
+                        .mapToObj(_ -> nextPiece(keyPrefix, worker).whenComplete((_, _) -> pieces.clear()))
+                        .toArray(CompletableFuture[]::new))
+                .thenApply(_ -> {
+                    worker.holds(unstoredBytes
+                            + files.stream()
+                                    .mapToLong(file -> DETAIL_COPIES * (long) file.details().length)
+                                    .sum());
+                    return List.copyOf(files);
+                });
+    }
+
+    CompletableFuture<Void> stored() {
+        return Futures.allOf(uploads.toArray(CompletableFuture[]::new));
+    }
+
+    /** Whether the store has answered for every file so far. */
+    boolean isUploaded() {
+        return uploads.stream().allMatch(CompletableFuture::isDone);
+    }
+
+    private CompletableFuture<Void> nextPiece(String keyPrefix, Workers.Worker worker) {
+        PassChunk piece = pieces.poll();
+        if (piece == null) {
+            return Futures.done();
+        }
+        TableDefinition table = tablet.definition();
+        String prefix = piece.number() == 0 ? keyPrefix : keyPrefix + "p" + piece.number();
+        Lake lake = context.env().lake();
+        DecodingMemory.Lease memory = worker.leaseDecodingMemory();
+        CompletableFuture<Step> first = reader.fetch(piece.packed())
+                .thenComposeAsync(
+                        ranges -> {
+                            List<Block> blocks = UnmergedRows.blocksOf(ranges, piece.logged());
+                            return memory.take(
+                                    UnmergedRows.decodingBytes(table, blocks, lake.blocks(), Lake.SORTING_BYTES),
+                                    () -> Step.of(lake.join(table, blocks, prefix, pieceCount)),
+                                    worker);
+                        },
+                        worker);
+        return store(first, Futures.done(), keyPrefix, worker, memory).whenComplete((_, _) -> memory.giveBack());
+    }
+
+    /**
+     * A piece's next step is made while this one goes up, once the one {@code before} is stored. The last is left to go up
+     * beside the version's metadata.
+     */
+    private CompletableFuture<Void> store(
+            CompletableFuture<Step> making,
+            CompletableFuture<Void> before,
+            String keyPrefix,
+            Workers.Worker worker,
+            DecodingMemory.Lease memory) {
+        return context.resume(making).thenCompose(step -> {
+            files.addAll(step.encoded.files());
+            CompletableFuture<Void> stored = context.upload(step.encoded.uploads(), worker.due());
+            Iterator<Lake.Encoded> rest = step.rest;
+            if (rest.hasNext()) {
+                watch(before, worker, memory);
+                return before.thenCompose(_ ->
+                        store(Futures.supplyAsync(() -> Step.of(rest), worker), stored, keyPrefix, worker, memory));
+            }
+            memory.giveBack();
+            if (!pieces.isEmpty()) {
+                return Futures.allOf(before, stored).thenCompose(_ -> nextPiece(keyPrefix, worker));
+            }
+            uploads.add(stored);
+            unstoredBytes +=
+                    step.encoded.files().stream().mapToLong(DataFile::sizeBytes).sum();
+            return before;
+        });
+    }
+
+    private void watch(CompletableFuture<Void> upload, Workers.Worker worker, DecodingMemory.Lease memory) {
+        if (!upload.isDone() && memory.isHeld()) {
+            context.chores().after(Workers.PATIENCE, () -> {
+                if (!upload.isDone()) {
+                    worker.isHeldUpWith(memory);
+                    watch(upload, worker, memory);
+                }
+            });
+        }
+    }
+}

@@ -1,0 +1,157 @@
+package io.tidewater.core.shard.merge;
+
+import io.tidewater.api.table.DataFile;
+import io.tidewater.api.table.Generation;
+import io.tidewater.api.time.Futures;
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.lease.Leases;
+import io.tidewater.core.lease.Workers;
+import io.tidewater.core.log.ShardLog;
+import io.tidewater.core.port.Lake;
+import io.tidewater.core.shard.context.ShardContext;
+import io.tidewater.core.shard.state.Manifest;
+import io.tidewater.core.shard.state.Tablet;
+import java.nio.ByteBuffer;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Consumer;
+
+/**
+ * Makes each batch of a part into data files, on the workers that passes use, and logs it as staged. The rows are held only
+ * until their files are stored, and never enter the log or a pack. Runs on the loop.
+ */
+public final class Stager {
+    private record Place(Tablet home, String part, long index) {}
+
+    private final ShardContext context;
+    private final Leases leases;
+    private final Consumer<Tablet> onStaged;
+    private final Map<Place, Staging> underWay = new LinkedHashMap<>();
+
+    /** @param onStaged is told of each home that has taken a batch */
+    public Stager(ShardContext context, Leases leases, Consumer<Tablet> onStaged) {
+        this.context = context;
+        this.leases = leases;
+        this.onStaged = onStaged;
+        context.log().onClose(() -> List.copyOf(underWay.values()).forEach(Staging::withdraw));
+    }
+
+    /**
+     * A batch without rows is not staged, and does not count among its part's. One that is sent again joins its first copy, or
+     * one that takes longer than a call may wait would never end.
+     */
+    public CompletableFuture<Outcome> stage(LogRecord.Append batch, Tablet home) {
+        if (batch.rows() == 0) {
+            return Futures.completed(Outcome.DONE);
+        }
+        if (!context.log().isOpen()) {
+            return Futures.failed(context.log().moved());
+        }
+        var place = new Place(home, batch.stream(), batch.sequence());
+        Staging staging = underWay.get(place);
+        if (staging == null) {
+            staging = new Staging(batch, home);
+            underWay.put(place, staging);
+            long bytes = staging.bytes();
+            leases.rows().countWaiting(bytes);
+            staging.outcome.whenComplete((_, _) -> {
+                underWay.remove(place);
+                leases.rows().countWaiting(-bytes);
+                onStaged.accept(home);
+            });
+            leases.workers().enqueue(staging, context.dueNow(home.ref().table()));
+        }
+        return staging.outcome;
+    }
+
+    private final class Staging implements Workers.Job {
+        final CompletableFuture<Outcome> outcome = Futures.pending();
+        private final LogRecord.Append batch;
+        private final Tablet home;
+        private final int bucket;
+
+        Staging(LogRecord.Append batch, Tablet home) {
+            this.batch = batch;
+            this.home = home;
+            this.bucket = context.bucketForFilesOf(home);
+        }
+
+        @Override
+        public long bytes() {
+            return batch.batch().length;
+        }
+
+        @Override
+        public int bucket() {
+            return bucket;
+        }
+
+        void withdraw() {
+            leases.workers().remove(this);
+            outcome.completeExceptionally(context.log().moved());
+        }
+
+        @Override
+        public CompletableFuture<?> run(Workers.Worker worker) {
+            CompletableFuture<Outcome> logged = home.isDropped()
+                    ? Futures.completed(Manifest.noSuchTable(home.ref()))
+                    : context.uploads()
+                            .withLot(
+                                    home.definition(),
+                                    lot -> store(lot.keyPrefix(), worker).thenCompose(listKey -> {
+                                        // A log that is stuck must not keep other shards' jobs out of the pool.
+                                        worker.end();
+                                        var staged = new StagedBatch(
+                                                batch.stream(),
+                                                (int) batch.sequence(),
+                                                batch.token(),
+                                                listKey,
+                                                batch.rows(),
+                                                context.commitTimeMillis());
+                                        return context.log()
+                                                .submit(
+                                                        new LogRecord.Staged(home.ref(), staged, lot.number()),
+                                                        ShardLog.Pace.GATHER);
+                                    }));
+            return logged.whenComplete((result, failure) -> {
+                if (failure == null) {
+                    outcome.complete(result);
+                } else {
+                    outcome.completeExceptionally(failure);
+                }
+            });
+        }
+
+        /** Gives the key of the files' list, once it and they are stored. */
+        private CompletableFuture<String> store(String keyPrefix, Workers.Worker worker) {
+            var rows = new Generation.LoggedRows(0, batch.schemaId(), ByteBuffer.wrap(batch.batch()));
+            var output =
+                    new PassFiles(context, leases.packs(), home, List.of(new PassChunk(0, List.of(), List.of(rows))));
+            String listKey = keyPrefix + FileList.SUFFIX;
+            int level = context.env().level().current();
+            return output.make(keyPrefix, worker)
+                    .thenCompose(files -> context.resume(
+                            Futures.supplyAsync(() -> FileList.encode(requireAll(files), level), worker)))
+                    .thenCompose(list -> {
+                        worker.encoded();
+                        return Futures.allOf(
+                                output.stored(), context.upload(List.of(new Lake.Upload(listKey, list)), worker.due()));
+                    })
+                    .thenApply(_ -> listKey);
+        }
+
+        private List<DataFile> requireAll(List<DataFile> files) {
+            long rows = files.stream().mapToLong(DataFile::rows).sum();
+            if (rows != batch.rows()) {
+                throw new IllegalStateException(
+                        "a batch of " + batch.rows() + " rows for " + home + " made files of " + rows);
+            }
+            return files;
+        }
+    }
+}

@@ -1,0 +1,229 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.api.Limits;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.transaction.Part;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.SavedDigest;
+import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.record.StagedCommit;
+import io.tidewater.core.format.snapshot.SavedTransaction;
+import io.tidewater.core.format.snapshot.SavedTransaction.CommitDigest;
+import io.tidewater.core.format.snapshot.SavedTransaction.PastCommitter;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
+import org.jspecify.annotations.Nullable;
+
+/** A table's transaction names, and the checks that make each commit count once, and only for the name's holder. */
+public final class Transactions {
+    // These are part of the format, since they decide what logged records come to.
+    private static final int ENTRY_BYTES = 400;
+    private static final int COMMITTER_BYTES = 48;
+    private static final int CURSOR_STEP = 256;
+    private static final int COMMITTERS_AT_ANY_AGE = 8;
+    private static final int MOST_COMMITTERS = 128;
+    private static final long REMEMBERED_MILLIS = Duration.ofHours(1).toMillis();
+
+    /** What identifies a commit, of either kind. */
+    public record Attempt(
+            String name, long token, long number, @Nullable String cursor, CommitDigest digest) {
+        static Attempt of(LogRecord.Append small) {
+            SavedDigest rows = small.digest();
+            return new Attempt(
+                    small.stream(),
+                    small.token(),
+                    small.sequence(),
+                    small.cursor(),
+                    rows == null ? CommitDigest.of(List.of()) : new CommitDigest(small.schemaId(), rows.all()));
+        }
+
+        static Attempt of(StagedCommit staged) {
+            var parts = new ArrayList<Part>();
+            staged.batches().stream()
+                    .collect(Collectors.groupingBy(StagedBatch::part))
+                    .forEach((id, batches) -> parts.add(new Part(id, batches.size())));
+            return new Attempt(staged.name(), staged.token(), staged.number(), staged.cursor(), CommitDigest.of(parts));
+        }
+    }
+
+    private final TableName table;
+    private final TreeMap<String, SavedTransaction> entries = new TreeMap<>();
+    private long sizeBytes;
+
+    Transactions(TableName table, List<SavedTransaction> saved) {
+        this.table = table;
+        saved.forEach(this::put);
+    }
+
+    public List<SavedTransaction> entries() {
+        return List.copyOf(entries.values());
+    }
+
+    /** A name that is not known has no holder and no commits. */
+    public SavedTransaction named(String name) {
+        return Objects.requireNonNullElseGet(entries.get(name), () -> SavedTransaction.unused(name));
+    }
+
+    /** Nothing if the commit may go ahead. Otherwise what it has come to: an earlier copy is stored, or none can be. */
+    public Optional<Outcome> settled(Attempt commit) {
+        SavedTransaction entry = entries.get(commit.name());
+        if (entry == null) {
+            return Optional.of(refuse(ErrorCode.NO_SUCH_TRANSACTION, commit.name(), "was deleted or never opened"));
+        }
+        // Before the token, since the holder may have been fenced after its commit and before the reply reached it.
+        if (entry.committers().stream()
+                .anyMatch(past -> past.token() == commit.token() && past.number() == commit.number())) {
+            return Optional.of(
+                    contradicts(commit, entry)
+                            ? refuse(
+                                    ErrorCode.COMMIT_CONFLICT,
+                                    commit.name(),
+                                    "already has other rows or another cursor as commit " + commit.number()
+                                            + ", so these were not stored. Each commit takes the handle or number that follows the last")
+                            : Outcome.DONE);
+        }
+        if (entry.token() != commit.token()) {
+            return Optional.of(
+                    commit.number() <= entry.forgottenThrough()
+                            ? refuse(
+                                    ErrorCode.COMMIT_FORGOTTEN,
+                                    commit.name(),
+                                    "no longer knows whether commit " + commit.number()
+                                            + " was this holder's. Open it again, and go by its cursor")
+                            : refuse(
+                                    ErrorCode.TRANSACTION_FENCED,
+                                    commit.name(),
+                                    "has been opened by another holder, so this commit was not stored"));
+        }
+        return commit.number() == entry.commits() + 1
+                ? Optional.empty()
+                : Optional.of(refuse(
+                        ErrorCode.COMMIT_CONFLICT,
+                        commit.name(),
+                        "continues with commit " + (entry.commits() + 1) + ", not " + commit.number()));
+    }
+
+    /** About how much memory they take. */
+    long sizeBytes() {
+        return sizeBytes;
+    }
+
+    /** Gives the refusal, if there is one. A record that names another holder than the present one changes nothing. */
+    Optional<Outcome> hold(LogRecord.Hold hold, long ration) {
+        SavedTransaction entry = named(hold.name());
+        if (entry.stopped()) {
+            return Optional.of(refuse(
+                    ErrorCode.TRANSACTION_FENCED,
+                    hold.name(),
+                    "was stopped after a loss, because its cursor may not match the rows that the table holds. Find out which rows are there, run `tidewater transaction delete "
+                            + table + " " + hold.name() + "`, and commit the cursor that fits them"));
+        }
+        if (!entries.containsKey(hold.name())
+                && (entries.size() >= Limits.MAX_TRANSACTIONS_PER_TABLE || sizeBytes >= ration)) {
+            return Optional.of(noRoom(hold.name()));
+        }
+        if (entry.token() == hold.replaces()) {
+            put(entry.heldBy(hold.token()));
+        }
+        return Optional.empty();
+    }
+
+    Outcome forget(LogRecord.Forget forget) {
+        SavedTransaction entry = entries.get(forget.name());
+        if (entry != null && entry.token() != forget.token()) {
+            return refuse(
+                    ErrorCode.TRANSACTION_FENCED, forget.name(), "has been opened again since, so it was not deleted");
+        }
+        if (entry != null) {
+            entries.remove(entry.name());
+            sizeBytes -= sizeOf(entry);
+        }
+        return Outcome.DONE;
+    }
+
+    /** Like {@link #settled}, for the commit's record, which must also be within the ration. */
+    Optional<Outcome> obstacleTo(Attempt commit, long ration) {
+        return settled(commit)
+                .or(() -> sizeBytes >= ration
+                                && cursorBytes(commit.cursor())
+                                        > cursorBytes(named(commit.name()).cursor())
+                        ? Optional.of(noRoom(commit.name()))
+                        : Optional.empty());
+    }
+
+    /** Takes a commit that has no {@link #obstacleTo obstacle}. */
+    void take(Attempt commit, long rows, long atMillis) {
+        SavedTransaction old = named(commit.name());
+        var committers = new ArrayList<>(old.committers());
+        committers.removeIf(past -> past.token() == commit.token());
+        committers.add(new PastCommitter(commit.token(), commit.number(), atMillis));
+        long forgottenThrough = old.forgottenThrough();
+        while (committers.size() > MOST_COMMITTERS
+                || (committers.size() > COMMITTERS_AT_ANY_AGE
+                        && atMillis - committers.getFirst().atMillis() > REMEMBERED_MILLIS)) {
+            forgottenThrough = committers.removeFirst().number();
+        }
+        put(new SavedTransaction(
+                old.name(),
+                old.token(),
+                commit.number(),
+                old.rows() + rows,
+                commit.cursor() == null ? old.cursor() : commit.cursor(),
+                commit.digest(),
+                List.copyOf(committers),
+                forgottenThrough,
+                false));
+    }
+
+    /** See {@link Reconciler}. */
+    void replaceAll(UnaryOperator<SavedTransaction> change) {
+        entries().stream().map(change).forEach(this::put);
+    }
+
+    /** Only the last commit's contents are known. */
+    private static boolean contradicts(Attempt repeat, SavedTransaction entry) {
+        CommitDigest last = entry.last();
+        return repeat.number() == entry.commits()
+                && last != null
+                && (repeat.digest().differsFrom(last)
+                        || (repeat.cursor() != null && !repeat.cursor().equals(entry.cursor())));
+    }
+
+    private void put(SavedTransaction entry) {
+        SavedTransaction old = entries.put(entry.name(), entry);
+        sizeBytes += sizeOf(entry) - (old == null ? 0 : sizeOf(old));
+    }
+
+    private static long sizeOf(SavedTransaction entry) {
+        return ENTRY_BYTES
+                + entry.name().length()
+                + cursorBytes(entry.cursor())
+                + (long) COMMITTER_BYTES * entry.committers().size();
+    }
+
+    /** In steps, so that a cursor that gains a digit is hardly ever refused for it. */
+    private static long cursorBytes(@Nullable String cursor) {
+        return cursor == null ? 0 : (long) cursor.length() / CURSOR_STEP * CURSOR_STEP;
+    }
+
+    private Outcome noRoom(String name) {
+        return refuse(
+                ErrorCode.LIMIT_EXCEEDED,
+                name,
+                "finds no room: the table's " + entries.size() + " transaction names, of at most "
+                        + Limits.MAX_TRANSACTIONS_PER_TABLE + ", take " + sizeBytes
+                        + " bytes of its node's memory. Delete those that are finished");
+    }
+
+    private Outcome refuse(ErrorCode code, String name, String why) {
+        return new Outcome.Refused(code, "transaction \"" + name + "\" of " + table + " " + why);
+    }
+}

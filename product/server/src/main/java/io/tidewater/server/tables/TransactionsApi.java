@@ -1,0 +1,121 @@
+package io.tidewater.server.tables;
+
+import static io.tidewater.server.http.Handler.waiting;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.transaction.CommitHandle;
+import io.tidewater.api.transaction.Part;
+import io.tidewater.api.wire.Call;
+import io.tidewater.client.transaction.TransactionWriter;
+import io.tidewater.client.transaction.Transactions;
+import io.tidewater.server.calls.LargeReplies;
+import io.tidewater.server.calls.StrictReader;
+import io.tidewater.server.http.Answer;
+import io.tidewater.server.http.Endpoint;
+import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.Parameters;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Supplier;
+import org.jspecify.annotations.Nullable;
+
+/** The routes that open, commit, list and delete transactions, and stage their parts. */
+public final class TransactionsApi {
+    private static final String TRANSACTION = "/v1/tables/{table}/transactions/{name}";
+
+    record Opened(String handle, long commits, @Nullable String cursor) {}
+
+    /** @param handle for the holder's next commit */
+    record Committed(String handle, long commits) {}
+
+    record Staged(String part) {}
+
+    record PartsToCommit(String handle, @Nullable String cursor, List<String> parts) {}
+
+    private final ClientLogic client;
+    private final Executor bulk;
+
+    /** {@code bulk} decodes rows. */
+    public TransactionsApi(ClientLogic client, Executor bulk) {
+        this.client = client;
+        this.bulk = bulk;
+    }
+
+    public List<Endpoint> endpoints() {
+        return List.of(
+                Endpoint.of("GET", "/v1/tables/{table}/transactions", LargeReplies.reading(this::list)),
+                Endpoint.of("POST", TRANSACTION + "/open", waiting(this::open)),
+                Endpoint.of("POST", TRANSACTION + "/commit", waiting(this::commit)),
+                Endpoint.of("POST", TRANSACTION + "/commit-parts", waiting(this::commitParts)),
+                Endpoint.of("DELETE", TRANSACTION, waiting(this::delete)),
+                Endpoint.of("POST", "/v1/tables/{table}/parts", waiting(this::stage)));
+    }
+
+    private Answer list(Exchange exchange) {
+        var call = new Call.ListTransactions(exchange.parameters().only().table());
+        return Answer.json(exchange.await(client.caller(exchange).call(call)));
+    }
+
+    private Answer open(Exchange exchange) {
+        Parameters given = exchange.parameters().only();
+        TransactionWriter holder =
+                exchange.await(client.transactions(exchange).open(given.table(), given.path("name")));
+        return Answer.json(new Opened(holder.handle().toString(), holder.commits(), holder.cursor()));
+    }
+
+    private Answer commit(Exchange exchange) {
+        Parameters given = exchange.parameters().only("handle", "cursor");
+        var handle = CommitHandle.parse(given.text("handle")
+                .orElseThrow(() -> new TidewaterException(
+                        ErrorCode.BAD_REQUEST,
+                        "a commit needs the query parameter handle, as opening the transaction gave it")));
+        byte[] rows = exchange.takeBody();
+        Call.Append commit = Transactions.smallCommit(
+                given.table(),
+                given.path("name"),
+                handle,
+                given.text("cursor").orElse(null),
+                client.describe(exchange).schemaId(),
+                ClientLogic.formatOf(exchange),
+                rows);
+        decoding(exchange, () -> client.caller(exchange).call(commit));
+        return committed(handle);
+    }
+
+    private Answer commitParts(Exchange exchange) {
+        Parameters given = exchange.parameters().only();
+        PartsToCommit body = StrictReader.JSON.read(exchange.takeBody(), PartsToCommit.class);
+        var handle = CommitHandle.parse(body.handle());
+        List<Part> parts = body.parts().stream().map(Part::parse).toList();
+        exchange.await(client.transactions(exchange)
+                .resume(client.describe(exchange), given.path("name"), handle)
+                .commit(body.cursor(), parts));
+        return committed(handle);
+    }
+
+    private Answer stage(Exchange exchange) {
+        exchange.parameters().only();
+        byte[] rows = exchange.takeBody();
+        TableDefinition table = client.describe(exchange);
+        Part part = decoding(
+                exchange, () -> client.transactions(exchange).stage(table, ClientLogic.formatOf(exchange), rows));
+        return Answer.json(new Staged(part.toString()));
+    }
+
+    private Answer delete(Exchange exchange) {
+        Parameters given = exchange.parameters().only();
+        return Answer.json(exchange.await(client.transactions(exchange).delete(given.table(), given.path("name"))));
+    }
+
+    /** Rows are decoded on the thread that sends them. */
+    private <T> T decoding(Exchange exchange, Supplier<CompletableFuture<T>> send) {
+        return exchange.await(exchange.await(CompletableFuture.supplyAsync(() -> exchange.tie(send.get()), bulk)));
+    }
+
+    private static Answer committed(CommitHandle handle) {
+        return Answer.json(new Committed(handle.next().toString(), handle.number()));
+    }
+}

@@ -1,0 +1,155 @@
+"""Stages any number of rows as one part, and holds a few batches of them at a time."""
+
+import re
+import uuid
+from collections import deque
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from itertools import chain, islice
+from typing import Any, NamedTuple, Self
+
+import pyarrow as pa
+
+from ._batches import Batch, divide, encode, least_bytes, stream_of
+from ._errors import ErrorCode, TidewaterError
+from ._fitting import Fitter, OnRejected
+from ._protocol import Message
+from ._session import Session
+from ._tables import Table
+
+# Each batch becomes data files of its own. Rows up to this size need no part: they go with their commit.
+BATCH_BYTES = 8 << 20
+_BATCHES_AT_ONCE = 4
+
+# Each piece repeats the schema, so many small ones are joined as they gather.
+_MOST_PIECES = 256
+_FIRST_DICTS, _MOST_DICTS = 100, 50_000
+
+_TEXT = re.compile(r"([0-9a-f-]{36})\.([0-9]{1,9})")
+
+
+class Part(NamedTuple):
+    id: str
+    batches: int
+
+    @classmethod
+    def parse(cls, text: str) -> Self:
+        if not isinstance(text, str) or not (fields := _TEXT.fullmatch(text)):
+            why = f"{text!r:.100} is not a part: give the text that staging returned"
+            raise TidewaterError(ErrorCode.BAD_REQUEST, why)
+        return cls(fields[1], int(fields[2]))
+
+    def __str__(self) -> str:
+        return f"{self.id}.{self.batches}"
+
+
+def start(session: Session, call: Message) -> Callable[[], Message]:
+    """Sends a call, and gives a function that waits for its reply."""
+
+    async def send() -> Message:
+        return await session.router.call(call)
+
+    return session.start(send)
+
+
+def fitter_for(session: Session, table: Table, on_rejected: OnRejected | None) -> Fitter:
+    convert = {"op": "convert_rows", "table": table.name}
+    return Fitter(table.schema, lambda fields: start(session, convert | fields), on_rejected)
+
+
+class PartWriter:
+    """For one thread at a time. `token` is that of the only holder who may commit the part, or 0."""
+
+    def __init__(self, session: Session, table: Table, fitter: Fitter, token: int) -> None:
+        self.rows = 0
+        self.batches = 0
+        self._session = session
+        self._fitter = fitter
+        self._id = str(uuid.uuid4())
+        self._append = table.call("append", 0) | {"token": token, "offset": 0, "schema_id": table.schema_id}
+        self._held: list[Batch] = []
+        self._weight = 0
+        self._under_way: deque[Callable[[], Message]] = deque()
+
+    def append(self, rows: Any) -> None:
+        """Each piece is encoded at once, since a table may share memory with arrays that the job changes later."""
+        for fitted in self._fit(rows):
+            for piece in divide(fitted) if fitted.num_rows else ():
+                batch = next(encode(piece, divisible=False))
+                weight = max(len(batch.rows), least_bytes(piece))
+                self.rows += piece.num_rows
+                if self._weight + weight > BATCH_BYTES:
+                    self._send_held()
+                self._held.append(batch)
+                self._weight += weight
+                if len(self._held) == _MOST_PIECES:
+                    self._join_held()
+
+    def finish(self) -> Part:
+        """Waits until every row is staged."""
+        self._send_held()
+        while self._under_way:
+            self._under_way.popleft()()
+        return Part(self._id, self.batches)
+
+    def call_with_held(self, purpose: str, name: str, sequence: int, cursor: str | None) -> Message:
+        """The append that carries the rows which have not been sent."""
+        if len(self._held) > 1:
+            self._join_held()
+        rows = self._held.pop().rows if self._held else b""
+        self._weight = 0
+        fields = {"purpose": purpose, "stream": name, "sequence": sequence, "cursor": cursor}
+        return self._append | fields | {"format": "arrow", "rows": rows}
+
+    def _send_held(self) -> None:
+        if self._held:
+            if len(self._under_way) == _BATCHES_AT_ONCE:
+                self._under_way.popleft()()
+            self._under_way.append(start(self._session, self.call_with_held("part", self._id, self.batches, None)))
+            self.batches += 1
+
+    def _join_held(self) -> None:
+        whole = self._fitter.joined([pa.ipc.open_stream(pa.py_buffer(each.rows)).read_all() for each in self._held])
+        self._held = [Batch(stream_of(whole), whole.num_rows)]
+        self._weight = max(len(self._held[0].rows), least_bytes(whole))
+
+    def _fit(self, rows: Any) -> Iterator[pa.Table]:
+        """What is not in memory yet, such as a reader or a generator, is read a little at a time."""
+        if hasattr(rows, "__arrow_c_stream__"):
+            return map(self._fitter.fit, [rows] if _is_in_memory(rows) else _tables_of(rows))
+        are_dicts = isinstance(rows, list | tuple) and not (rows and hasattr(rows[0], "__arrow_c_stream__"))
+        if isinstance(rows, Iterable) and not isinstance(rows, Mapping | str | bytes) and not are_dicts:
+            return self._fit_each(iter(rows))
+        return map(self._fitter.fit, [rows])
+
+    def _fit_each(self, items: Iterator[Any]) -> Iterator[pa.Table]:
+        count, before = _FIRST_DICTS, 0
+        for first in items:
+            if hasattr(first, "__arrow_c_stream__"):
+                yield from self._fit(first)
+                continue
+            try:
+                fitted = self._fitter.fit(chain([first], islice(items, count - 1)))
+            except TidewaterError as refusal:
+                if before and refusal.code is ErrorCode.BAD_ROWS:
+                    raise TidewaterError(refusal.code, f"after the first {before:,} rows, {refusal.message}") from None
+                raise
+            yield fitted
+            before += count
+            count = max(1, min(_MOST_DICTS, 4 * count, count * BATCH_BYTES // 4 // max(1, fitted.nbytes)))
+
+
+def _is_in_memory(rows: Any) -> bool:
+    libraries = {kind.__module__.partition(".")[0] for kind in type(rows).__mro__}
+    return bool(libraries & {"pyarrow", "pandas", "polars"}) and hasattr(rows, "__len__")
+
+
+def _tables_of(stream: Any) -> Iterator[pa.Table]:
+    reader = stream if isinstance(stream, pa.RecordBatchReader) else pa.RecordBatchReader.from_stream(stream)
+    batches, size = [], 0
+    for batch in reader:
+        batches.append(batch)
+        size += batch.nbytes
+        if size >= BATCH_BYTES // 4 or len(batches) == _MOST_PIECES:
+            yield pa.Table.from_batches(batches, reader.schema)
+            batches, size = [], 0
+    yield pa.Table.from_batches(batches, reader.schema)
