@@ -17,6 +17,10 @@ a reordered list inside a map, and maps that had moved between two middle rows.
 | Work out each slot's place again for every field below the map | Needs no memory, but reads the keys once for each such field, so a wide struct multiplies the work. Not built. |
 | Keep a 32-bit path for each slot inside a map: its parent's place, mixed with its key or its index | Chosen. One more pass over the lengths, and four bytes a slot while the batch is hashed. Columns without maps hash as before and allocate nothing. The speed was not measured. |
 
-A floating-point key stays out of the path, since a widening may change it. Values that change places among such keys are still missed.
-
 The hashes of maps changed, and the numbers in `BatchDigestTest.theHashesAreFixed` with them. No release had stored one.
+
+## Floating-point keys
+
+Such keys were at first left out of their values' places, since a widening may change them, and so swaps among them went unseen. Their values now
+count by key in the half of the digest that is ignored across a widening, and without a place in the other half. Narrowing every key to a float
+would have been shorter, but text rounded twice can differ from text rounded once, and a true repeat must never be refused.

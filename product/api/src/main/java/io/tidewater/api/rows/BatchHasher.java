@@ -61,7 +61,7 @@ final class BatchHasher {
         int rows = in.readVarint();
         var slots = new Slots(rows, 1, rows - 1, null);
         for (Field field : schema.fields()) {
-            hash(field, slots, false, false);
+            hash(field, slots, false, false, false);
         }
         return new BatchDigest(
                 join(exact.all, floating.all),
@@ -69,7 +69,8 @@ final class BatchHasher {
                 join(exact.lastRow, floating.lastRow));
     }
 
-    private void hash(Field field, Slots slots, boolean parentHasNulls, boolean isKey) {
+    /** @param pathsFloat whether a floating-point key is on the way to these slots, so that a widening may change their places */
+    private void hash(Field field, Slots slots, boolean parentHasNulls, boolean isKey, boolean pathsFloat) {
         Type type = field.type();
         Type.Kind kind = type.kind();
         Layout layout = Layout.of(type);
@@ -81,10 +82,10 @@ final class BatchHasher {
             in.sumLengths(countPresent(nulls, slots.count()));
         }
 
-        Sums sums = layout == Layout.FLOATS || layout == Layout.DOUBLES ? floating : exact;
+        boolean floats = isFloating(type);
+        Sums sums = floats || pathsFloat ? floating : exact;
         long seed = mix(field.id());
-        // A floating-point key stays out of its value's path, since a widening may change it.
-        int[] keyedPaths = isKey && sums == exact ? slots.paths() : null;
+        int[] keyedPaths = isKey ? slots.paths() : null;
         int items = 0;
         int firstItems = 0;
         int lastItems = 0;
@@ -105,6 +106,12 @@ final class BatchHasher {
                 sums.lastRow += mix(value + slots.placeInLastRow(slot));
                 lastItems += length;
             }
+            if (pathsFloat && !floats) {
+                long anywhere = mix(value);
+                exact.all += anywhere;
+                exact.firstRow += slot < slots.firstEnd() ? anywhere : 0;
+                exact.lastRow += slot >= slots.lastStart() ? anywhere : 0;
+            }
             if (keyedPaths != null) {
                 keyedPaths[slot] = (int) mix(value + keyedPaths[slot] * STRIDE);
             }
@@ -119,11 +126,17 @@ final class BatchHasher {
                 inner = new Slots(items, firstItems, items - lastItems, paths);
             }
             boolean keyIsNext = isMap;
+            boolean innerPathsFloat = pathsFloat || (isMap && isFloating(type.children().get(0).type()));
             for (Field child : type.children()) {
-                hash(child, inner, layout == Layout.STRUCTS && nulls != NO_NULLS, keyIsNext);
+                hash(child, inner, layout == Layout.STRUCTS && nulls != NO_NULLS, keyIsNext, innerPathsFloat);
                 keyIsNext = false;
             }
         }
+    }
+
+    private static boolean isFloating(Type type) {
+        Layout layout = Layout.of(type);
+        return layout == Layout.FLOATS || layout == Layout.DOUBLES;
     }
 
     /** The entries of one map all get the same path here. Each one's key is mixed in as the keys are read. */

@@ -167,6 +167,25 @@ class BatchDigestTest {
         assertThat(BatchDigest.differ(narrow, wide, false)).isFalse();
     }
 
+    @Test
+    void valuesUnderFloatingPointKeysCountByTheirKeys() {
+        long original = digestOfMap("double", Map.of("0.1", 1, "0.2", 2));
+
+        assertThat(BatchDigest.differ(original, digestOfMap("double", Map.of("0.1", 2, "0.2", 1)), true))
+                .isTrue();
+        assertThat(BatchDigest.differ(original, digestOfMap("float", Map.of("0.1", 1, "0.2", 3)), false))
+                .isTrue();
+        assertThat(BatchDigest.differ(original, digestOfMap("float", Map.of("0.2", 2, "0.1", 1)), false))
+                .isFalse();
+    }
+
+    private static long digestOfMap(String keyType, Map<String, Integer> entries) {
+        return digest(RowBatch.builder(Schema.parse("m map<" + keyType + ", int>"))
+                        .addRow(Map.of("m", entries))
+                        .build())
+                .all();
+    }
+
     private static Object[] withCounts(Map<String, List<Long>> counts) {
         Object[] row = BARE.clone();
         row[row.length - 1] = counts;
