@@ -78,6 +78,14 @@ class PandasJsonTest {
                 .hasMessageContaining(cause);
     }
 
+    @Test
+    void aLineOfJsonLinesIsNeverStoredAsSeveralRows() throws IOException {
+        String row = "{\"s\":{\"0\":5,\"1\":6}}";
+
+        assertThatThrownBy(() -> rows(row + "\n", "s string")).hasMessageContaining("put a row inside [ ]");
+        assertThat(rows("[" + row + "]\n", "s string")).isEqualTo("[{s={\"0\":5,\"1\":6}}]");
+    }
+
     /** A file and a request's body give the same. */
     private static String rows(String text, String columns) throws IOException {
         Schema schema = Schema.parse(columns);

@@ -56,7 +56,7 @@ final class PandasFrame {
         if (members.stream().allMatch(JsonSlice::isObject)) {
             if (!namesAreColumns && areIntegers(names) && !areIntegers(namesOf(first.firstParts(1)))) {
                 rows = byIndex(whole);
-            } else if ((target == null || namesAreColumns) && holdsColumns(members, endsLine, target)) {
+            } else if ((target == null || namesAreColumns) && holdsColumns(whole, members, endsLine, target)) {
                 rows = byColumns(members);
             }
         } else if (!namesAreColumns && members.getLast().isArray()) {
@@ -108,7 +108,7 @@ final class PandasFrame {
     }
 
     /** Objects with the same keys may be the columns of a frame, or the values of one row. */
-    private static boolean holdsColumns(List<JsonSlice> members, boolean endsLine, @Nullable Schema target)
+    private static boolean holdsColumns(JsonSlice whole, List<JsonSlice> members, boolean endsLine, @Nullable Schema target)
             throws IOException {
         List<Field> flat = members.stream()
                 .map(member -> target == null
@@ -142,7 +142,12 @@ final class PandasFrame {
                     .withHint("if this is a pandas frame, make its index a column with reset_index()")
                     .within(takesNoObject.name());
         }
-        if (takesNoObject != null || (count > 0 && (counting || (integers && members.size() > 1)))) {
+        boolean numbered = count > 0 && (counting || (integers && members.size() > 1));
+        if (takesNoObject == null && numbered && endsLine && whole.toString().indexOf('\n') < 0) {
+            throw new BadRowException(
+                    "this line may be one row, or the columns of a whole frame: put a row inside [ ], or " + HINT);
+        }
+        if (takesNoObject != null || numbered) {
             return true;
         }
         if (!endsLine && (members.size() > 1 || (integers && count > 0))) {
