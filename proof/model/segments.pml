@@ -317,6 +317,14 @@ active [NODES] proctype node() {
         barrier = (flying > 0 -> at + 1 : 0)
 #endif
     END
+    /* An idle owner may instead find its next position empty, since a claimant's link would stay there for ever. */
+#ifdef FLAW_ANSWER_BY_READING_BESIDE_WRITES
+    STEP(role == SERVING && asked && (first[KEY(segment, at + 1)] == 0 || IS_TRIMMED(segment, at + 1)))
+#else
+    STEP(role == SERVING && asked && (first[KEY(segment, at + 1)] == 0 || IS_TRIMMED(segment, at + 1)) && flying == 0)
+#endif
+        answer()
+    END
 #elif defined(PACKS)
     /* Node 0 has stored a pack. Another owner sweeps it if the log does not name it, and a move gives it up if no record is about to. */
     STEP(role == SERVING && _pid != 0 && !HAS(records, NAMES_THE_PACK)) pack_deleted = true END
