@@ -126,7 +126,8 @@ final class BatchHasher {
                 inner = new Slots(items, firstItems, items - lastItems, paths);
             }
             boolean keyIsNext = isMap;
-            boolean innerPathsFloat = pathsFloat || (isMap && isFloating(type.children().get(0).type()));
+            boolean innerPathsFloat =
+                    pathsFloat || (isMap && isFloating(type.children().get(0).type()));
             for (Field child : type.children()) {
                 hash(child, inner, layout == Layout.STRUCTS && nulls != NO_NULLS, keyIsNext, innerPathsFloat);
                 keyIsNext = false;

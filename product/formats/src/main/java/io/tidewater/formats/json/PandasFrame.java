@@ -108,8 +108,8 @@ final class PandasFrame {
     }
 
     /** Objects with the same keys may be the columns of a frame, or the values of one row. */
-    private static boolean holdsColumns(JsonSlice whole, List<JsonSlice> members, boolean endsLine, @Nullable Schema target)
-            throws IOException {
+    private static boolean holdsColumns(
+            JsonSlice whole, List<JsonSlice> members, boolean endsLine, @Nullable Schema target) throws IOException {
         List<Field> flat = members.stream()
                 .map(member -> target == null
                         ? Field.optional(member.name(), Type.STRING)
