@@ -70,6 +70,7 @@ record Outcome(ObjectNode figures, Workload workload, long normalRate, Tally tal
         put(
                 "correct",
                 wrongAnswers == 0 && report.failures() == 0 && report.checks().tables() == tablesToRead);
+        put("limited_by", report.limitedBy());
         put("problems", report.problems());
     }
 

@@ -197,9 +197,10 @@ record Staging(TroubleOptions options) {
         return outcome.figures();
     }
 
-    /** The load needs most of the cores to overload the nodes. */
+    /** To overload the nodes, the load needs at least twice their cores. */
     private Shape overloaded() {
-        return Shape.twoToACore(options, Math.max(2, options.cpus().size() / 4));
+        int cpus = options.cpus().size();
+        return Shape.twoToACore(options, Math.max(cpus / 4, Math.min(2, cpus / 3)));
     }
 
     private static boolean isCorrect(ObjectNode figures) {
