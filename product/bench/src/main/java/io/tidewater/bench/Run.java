@@ -1,5 +1,7 @@
 package io.tidewater.bench;
 
+import io.tidewater.bench.plan.Table;
+import java.util.stream.Stream;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.bench.check.Audit;
@@ -201,6 +203,10 @@ public final class Run implements AutoCloseable {
         int tablesRead;
         try (var reader = new FinalReader(plan, access)) {
             tablesRead = audit.checkTables(reader::read, FinalReader.AT_ONCE_A_NODE * workload.nodes());
+            if (!plan.inputs().isEmpty()) {
+                narrator.say("Comparing every job's output with its input");
+                audit.checkOutputs(receipts, reader::outputOf, FinalReader.AT_ONCE_A_NODE * workload.nodes());
+            }
         }
         var checks =
                 new Report.Checks(snapshots.checked(), snapshots.expired(), receiptsS, tablesRead, secondsSince(began));
@@ -231,7 +237,7 @@ public final class Run implements AutoCloseable {
         narrator.say("Dropping the tables");
         try (Tidewater client = access.connect()) {
             InFlight.map(
-                    options.checked().of(plan.tables()),
+                    Stream.concat(plan.tables().stream(), plan.inputs().stream().map(Table::output)).filter(table -> options.checked().has(table.number())).toList(),
                     1000,
                     table -> client.async().tables().drop(table.in(access.namespace())));
         }

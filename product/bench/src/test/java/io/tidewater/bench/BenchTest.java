@@ -27,7 +27,9 @@ class BenchTest {
     private static final String CLIENTS = """
             'checkpoints': [{'at_s': 1, 'every_s': 1, 'count': 4, 'pick': 'traffic', 'tables_each': [1, 3], 'spread_s': 0.5,
               'read': {'share': 0.5, 'columns': 'all', 'last_s': 2},
-              'abandon': {'share': 0.3, 'after_ms': [0, 100], 'retry_share': 1, 'retry_after_ms': [0, 100]}}],
+              'abandon': {'share': 0.3, 'after_ms': [0, 100], 'retry_share': 1, 'retry_after_ms': [0, 100]}},
+              {'at_s': 0.5, 'every_s': 1, 'count': 2, 'pick': 'uniform', 'tables_each': [1, 2], 'commit': {'one_in': 3},
+              'abandon': {'share': 0.4, 'after_ms': [0, 300], 'retry_share': 1, 'retry_after_ms': [0, 100]}}],
             'reads': [{'per_s': 2, 'pick': 'uniform', 'columns': 'all'}, {'per_s': 1, 'pick': 'traffic', 'last_s': 1}]""";
 
     private static final Deployment DEPLOYED_WITHOUT_DELAYS = new Deployment(true, null, 8, List.of("day(due_at)"));
@@ -60,6 +62,7 @@ class BenchTest {
 
         assertThat(report.problems()).isEmpty();
         assertThat(report.rowsAcknowledged()).isEqualTo(report.rowsOffered()).isBetween(1190L, 1210L);
+        assertThat(report.untilCommittedMs().count() + report.replacementUntilCommittedMs().count()).isEqualTo(12);
         assertThat(report.checks().snapshots()).isPositive();
         assertThat(report.faults())
                 .map(FaultEvent::kind)

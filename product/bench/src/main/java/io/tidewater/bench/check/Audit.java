@@ -4,6 +4,12 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
+import io.tidewater.bench.history.Output;
+import io.tidewater.bench.workload.Workload;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.HashMap;
+import java.util.Map;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.StreamState;
@@ -77,11 +83,7 @@ public final class Audit {
 
     /** Reads each receipt's snapshot from the store, those that expire soonest first. */
     public Coverage checkReceipts(Receipts receipts) {
-        Collection<List<Promise>> snapshots = recordings.stream()
-                .flatMap(recording -> recording.histories().stream()
-                        .flatMap(history -> history.checkpoints().stream())
-                        .flatMap(checkpoint -> promisesOf(recording.part(), checkpoint).stream()))
-                .filter(promise -> tables.has(promise.claim.table().number()))
+        Collection<List<Promise>> snapshots = promises().stream()
                 .sorted(comparingLong(promise -> promise.receipt.readableUntilMillis()))
                 .collect(groupingBy(promise -> Snapshot.of(promise.receipt), LinkedHashMap::new, toList()))
                 .values();
@@ -103,6 +105,36 @@ public final class Audit {
         return new Coverage(snapshots.size() - expired.get(), expired.get());
     }
 
+    private List<Promise> promises() {
+        return recordings.stream()
+                .flatMap(recording -> recording.histories().stream()
+                        .flatMap(history -> history.checkpoints().stream())
+                        .flatMap(checkpoint -> promisesOf(recording.part(), checkpoint).stream()))
+                .filter(promise -> tables.has(promise.claim.table().number()))
+                .toList();
+    }
+
+    /** Compares each batch job's read, and each output, with its input's receipts. */
+    public void checkOutputs(Receipts receipts, Function<Table, Output> outputs, int parallelism) {
+        Workload.Commit commit = plan.arrivals().stream().map(Arrival::commit).filter(Objects::nonNull).findFirst().orElseThrow();
+        Map<Integer, List<Promise>> promised = promises().stream().collect(groupingBy(promise -> promise.claim.table().number()));
+        Map<Integer, List<History.Commit>> acknowledged = recordings.stream()
+                .flatMap(recording -> recording.histories().stream())
+                .flatMap(history -> history.commits().stream())
+                .collect(groupingBy(History.Commit::table));
+
+        readEach(plan.inputs(), "the check of its output", parallelism, input -> {
+            var known = new HashMap<String, Optional<RowIds>>();
+            Function<String, Optional<RowIds>> fetch = position -> promised.getOrDefault(input.number(), List.of()).stream()
+                    .map(Promise::receipt)
+                    .filter(receipt -> position.equals(receipt.position()))
+                    .findFirst()
+                    .map(receipts::rowsOf);
+            new OutputJudge(input, commit, position -> known.computeIfAbsent(position, fetch), findings)
+                    .judge(acknowledged.getOrDefault(input.number(), List.of()), outputs.apply(input));
+        });
+    }
+
     private List<Promise> promisesOf(int machine, History.Checkpoint checkpoint) {
         Arrival arrival = plan.arrivals().get(checkpoint.arrival());
         List<Receipt> receipts =
@@ -119,8 +151,7 @@ public final class Audit {
 
     /** Reads every table in full, {@code parallelism} at a time, and gives how many could be read. */
     public int checkTables(Function<Table, Sighting> readInFull, int parallelism) {
-        return readEach(
-                "the final read",
+        return readEach(plan.tables(), "the final read",
                 parallelism,
                 table -> judge.judgeRead(new Claim("the final read", table, Moment.END, 0), readInFull.apply(table)));
     }
@@ -132,8 +163,7 @@ public final class Audit {
             long beganMicros,
             int parallelism) {
         String what = "the restore of the backup" + at(beganMicros);
-        readEach(
-                what,
+        readEach(plan.tables(), what,
                 parallelism,
                 table -> judge.judgeRestored(
                         new Claim(what, table, new Moment(0, beganMicros), 0),
@@ -141,9 +171,9 @@ public final class Audit {
                         streams.apply(table)));
     }
 
-    private int readEach(String what, int parallelism, Consumer<Table> check) {
+    private int readEach(List<Table> among, String what, int parallelism, Consumer<Table> check) {
         // The largest go first, so that the check does not end with one long read running alone.
-        List<Table> largestFirst = tables.of(plan.tables()).stream()
+        List<Table> largestFirst = among.stream().filter(table -> tables.has(table.number()))
                 .sorted((a, b) -> Double.compare(b.rowsPerSecond(), a.rowsPerSecond()))
                 .toList();
         var read = new AtomicInteger();

@@ -2,6 +2,7 @@ package io.tidewater.bench.check;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.bench.history.RowIds;
@@ -25,7 +26,7 @@ public final class Receipts implements AutoCloseable {
     private static final int EARLY_READERS = 8;
 
     private final Function<Receipt, RowIds> reader;
-    private final Map<Receipt, Reading> early = new ConcurrentHashMap<>();
+    private final Map<Receipt, Reading> known = new ConcurrentHashMap<>();
     private final ScheduledExecutorService timers = Executors.newScheduledThreadPool(
             EARLY_READERS, Thread.ofPlatform().daemon().name("receipts-", 0).factory());
 
@@ -56,12 +57,23 @@ public final class Receipts implements AutoCloseable {
     /** Arranges to read it just before it expires, if the run lasts that long. */
     public void watch(Receipt receipt) {
         long delay = receipt.readableUntilMillis() - BEFORE_EXPIRY.toMillis() - System.currentTimeMillis();
-        timers.schedule(() -> early.put(receipt, fetch(receipt)), delay, MILLISECONDS);
+        timers.schedule(() -> known.put(receipt, fetch(receipt)), delay, MILLISECONDS);
     }
 
     Reading read(Receipt receipt) {
-        Reading known = early.get(receipt);
-        return known == null ? fetch(receipt) : known;
+        Reading reading = known.get(receipt);
+        if (reading == null) {
+            reading = fetch(receipt);
+            known.put(receipt, reading);
+        }
+        return reading;
+    }
+
+    RowIds rowsOf(Receipt receipt) {
+        if (read(receipt) instanceof Reading.Rows(RowIds ids)) {
+            return ids;
+        }
+        throw new TidewaterException(ErrorCode.UNAVAILABLE, "cannot read the receipt " + receipt.metadataLocation());
     }
 
     private Reading fetch(Receipt receipt) {

@@ -61,7 +61,7 @@ public final class Inspection {
         heldBytes = 0;
     }
 
-    private static long[] idsOf(RowBatch batch) {
+    public static long[] idsOf(RowBatch batch) {
         return ((Column.Longs) batch.column(ColumnSpec.ROW_ID)).values();
     }
 

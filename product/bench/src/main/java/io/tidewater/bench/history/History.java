@@ -15,7 +15,7 @@ import org.jspecify.annotations.Nullable;
 public record History(
         List<AckLog> acks,
         List<Checkpoint> checkpoints,
-        List<Scan> scans,
+        List<Scan> scans, List<Commit> commits,
         List<String> failures,
         byte[] lateness,
         long cpuMicros) {
@@ -58,4 +58,12 @@ public record History(
             long dueMicros,
             long endedMicros,
             Sighting found) {}
+
+    /**
+     * A batch job's commit for one table, which was acknowledged.
+     *
+     * @param since the cursor that the job began with
+     * @param read the input's rows from there to {@code position}
+     */
+    public record Commit(int arrival, int table, long number, @Nullable String since, String position, long endedMicros, Sighting read) {}
 }

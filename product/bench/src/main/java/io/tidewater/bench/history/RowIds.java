@@ -1,5 +1,8 @@
 package io.tidewater.bench.history;
 
+import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.OptionalLong;
 
@@ -17,6 +20,19 @@ public record RowIds(long[] starts, long[] ends, long repeats) {
             count += Math.min(to, ends[run]) - Math.max(from, starts[run]);
         }
         return count;
+    }
+
+    /** How many of the other's ids are here. */
+    public long countIn(RowIds other) {
+        return IntStream.range(0, other.starts.length).mapToLong(run -> countIn(other.starts[run], other.ends[run])).sum();
+    }
+
+    public RowIds where(LongPredicate wanted) {
+        var kept = new Builder();
+        for (int run = 0; run < starts.length; run++) {
+            LongStream.range(starts[run], ends[run]).filter(wanted).forEach(kept::add);
+        }
+        return kept.build();
     }
 
     public long count() {

@@ -14,7 +14,7 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 
-/** Plays one arrival: a new client that checkpoints its tables, and may then read them. An interrupt makes it vanish. */
+/** Plays one arrival: a new client that checkpoints its tables, and may read them or be a whole job. An interrupt makes it vanish. */
 final class CheckpointClient {
     private final Arrival arrival;
     private final Stage stage;
@@ -32,7 +32,11 @@ final class CheckpointClient {
         long began = stage.clock().micros();
         var checks = new ArrayList<Runnable>();
         try (Tidewater client = stage.dataset().access().connect(this::observed)) {
-            checkpoint(client, began);
+            if (arrival.commit() == null) {
+                checkpoint(client, began);
+            } else {
+                new BatchJob(arrival, arrival.commit(), stage).run(client, () -> checkpoint(client, began), checks::add);
+            }
             if (arrival.read() != null) {
                 for (Table table : arrival.tables()) {
                     checks.add(stage.read(
@@ -44,13 +48,14 @@ final class CheckpointClient {
         }
     }
 
-    private void checkpoint(Tidewater client, long began) {
+    private List<Receipt> checkpoint(Tidewater client, long began) {
         History.Success success = null;
         try {
             List<Receipt> receipts = client.checkpoint(arrival.tables().stream()
                     .map(table -> stage.dataset().nameOf(table).toString())
                     .toList());
             success = new History.Success(sealedMicros, stage.clock().micros(), receipts);
+return receipts;
         } finally {
             stage.recorder()
                     .add(new History.Checkpoint(arrival.number(), began, requests.get(), rejections.get(), success));

@@ -1,5 +1,7 @@
 package io.tidewater.bench.load;
 
+import io.tidewater.bench.history.Output;
+import io.tidewater.client.Transaction;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.bench.history.Sighting;
@@ -84,6 +86,14 @@ public final class FinalReader implements Dataset.Reader, AutoCloseable {
         } catch (InterruptedException e) {
             Thread.currentThread().interrupt();
             throw new CancellationException("the final read was interrupted");
+        }
+    }
+
+    /** Opening the transaction first fences any commit of a killed job that is still on its way. */
+    public Output outputOf(Table input) {
+        String name = dataset.nameOf(input.output()).toString();
+        try (Transaction last = clients.get(input.number() % CLIENTS).transaction(name, BatchJob.TRANSACTION)) {
+            return new Output(last.commits(), last.cursor(), read(input.output()));
         }
     }
 

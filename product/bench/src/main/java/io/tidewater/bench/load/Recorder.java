@@ -15,6 +15,7 @@ import java.util.function.Consumer;
 final class Recorder {
     private final List<History.Checkpoint> checkpoints = new ArrayList<>();
     private final List<History.Scan> scans = new ArrayList<>();
+    private final List<History.Commit> commits = new ArrayList<>();
     private final List<String> failures = new ArrayList<>();
     private final Latencies lateness = new Latencies();
     private final Consumer<Receipt> receipts;
@@ -35,6 +36,10 @@ final class Recorder {
         scans.add(scan);
     }
 
+    synchronized void add(History.Commit commit) {
+commits.add(commit);
+}
+
     synchronized void late(long micros) {
         lateness.add(micros);
     }
@@ -48,7 +53,7 @@ final class Recorder {
         return new History(
                 acks,
                 List.copyOf(checkpoints),
-                List.copyOf(scans),
+                List.copyOf(scans), List.copyOf(commits),
                 List.copyOf(failures),
                 lateness.encode(),
                 TimeUnit.MICROSECONDS.convert(cpu));

@@ -1,5 +1,6 @@
 package io.tidewater.bench.load;
 
+import java.util.Objects;
 import io.tidewater.bench.history.History;
 import io.tidewater.bench.history.RunClock;
 import io.tidewater.bench.plan.Plan;
@@ -62,7 +63,7 @@ final class Rehearsal {
                         null,
                         new Range(1, 1),
                         null,
-                        new BaseRead(0.1, new Scope(BURST_MICROS, true)))),
+                        new BaseRead(0.1, new Scope(BURST_MICROS, true)), real.checkpoints().stream().map(Burst::commit).filter(Objects::nonNull).findFirst().orElse(null))),
                 List.of(new BackgroundRead(20, Pick.UNIFORM, null, new Scope(0L, false))),
                 List.of());
     }

@@ -1,5 +1,6 @@
 package io.tidewater.bench.load;
 
+import io.tidewater.api.wire.Reply;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
@@ -37,7 +38,8 @@ final class Setup {
     List<IngestJob.Ready> run() {
         List<Job> jobs = part.of(plan.jobs());
         try (Tidewater client = dataset.access().connect()) {
-            InFlight.map(ownTables(jobs), TABLES_AT_ONCE, table -> create(client, table));
+            InFlight.map(ownTables(jobs), TABLES_AT_ONCE, table -> create(client, table).thenAccept(reply -> created.put(table.number(), reply.definition())));
+            InFlight.map(part.of(plan.inputs()), TABLES_AT_ONCE, input -> create(client, input.output()));
         }
         return InFlight.map(jobs, JOBS_AT_ONCE, this::open);
     }
@@ -53,15 +55,14 @@ final class Setup {
         return tables;
     }
 
-    private CompletableFuture<Void> create(Tidewater client, Table table) {
+    private CompletableFuture<Reply.Table> create(Tidewater client, Table table) {
         return client.async()
                 .tables()
                 .create(
                         dataset.nameOf(table),
                         dataset.makerOf(table).schema(),
                         table.group().tablets(),
-                        table.group().partitionBy())
-                .thenAccept(reply -> created.put(table.number(), reply.definition()));
+                        table.group().partitionBy());
     }
 
     private CompletableFuture<IngestJob.Ready> open(Job job) {

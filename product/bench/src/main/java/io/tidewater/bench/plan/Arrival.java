@@ -1,5 +1,6 @@
 package io.tidewater.bench.plan;
 
+import io.tidewater.bench.workload.Workload.Commit;
 import io.tidewater.bench.workload.Workload.Abandon;
 import io.tidewater.bench.workload.Workload.BaseRead;
 import io.tidewater.bench.workload.Workload.Burst;
@@ -16,6 +17,7 @@ import org.jspecify.annotations.Nullable;
  * @param number its place in {@link Plan#arrivals()}
  * @param vanishMicros when a {@link Role#VANISHES} client does so
  * @param read what it reads from the base tables once it has succeeded
+ * @param commit present if it is a whole batch job
  */
 public record Arrival(
         int number,
@@ -25,7 +27,7 @@ public record Arrival(
         long dueMicros,
         long vanishMicros,
         List<Table> tables,
-        @Nullable Scope read) {
+        @Nullable Scope read, @Nullable Commit commit) {
     public enum Role {
         WAITS,
         VANISHES,
@@ -58,15 +60,15 @@ public record Arrival(
                     .toList();
             Abandon abandon = burst.abandon();
             if (abandon == null || !dice.of("abandon").chance(abandon.share())) {
-                arrivals.add(new Arrival(arrivals.size(), entry, number, Role.WAITS, due, 0, tables, read(dice)));
+                arrivals.add(new Arrival(arrivals.size(), entry, number, Role.WAITS, due, 0, tables, read(dice), burst.commit()));
                 return;
             }
             long gone = due + dice.of("after").within(abandon.afterMicros());
-            arrivals.add(new Arrival(arrivals.size(), entry, number, Role.VANISHES, due, gone, tables, read(dice)));
+            arrivals.add(new Arrival(arrivals.size(), entry, number, Role.VANISHES, due, gone, tables, read(dice), burst.commit()));
             Dice retry = dice.of("retry");
             if (retry.chance(abandon.retryShare())) {
                 long back = gone + retry.of("after").within(abandon.retryAfterMicros());
-                arrivals.add(new Arrival(arrivals.size(), entry, number, Role.REPLACES, back, 0, tables, read(retry)));
+                arrivals.add(new Arrival(arrivals.size(), entry, number, Role.REPLACES, back, 0, tables, read(retry), burst.commit()));
             }
         }
 

@@ -97,6 +97,16 @@ public final class Plan {
                 .toList();
     }
 
+    /** The tables that batch jobs read, and that therefore have an {@linkplain Table#output output}. */
+    public List<Table> inputs() {
+        return arrivals.stream()
+                .filter(arrival -> arrival.commit() != null)
+                .flatMap(arrival -> arrival.tables().stream().map(Table::number))
+                .distinct()
+                .map(tables::get)
+                .toList();
+    }
+
     public List<Stream> streams() {
         return streams;
     }

@@ -11,6 +11,11 @@ import io.tidewater.bench.workload.Workload.Group;
  * @param streams how many streams write to it, numbered from {@code firstStream}
  */
 public record Table(int number, Group group, String name, double rowsPerSecond, int firstStream, int streams) {
+    /** Where batch jobs commit what they make of this table. It has the same columns and number, and no streams. */
+    public Table output() {
+        return new Table(number, group, name + "_out", 0, firstStream, 0);
+    }
+
     public TableName in(String namespace) {
         return new TableName(namespace, name);
     }

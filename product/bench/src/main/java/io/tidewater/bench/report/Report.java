@@ -34,8 +34,7 @@ public record Report(
         Summary replacementMs,
         Summary scanMs,
         Summary baseScanMs,
-        Summary untilReadMs,
-        long checkpointClients,
+        Summary untilReadMs, Summary untilCommittedMs, Summary replacementUntilCommittedMs, long checkpointClients,
         long checkpointRequests,
         long checkpointRejections,
         double longestWriteGapMs,
@@ -70,8 +69,7 @@ public record Report(
             Summary sealMs,
             Summary watchMs,
             Summary replacementMs,
-            Summary untilReadMs,
-            Summary appendMs,
+            Summary untilReadMs, Summary untilCommittedMs, Summary appendMs,
             long requests) {}
 
     /** The appends that fell due in one second, what it cost, and the backlog at its end. */

@@ -55,6 +55,7 @@ public final class Reporter {
     public Report report(Findings findings, Report.Checks checks, Map<String, String> settings) {
         addUnfinished(findings, appends.unfinished, "appends were never acknowledged");
         addUnfinished(findings, checkpoints.unfinished, "checkpoint clients never succeeded");
+        addUnfinished(findings, checkpoints.uncommitted, "batch jobs never committed");
         addUnfinished(findings, unfinishedReads(), "reads never finished");
         Costs all = Costs.of(samples);
         Costs measured = all.during(this::isMeasured);
@@ -85,7 +86,7 @@ public final class Reporter {
                 waits.replacements.summary(),
                 scanWaits(false),
                 scanWaits(true),
-                waits.untilRead.summary(),
+                waits.untilRead.summary(), waits.untilCommitted.summary(), waits.replacementsUntilCommitted.summary(),
                 waits.clients,
                 waits.requests,
                 waits.rejections,

@@ -13,6 +13,8 @@ final class Waits {
     final Latencies watch = Latencies.rough();
     final Latencies replacements = Latencies.rough();
     final Latencies untilRead = Latencies.rough();
+    final Latencies untilCommitted = Latencies.rough();
+    final Latencies replacementsUntilCommitted = Latencies.rough();
     final Latencies lateness = Latencies.rough();
     long clients;
     long requests;
@@ -37,6 +39,14 @@ final class Waits {
         seal.add(success.sealedMicros() - arrival.dueMicros());
         watch.add(success.endedMicros() - success.sealedMicros());
         lastEndMicros = Math.max(lastEndMicros, success.endedMicros());
+    }
+
+    /** A batch job has committed for the last of its tables. */
+    void addCommit(Arrival arrival, long endedMicros) {
+        if (arrival.role() != Role.VANISHES) {
+            (arrival.role() == Role.WAITS ? untilCommitted : replacementsUntilCommitted).add(endedMicros - arrival.dueMicros());
+            lastEndMicros = Math.max(lastEndMicros, endedMicros);
+        }
     }
 
     /** A client has read the last of its tables. */

@@ -75,7 +75,14 @@ public record Workload(
             @Nullable String group,
             Range tablesEach,
             @Nullable Abandon abandon,
-            @Nullable BaseRead read) {}
+            @Nullable BaseRead read, @Nullable Commit commit) {}
+
+    /** Makes a burst's clients whole batch jobs, which keep one in so many of their new rows. */
+    public record Commit(int oneIn) {
+        public boolean keeps(long rowId) {
+            return rowId % oneIn == 0;
+        }
+    }
 
     public record Abandon(double share, Range afterMicros, double retryShare, Range retryAfterMicros) {}
 

@@ -1,5 +1,7 @@
 package io.tidewater.bench.workload;
 
+import java.util.HashSet;
+import java.util.Set;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.bench.workload.Workload.Abandon;
@@ -27,6 +29,7 @@ final class WorkloadParser {
     private final long durationMicros;
     private final int nodes;
     private final List<Group> groups = new ArrayList<>();
+    private final Set<Workload.Commit> commits = new HashSet<>();
 
     private WorkloadParser(Entry root) {
         durationMicros = root.get("duration_s").periodAsMicros();
@@ -185,7 +188,7 @@ final class WorkloadParser {
     }
 
     private Burst burst(Entry entry) {
-        entry.allowing(SCHEDULE + "count spread_s pick group tables_each abandon read");
+        entry.allowing(SCHEDULE + "count spread_s pick group tables_each abandon read commit");
         Pick pick = entry.get("pick").oneOf(Pick.values());
         int tables = candidates(entry, pick).stream().mapToInt(Group::tables).sum();
         Schedule schedule = schedule(entry);
@@ -201,7 +204,18 @@ final class WorkloadParser {
                         .map(each -> each.range(end -> end.count(tables)))
                         .orElse(new Range(1, 1)),
                 entry.find("abandon").map(WorkloadParser::abandon).orElse(null),
-                entry.find("read").map(WorkloadParser::baseRead).orElse(null));
+                entry.find("read").map(WorkloadParser::baseRead).orElse(null),
+    entry.find("commit").map(this::commit).orElse(null));
+    }
+
+    /** Two entries may commit to one output, which could not be checked if they kept different rows. */
+    private Workload.Commit commit(Entry entry) {
+        var commit = new Workload.Commit(entry.allowing("one_in").get("one_in").count(MAX_ITEMS));
+        commits.add(commit);
+        if (commits.size() > 1) {
+            throw entry.get("one_in").refusal("must be the same in every entry");
+        }
+        return commit;
     }
 
     private static Abandon abandon(Entry entry) {

@@ -84,7 +84,7 @@ class JudgeTest {
         var acks = new AckLog.Writer(0);
         acks.add(1, 10, 1_100_000);
         acks.add(2, 20, 2_100_000);
-        var history = new History(List.of(acks.log()), List.of(), List.of(), List.of(), new byte[0], 0);
+        var history = new History(List.of(acks.log()), List.of(), List.of(), List.of(), List.of(), new byte[0], 0);
         var recording = new Recording("", "", 0, 2, List.of(history), List.of(), List.of());
         return new Ledger(plan, List.of(recording), Duration.ofMillis(50));
     }
