@@ -1,7 +1,5 @@
 package io.tidewater.bench;
 
-import io.tidewater.bench.plan.Table;
-import java.util.stream.Stream;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.bench.check.Audit;
@@ -18,6 +16,7 @@ import io.tidewater.bench.load.Fleet;
 import io.tidewater.bench.load.InFlight;
 import io.tidewater.bench.load.Part;
 import io.tidewater.bench.plan.Plan;
+import io.tidewater.bench.plan.Table;
 import io.tidewater.bench.report.Report;
 import io.tidewater.bench.report.Reporter;
 import io.tidewater.bench.rig.BackupDrill;
@@ -43,6 +42,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 import org.jspecify.annotations.Nullable;
 
 /** The steps of one run, and the processes and files that they leave to be cleared away. */
@@ -237,7 +237,9 @@ public final class Run implements AutoCloseable {
         narrator.say("Dropping the tables");
         try (Tidewater client = access.connect()) {
             InFlight.map(
-                    Stream.concat(plan.tables().stream(), plan.inputs().stream().map(Table::output)).filter(table -> options.checked().has(table.number())).toList(),
+                    Stream.concat(plan.tables().stream(), plan.inputs().stream().map(Table::output))
+                            .filter(table -> options.checked().has(table.number()))
+                            .toList(),
                     1000,
                     table -> client.async().tables().drop(table.in(access.namespace())));
         }

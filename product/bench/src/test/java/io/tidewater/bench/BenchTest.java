@@ -62,7 +62,9 @@ class BenchTest {
 
         assertThat(report.problems()).isEmpty();
         assertThat(report.rowsAcknowledged()).isEqualTo(report.rowsOffered()).isBetween(1190L, 1210L);
-        assertThat(report.untilCommittedMs().count() + report.replacementUntilCommittedMs().count()).isEqualTo(12);
+        assertThat(report.untilCommittedMs().count()
+                        + report.replacementUntilCommittedMs().count())
+                .isEqualTo(12);
         assertThat(report.checks().snapshots()).isPositive();
         assertThat(report.faults())
                 .map(FaultEvent::kind)

@@ -4,12 +4,6 @@ import static java.util.Comparator.comparingLong;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toList;
 
-import io.tidewater.bench.history.Output;
-import io.tidewater.bench.workload.Workload;
-import java.util.Objects;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.StreamState;
@@ -19,6 +13,7 @@ import io.tidewater.bench.check.Ledger.Moment;
 import io.tidewater.bench.check.Receipts.Reading;
 import io.tidewater.bench.check.Receipts.Snapshot;
 import io.tidewater.bench.history.History;
+import io.tidewater.bench.history.Output;
 import io.tidewater.bench.history.Recording;
 import io.tidewater.bench.history.RowIds;
 import io.tidewater.bench.history.Sighting;
@@ -26,10 +21,15 @@ import io.tidewater.bench.load.Part;
 import io.tidewater.bench.plan.Arrival;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Table;
+import io.tidewater.bench.workload.Workload;
 import java.util.ArrayList;
 import java.util.Collection;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
@@ -116,8 +116,13 @@ public final class Audit {
 
     /** Compares each batch job's read, and each output, with its input's receipts. */
     public void checkOutputs(Receipts receipts, Function<Table, Output> outputs, int parallelism) {
-        Workload.Commit commit = plan.arrivals().stream().map(Arrival::commit).filter(Objects::nonNull).findFirst().orElseThrow();
-        Map<Integer, List<Promise>> promised = promises().stream().collect(groupingBy(promise -> promise.claim.table().number()));
+        Workload.Commit commit = plan.arrivals().stream()
+                .map(Arrival::commit)
+                .filter(Objects::nonNull)
+                .findFirst()
+                .orElseThrow();
+        Map<Integer, List<Promise>> promised = promises().stream()
+                .collect(groupingBy(promise -> promise.claim.table().number()));
         Map<Integer, List<History.Commit>> acknowledged = recordings.stream()
                 .flatMap(recording -> recording.histories().stream())
                 .flatMap(history -> history.commits().stream())
@@ -125,11 +130,12 @@ public final class Audit {
 
         readEach(plan.inputs(), "the check of its output", parallelism, input -> {
             var known = new HashMap<String, Optional<RowIds>>();
-            Function<String, Optional<RowIds>> fetch = position -> promised.getOrDefault(input.number(), List.of()).stream()
-                    .map(Promise::receipt)
-                    .filter(receipt -> position.equals(receipt.position()))
-                    .findFirst()
-                    .map(receipts::rowsOf);
+            Function<String, Optional<RowIds>> fetch =
+                    position -> promised.getOrDefault(input.number(), List.of()).stream()
+                            .map(Promise::receipt)
+                            .filter(receipt -> position.equals(receipt.position()))
+                            .findFirst()
+                            .map(receipts::rowsOf);
             new OutputJudge(input, commit, position -> known.computeIfAbsent(position, fetch), findings)
                     .judge(acknowledged.getOrDefault(input.number(), List.of()), outputs.apply(input));
         });
@@ -151,7 +157,9 @@ public final class Audit {
 
     /** Reads every table in full, {@code parallelism} at a time, and gives how many could be read. */
     public int checkTables(Function<Table, Sighting> readInFull, int parallelism) {
-        return readEach(plan.tables(), "the final read",
+        return readEach(
+                plan.tables(),
+                "the final read",
                 parallelism,
                 table -> judge.judgeRead(new Claim("the final read", table, Moment.END, 0), readInFull.apply(table)));
     }
@@ -163,7 +171,9 @@ public final class Audit {
             long beganMicros,
             int parallelism) {
         String what = "the restore of the backup" + at(beganMicros);
-        readEach(plan.tables(), what,
+        readEach(
+                plan.tables(),
+                what,
                 parallelism,
                 table -> judge.judgeRestored(
                         new Claim(what, table, new Moment(0, beganMicros), 0),
@@ -173,7 +183,8 @@ public final class Audit {
 
     private int readEach(List<Table> among, String what, int parallelism, Consumer<Table> check) {
         // The largest go first, so that the check does not end with one long read running alone.
-        List<Table> largestFirst = among.stream().filter(table -> tables.has(table.number()))
+        List<Table> largestFirst = among.stream()
+                .filter(table -> tables.has(table.number()))
                 .sorted((a, b) -> Double.compare(b.rowsPerSecond(), a.rowsPerSecond()))
                 .toList();
         var read = new AtomicInteger();

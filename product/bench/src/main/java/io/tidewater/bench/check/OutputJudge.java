@@ -1,19 +1,19 @@
 package io.tidewater.bench.check;
 
-import io.tidewater.bench.workload.Workload;
-import io.tidewater.bench.plan.Table;
-import io.tidewater.bench.history.Sighting;
-import io.tidewater.bench.history.RowIds;
-import java.util.Optional;
-import org.jspecify.annotations.Nullable;
-import java.util.Map;
-import java.util.List;
-import io.tidewater.bench.history.History;
-import java.util.HashMap;
-import java.util.function.Function;
-import java.util.function.BiConsumer;
 import io.tidewater.bench.check.Findings.Kind;
+import io.tidewater.bench.history.History;
 import io.tidewater.bench.history.Output;
+import io.tidewater.bench.history.RowIds;
+import io.tidewater.bench.history.Sighting;
+import io.tidewater.bench.plan.Table;
+import io.tidewater.bench.workload.Workload;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.function.BiConsumer;
+import java.util.function.Function;
+import org.jspecify.annotations.Nullable;
 
 /**
  * Holds the batch jobs of one table to what their positions imply.
@@ -30,9 +30,15 @@ record OutputJudge(Table input, Workload.Commit commit, Function<String, Optiona
         for (History.Commit each : acknowledged) {
             agree.accept(each.number() - 1, Optional.ofNullable(each.since()));
             agree.accept(each.number(), Optional.of(each.position()));
-            report(Kind.LOST, each.number() > output.commits() ? 1 : 0, "commit " + each.number() + " was acknowledged, and is gone");
+            report(
+                    Kind.LOST,
+                    each.number() > output.commits() ? 1 : 0,
+                    "commit " + each.number() + " was acknowledged, and is gone");
             RowIds old = rowsUpTo(each.since());
-            compare("the read for commit " + each.number(), each.read(), rowsUpTo(each.position()).where(id -> old.countIn(id, id + 1) == 0));
+            compare(
+                    "the read for commit " + each.number(),
+                    each.read(),
+                    rowsUpTo(each.position()).where(id -> old.countIn(id, id + 1) == 0));
         }
         agree.accept(output.commits(), Optional.ofNullable(output.cursor()));
         compare("the output", output.rows(), rowsUpTo(output.cursor()).where(commit::keeps));
@@ -50,7 +56,10 @@ record OutputJudge(Table input, Workload.Commit commit, Function<String, Optiona
         long extra = found.ids().count() - shared;
         report(Kind.LOST, missing, what + " lacks " + missing + " rows");
         report(Kind.WRONG, extra, what + " has " + extra + " rows that its positions do not cover");
-        report(Kind.DUPLICATED, found.ids().repeats(), what + " repeats " + found.ids().repeats() + " rows");
+        report(
+                Kind.DUPLICATED,
+                found.ids().repeats(),
+                what + " repeats " + found.ids().repeats() + " rows");
         report(Kind.WRONG, found.wrongRows(), what + " has wrong values, such as " + found.firstWrong());
     }
 

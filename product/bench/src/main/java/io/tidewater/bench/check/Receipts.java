@@ -2,8 +2,8 @@ package io.tidewater.bench.check;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.checkpoint.Receipt;
+import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.bench.history.RowIds;
 import java.time.Duration;

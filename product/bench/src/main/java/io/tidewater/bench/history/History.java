@@ -15,7 +15,8 @@ import org.jspecify.annotations.Nullable;
 public record History(
         List<AckLog> acks,
         List<Checkpoint> checkpoints,
-        List<Scan> scans, List<Commit> commits,
+        List<Scan> scans,
+        List<Commit> commits,
         List<String> failures,
         byte[] lateness,
         long cpuMicros) {
@@ -65,5 +66,12 @@ public record History(
      * @param since the cursor that the job began with
      * @param read the input's rows from there to {@code position}
      */
-    public record Commit(int arrival, int table, long number, @Nullable String since, String position, long endedMicros, Sighting read) {}
+    public record Commit(
+            int arrival,
+            int table,
+            long number,
+            @Nullable String since,
+            String position,
+            long endedMicros,
+            Sighting read) {}
 }

@@ -1,10 +1,10 @@
 package io.tidewater.bench.history;
 
-import java.util.function.LongPredicate;
-import java.util.stream.LongStream;
-import java.util.stream.IntStream;
 import java.util.Arrays;
 import java.util.OptionalLong;
+import java.util.function.LongPredicate;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
 
 /**
  * The row ids that a read met, as sorted runs that neither touch nor overlap. A correct read has one run a stream.
@@ -24,7 +24,9 @@ public record RowIds(long[] starts, long[] ends, long repeats) {
 
     /** How many of the other's ids are here. */
     public long countIn(RowIds other) {
-        return IntStream.range(0, other.starts.length).mapToLong(run -> countIn(other.starts[run], other.ends[run])).sum();
+        return IntStream.range(0, other.starts.length)
+                .mapToLong(run -> countIn(other.starts[run], other.ends[run]))
+                .sum();
     }
 
     public RowIds where(LongPredicate wanted) {

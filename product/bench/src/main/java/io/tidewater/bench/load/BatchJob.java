@@ -1,25 +1,25 @@
 package io.tidewater.bench.load;
 
-import io.tidewater.bench.workload.Workload;
-import io.tidewater.api.error.TidewaterException;
-import io.tidewater.client.Tidewater;
-import java.util.concurrent.ThreadLocalRandom;
-import io.tidewater.bench.plan.Table;
-import java.util.function.Supplier;
-import io.tidewater.api.scan.ScanRequest;
-import io.tidewater.client.scan.Scan;
-import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.checkpoint.Receipt;
-import java.util.Objects;
-import java.util.List;
-import java.util.stream.IntStream;
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.bench.data.Inspection;
 import io.tidewater.bench.history.History;
-import io.tidewater.api.error.ErrorCode;
-import java.util.function.Consumer;
 import io.tidewater.bench.plan.Arrival;
-import java.util.ArrayList;
+import io.tidewater.bench.plan.Table;
+import io.tidewater.bench.workload.Workload;
+import io.tidewater.client.Tidewater;
 import io.tidewater.client.Transaction;
+import io.tidewater.client.scan.Scan;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+import java.util.concurrent.ThreadLocalRandom;
+import java.util.function.Consumer;
+import java.util.function.Supplier;
+import java.util.stream.IntStream;
 
 /**
  * The whole of a batch job, as a user writes it: it checkpoints its tables, reads the rows since its last run, and commits some
@@ -35,11 +35,14 @@ record BatchJob(Arrival arrival, Workload.Commit commit, Stage stage) {
      *
      * @param later takes the work that is not to be timed
      */
-    void run(Tidewater client, Supplier<List<Receipt>> checkpoint, Consumer<Runnable> later) throws InterruptedException {
+    void run(Tidewater client, Supplier<List<Receipt>> checkpoint, Consumer<Runnable> later)
+            throws InterruptedException {
         for (int attempt = 0; ; attempt++) {
             var outputs = new ArrayList<Transaction>();
             try {
-                arrival.tables().forEach(table -> outputs.add(client.transaction(stage.dataset().nameOf(table.output()).toString(), TRANSACTION)));
+                arrival.tables()
+                        .forEach(table -> outputs.add(client.transaction(
+                                stage.dataset().nameOf(table.output()).toString(), TRANSACTION)));
                 List<Receipt> receipts = checkpoint.get();
                 for (int i = 0; i < outputs.size(); i++) {
                     later.accept(transform(client, arrival.tables().get(i), receipts.get(i), outputs.get(i)));
@@ -63,13 +66,22 @@ record BatchJob(Arrival arrival, Workload.Commit commit, Stage stage) {
         try (Scan scan = client.scan(receipt, ScanRequest.all().withSince(since))) {
             for (RowBatch batch : scan) {
                 long[] ids = Inspection.idsOf(batch);
-                output.append(batch.select(IntStream.range(0, batch.rowCount()).filter(row -> commit.keeps(ids[row])).toArray()));
+                output.append(batch.select(IntStream.range(0, batch.rowCount())
+                        .filter(row -> commit.keeps(ids[row]))
+                        .toArray()));
                 read.add(batch);
             }
         }
         long number = output.commit(receipt.position());
         long ended = stage.clock().micros();
-        return stage.comparing(() -> stage.recorder().add(
-                new History.Commit(arrival.number(), table.number(), number, since, Objects.requireNonNull(receipt.position()), ended, read.result())));
+        return stage.comparing(() -> stage.recorder()
+                .add(new History.Commit(
+                        arrival.number(),
+                        table.number(),
+                        number,
+                        since,
+                        Objects.requireNonNull(receipt.position()),
+                        ended,
+                        read.result())));
     }
 }

@@ -35,7 +35,8 @@ final class CheckpointClient {
             if (arrival.commit() == null) {
                 checkpoint(client, began);
             } else {
-                new BatchJob(arrival, arrival.commit(), stage).run(client, () -> checkpoint(client, began), checks::add);
+                new BatchJob(arrival, arrival.commit(), stage)
+                        .run(client, () -> checkpoint(client, began), checks::add);
             }
             if (arrival.read() != null) {
                 for (Table table : arrival.tables()) {
@@ -55,7 +56,7 @@ final class CheckpointClient {
                     .map(table -> stage.dataset().nameOf(table).toString())
                     .toList());
             success = new History.Success(sealedMicros, stage.clock().micros(), receipts);
-return receipts;
+            return receipts;
         } finally {
             stage.recorder()
                     .add(new History.Checkpoint(arrival.number(), began, requests.get(), rejections.get(), success));

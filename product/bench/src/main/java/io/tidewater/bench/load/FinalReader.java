@@ -1,13 +1,13 @@
 package io.tidewater.bench.load;
 
-import io.tidewater.bench.history.Output;
-import io.tidewater.client.Transaction;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.StreamState;
+import io.tidewater.bench.history.Output;
 import io.tidewater.bench.history.Sighting;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Table;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.Transaction;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;

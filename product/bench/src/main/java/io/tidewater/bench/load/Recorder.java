@@ -37,8 +37,8 @@ final class Recorder {
     }
 
     synchronized void add(History.Commit commit) {
-commits.add(commit);
-}
+        commits.add(commit);
+    }
 
     synchronized void late(long micros) {
         lateness.add(micros);
@@ -53,7 +53,8 @@ commits.add(commit);
         return new History(
                 acks,
                 List.copyOf(checkpoints),
-                List.copyOf(scans), List.copyOf(commits),
+                List.copyOf(scans),
+                List.copyOf(commits),
                 List.copyOf(failures),
                 lateness.encode(),
                 TimeUnit.MICROSECONDS.convert(cpu));

@@ -1,6 +1,5 @@
 package io.tidewater.bench.load;
 
-import java.util.Objects;
 import io.tidewater.bench.history.History;
 import io.tidewater.bench.history.RunClock;
 import io.tidewater.bench.plan.Plan;
@@ -16,6 +15,7 @@ import io.tidewater.bench.workload.Workload.Pick;
 import io.tidewater.bench.workload.Workload.Scope;
 import java.time.Duration;
 import java.util.List;
+import java.util.Objects;
 
 /**
  * Runs a quick miniature of a workload against a throwaway node, so that a load process has compiled its generators and
@@ -63,7 +63,12 @@ final class Rehearsal {
                         null,
                         new Range(1, 1),
                         null,
-                        new BaseRead(0.1, new Scope(BURST_MICROS, true)), real.checkpoints().stream().map(Burst::commit).filter(Objects::nonNull).findFirst().orElse(null))),
+                        new BaseRead(0.1, new Scope(BURST_MICROS, true)),
+                        real.checkpoints().stream()
+                                .map(Burst::commit)
+                                .filter(Objects::nonNull)
+                                .findFirst()
+                                .orElse(null))),
                 List.of(new BackgroundRead(20, Pick.UNIFORM, null, new Scope(0L, false))),
                 List.of());
     }

@@ -1,9 +1,9 @@
 package io.tidewater.bench.load;
 
-import io.tidewater.api.wire.Reply;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.wire.Reply;
 import io.tidewater.bench.plan.Job;
 import io.tidewater.bench.plan.Plan;
 import io.tidewater.bench.plan.Stream;
@@ -38,7 +38,11 @@ final class Setup {
     List<IngestJob.Ready> run() {
         List<Job> jobs = part.of(plan.jobs());
         try (Tidewater client = dataset.access().connect()) {
-            InFlight.map(ownTables(jobs), TABLES_AT_ONCE, table -> create(client, table).thenAccept(reply -> created.put(table.number(), reply.definition())));
+            InFlight.map(
+                    ownTables(jobs),
+                    TABLES_AT_ONCE,
+                    table ->
+                            create(client, table).thenAccept(reply -> created.put(table.number(), reply.definition())));
             InFlight.map(part.of(plan.inputs()), TABLES_AT_ONCE, input -> create(client, input.output()));
         }
         return InFlight.map(jobs, JOBS_AT_ONCE, this::open);

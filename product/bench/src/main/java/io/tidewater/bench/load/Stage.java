@@ -31,7 +31,14 @@ record Stage(Dataset dataset, RunClock clock, Recorder recorder, long warmupMicr
         long dueMicros = arrival == null ? read.dueMicros() : clock.micros();
         Inspection found = dataset.read(client, read, arrival != null, Dataset.Reader.PATIENT);
         long endedMicros = clock.micros();
-        return comparing(() -> recorder.add(new History.Scan(read.table().number(), arrival, boundMicros, read.sinceMicros(), dueMicros, endedMicros, found.result())));
+        return comparing(() -> recorder.add(new History.Scan(
+                read.table().number(),
+                arrival,
+                boundMicros,
+                read.sinceMicros(),
+                dueMicros,
+                endedMicros,
+                found.result())));
     }
 
     /** Makes the work wait for its turn among those that compare what was read. */

@@ -1,9 +1,9 @@
 package io.tidewater.bench.plan;
 
-import io.tidewater.bench.workload.Workload.Commit;
 import io.tidewater.bench.workload.Workload.Abandon;
 import io.tidewater.bench.workload.Workload.BaseRead;
 import io.tidewater.bench.workload.Workload.Burst;
+import io.tidewater.bench.workload.Workload.Commit;
 import io.tidewater.bench.workload.Workload.Scope;
 import java.util.ArrayList;
 import java.util.List;
@@ -27,7 +27,8 @@ public record Arrival(
         long dueMicros,
         long vanishMicros,
         List<Table> tables,
-        @Nullable Scope read, @Nullable Commit commit) {
+        @Nullable Scope read,
+        @Nullable Commit commit) {
     public enum Role {
         WAITS,
         VANISHES,
@@ -60,15 +61,18 @@ public record Arrival(
                     .toList();
             Abandon abandon = burst.abandon();
             if (abandon == null || !dice.of("abandon").chance(abandon.share())) {
-                arrivals.add(new Arrival(arrivals.size(), entry, number, Role.WAITS, due, 0, tables, read(dice), burst.commit()));
+                arrivals.add(new Arrival(
+                        arrivals.size(), entry, number, Role.WAITS, due, 0, tables, read(dice), burst.commit()));
                 return;
             }
             long gone = due + dice.of("after").within(abandon.afterMicros());
-            arrivals.add(new Arrival(arrivals.size(), entry, number, Role.VANISHES, due, gone, tables, read(dice), burst.commit()));
+            arrivals.add(new Arrival(
+                    arrivals.size(), entry, number, Role.VANISHES, due, gone, tables, read(dice), burst.commit()));
             Dice retry = dice.of("retry");
             if (retry.chance(abandon.retryShare())) {
                 long back = gone + retry.of("after").within(abandon.retryAfterMicros());
-                arrivals.add(new Arrival(arrivals.size(), entry, number, Role.REPLACES, back, 0, tables, read(retry), burst.commit()));
+                arrivals.add(new Arrival(
+                        arrivals.size(), entry, number, Role.REPLACES, back, 0, tables, read(retry), burst.commit()));
             }
         }
 

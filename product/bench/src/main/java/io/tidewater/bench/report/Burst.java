@@ -25,7 +25,8 @@ record Burst(int entry, int firing, long atMicros, Waits waits, Latencies append
                 waits.seal.summary(),
                 waits.watch.summary(),
                 waits.replacements.summary(),
-                waits.untilRead.summary(), waits.untilCommitted.summary(),
+                waits.untilRead.summary(),
+                waits.untilCommitted.summary(),
                 appends.summary(),
                 waits.requests);
     }

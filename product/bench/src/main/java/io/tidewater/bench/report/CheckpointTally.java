@@ -24,7 +24,12 @@ final class CheckpointTally {
         Map<Integer, List<History.Commit>> commits = histories.stream()
                 .flatMap(history -> history.commits().stream())
                 .collect(Collectors.groupingBy(History.Commit::arrival));
-        commits.entrySet().removeIf(job -> job.getValue().stream().map(History.Commit::table).distinct().count() < plan.arrivals().get(job.getKey()).tables().size());
+        commits.entrySet()
+                .removeIf(job -> job.getValue().stream()
+                                .map(History.Commit::table)
+                                .distinct()
+                                .count()
+                        < plan.arrivals().get(job.getKey()).tables().size());
         Map<Long, Burst> byFiring = new TreeMap<>();
         for (History history : histories) {
             Map<Integer, List<History.Scan>> reads = history.scans().stream()
@@ -44,7 +49,9 @@ final class CheckpointTally {
                     for (Waits waits : List.of(overall, burst.waits())) {
                         waits.add(arrival, checkpoint);
                         if (commits.containsKey(arrival.number())) {
-                            waits.addCommit(arrival, commits.get(arrival.number()).getLast().endedMicros());
+                            waits.addCommit(
+                                    arrival,
+                                    commits.get(arrival.number()).getLast().endedMicros());
                         }
                         if (read.size() == arrival.tables().size()) {
                             waits.addRead(arrival, read.getLast().endedMicros());

@@ -34,7 +34,10 @@ public record Report(
         Summary replacementMs,
         Summary scanMs,
         Summary baseScanMs,
-        Summary untilReadMs, Summary untilCommittedMs, Summary replacementUntilCommittedMs, long checkpointClients,
+        Summary untilReadMs,
+        Summary untilCommittedMs,
+        Summary replacementUntilCommittedMs,
+        long checkpointClients,
         long checkpointRequests,
         long checkpointRejections,
         double longestWriteGapMs,
@@ -69,7 +72,9 @@ public record Report(
             Summary sealMs,
             Summary watchMs,
             Summary replacementMs,
-            Summary untilReadMs, Summary untilCommittedMs, Summary appendMs,
+            Summary untilReadMs,
+            Summary untilCommittedMs,
+            Summary appendMs,
             long requests) {}
 
     /** The appends that fell due in one second, what it cost, and the backlog at its end. */

@@ -44,15 +44,15 @@ final class ReportText {
                 .limit(BURSTS_SHOWN)
                 .forEach(burst -> {
                     addWait("  entry " + burst.entry() + " at " + burst.atS() + " s", burst.checkpointMs());
-addWait("    until committed", burst.untilCommittedMs());
-addWait("    appends meanwhile", burst.appendMs());
+                    addWait("    until committed", burst.untilCommittedMs());
+                    addWait("    appends meanwhile", burst.appendMs());
                 });
         addWait("replacement checkpoint", report.replacementMs());
         addWait("scan", report.scanMs());
         addWait("base scan", report.baseScanMs());
         addWait("from arrival until read", report.untilReadMs());
-addWait("from arrival until committed", report.untilCommittedMs());
-addWait("  of a replacement", report.replacementUntilCommittedMs());
+        addWait("from arrival until committed", report.untilCommittedMs());
+        addWait("  of a replacement", report.replacementUntilCommittedMs());
         addWait("the generator's own lateness", report.generator().latenessMs());
     }
 

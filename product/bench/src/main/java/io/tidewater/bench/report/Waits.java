@@ -44,7 +44,8 @@ final class Waits {
     /** A batch job has committed for the last of its tables. */
     void addCommit(Arrival arrival, long endedMicros) {
         if (arrival.role() != Role.VANISHES) {
-            (arrival.role() == Role.WAITS ? untilCommitted : replacementsUntilCommitted).add(endedMicros - arrival.dueMicros());
+            (arrival.role() == Role.WAITS ? untilCommitted : replacementsUntilCommitted)
+                    .add(endedMicros - arrival.dueMicros());
             lastEndMicros = Math.max(lastEndMicros, endedMicros);
         }
     }

@@ -75,7 +75,8 @@ public record Workload(
             @Nullable String group,
             Range tablesEach,
             @Nullable Abandon abandon,
-            @Nullable BaseRead read, @Nullable Commit commit) {}
+            @Nullable BaseRead read,
+            @Nullable Commit commit) {}
 
     /** Makes a burst's clients whole batch jobs, which keep one in so many of their new rows. */
     public record Commit(int oneIn) {

@@ -1,7 +1,5 @@
 package io.tidewater.bench.workload;
 
-import java.util.HashSet;
-import java.util.Set;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
 import io.tidewater.bench.workload.Workload.Abandon;
@@ -15,8 +13,10 @@ import io.tidewater.bench.workload.Workload.Preempt;
 import io.tidewater.bench.workload.Workload.RateChange;
 import io.tidewater.bench.workload.Workload.Scope;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import org.jspecify.annotations.Nullable;
 
 /** Checks a workload's JSON against the format. */
@@ -205,7 +205,7 @@ final class WorkloadParser {
                         .orElse(new Range(1, 1)),
                 entry.find("abandon").map(WorkloadParser::abandon).orElse(null),
                 entry.find("read").map(WorkloadParser::baseRead).orElse(null),
-    entry.find("commit").map(this::commit).orElse(null));
+                entry.find("commit").map(this::commit).orElse(null));
     }
 
     /** Two entries may commit to one output, which could not be checked if they kept different rows. */

@@ -41,8 +41,8 @@ class TallyTest {
     }
 
     private Tally tally(AckLog ofSecondTable) {
-        var history =
-                new History(List.of(acks(0, 10, 0), ofSecondTable), List.of(), List.of(), List.of(), List.of(), new byte[0], 0);
+        var history = new History(
+                List.of(acks(0, 10, 0), ofSecondTable), List.of(), List.of(), List.of(), List.of(), new byte[0], 0);
         return new Tally(plan, List.of(history), Table::name);
     }
 
