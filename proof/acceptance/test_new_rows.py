@@ -3,15 +3,16 @@
 import json
 import re
 import urllib.request
+import uuid
 
 import pyarrow as pa
 import pytest
 import tidewater
 
 from frail import FrailCluster
-from harness import wait_until
-from repairs import post, shards_of
-from test_backup import connect
+from harness import ROOT, wait_until
+from repairs import post, shards_of, stop_nodes
+from test_backup import NEW, VAULT, connect, serve
 
 CLICKS = "web.clicks"
 IDS = pa.schema({"id": pa.int64()})
@@ -80,3 +81,63 @@ def test_every_interface_gives_the_rows_since_a_position(frail: FrailCluster) ->
         tw.drop_table(CLICKS)
         tw.create_table(CLICKS, IDS)
         assert_refused(produce(tw, 10).scan(since=receipts[0].position), "another table")
+
+
+def copy_new_clicks(tw: tidewater.Client, output: str) -> None:
+    with tw.transaction(output, "sessionize") as out:
+        receipt = tw.checkpoint(CLICKS)
+        out.append(receipt.scan(since=out.cursor).to_polars())
+        out.commit(cursor=receipt.position)
+
+
+def test_a_restore_names_the_jobs_that_are_ahead_and_the_manual_recovers_them(frail: FrailCluster) -> None:
+    frail.start_nodes()
+    level, rebuilt, kept = outputs = "web.level", "web.rebuilt", "web.visits"
+    with connect(frail) as tw:
+        for table in (CLICKS, *outputs, "web.empty"):
+            tw.create_table(table, IDS)
+        empty = tw.checkpoint("web.empty").position
+        saved = produce(tw, 10).position
+        copy_new_clicks(tw, level)
+
+        # The outputs are as a backup finds them if it copies them one commit after their input.
+        undone = "2-" + saved.removeprefix("1-")
+        for table in (rebuilt, kept):
+            with tw.transaction(table, "sessionize") as out:
+                out.append([{"id": n} for n in range(20)])
+                out.commit(cursor=undone)
+        for name, cursor in {"two inputs": json.dumps([empty, undone]), "no position": str(uuid.UUID(int=1))}.items():
+            with tw.stream(level, name) as stream:
+                stream.append([], cursor=cursor)
+        frail.run("backup", "--to", VAULT)
+        assert produce(tw, 20).position == undone
+    stop_nodes(frail)
+
+    ahead = frail.json("restore", "--from", VAULT, "--store", NEW)["cursors_ahead"]
+    assert [(each["table"], each["kind"], each["name"]) for each in ahead] == [
+        (level, "stream", "two inputs"),
+        (rebuilt, "transaction", "sessionize"),
+        (kept, "transaction", "sessionize"),
+    ]
+    said = frail.run("restore", "--from", VAULT, "--store", NEW).stdout.decode()
+    assert said.count(f"is at {undone} of {CLICKS}, which is restored up to {saved}") == 3
+    serve(frail, NEW)
+
+    with connect(frail) as tw:
+        assert tw.checkpoint("web.empty").scan(since=empty).count() == 0
+        for end in (10, 15, 25, 30):
+            receipt = produce(tw, end)
+            assert ids(receipt.scan(since=saved)) == list(range(10, end))
+            assert_refused(receipt.scan(since=undone), "has undone it")
+
+        tw.drop_table(rebuilt)
+        tw.create_table(rebuilt, IDS)
+        section = (ROOT / "docs/batch-jobs.md").read_text().partition("## After a restore")[2]
+        recovery = re.findall("(?s)```python\n(.*?)```", section)[0]
+        for _ in range(2):
+            exec(recovery, {"tidewater": tw, "transform": lambda rows: rows, "restored": ahead[2]["input_position"]})
+
+        produce(tw, 40)
+        for table in outputs:
+            copy_new_clicks(tw, table)
+            assert ids(tw.scan(table)) == list(range(40))

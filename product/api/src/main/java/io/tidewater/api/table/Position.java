@@ -1,5 +1,6 @@
 package io.tidewater.api.table;
 
+import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
 import java.util.Optional;
@@ -19,6 +20,14 @@ public record Position(long number, long timeline) {
 
     private static final int ID_DIGITS = 12;
     private static final Pattern TEXT = Pattern.compile("(\\d{1,18})-(\\p{XDigit}{" + ID_DIGITS + "})");
+
+    /** The end of a UUID must not pass for one. */
+    private static final Pattern WORD = Pattern.compile("(?<![\\w-])" + TEXT + "(?![\\w-])");
+
+    /** A job with several inputs keeps all their positions in one cursor, as JSON for example. */
+    public static List<Position> allIn(String cursor) {
+        return WORD.matcher(cursor).results().flatMap(word -> parse(word.group()).stream()).toList();
+    }
 
     /** White space around it is ignored, since a position is often kept in a file. */
     public static Optional<Position> parse(String text) {

@@ -44,6 +44,11 @@ public record Timeline(long sequence, long branch, List<Span> ended) {
         return new Timeline(sequence, Math.max(branch + 1, nowMillis), spans(table));
     }
 
+    /** The same for a copy of the table, whose new id is enough to tell its timeline apart. */
+    public Timeline restoredFrom(TableDefinition table) {
+        return new Timeline(sequence, FIRST.branch, spans(table));
+    }
+
     /** With no earlier position that lies past this sequence. */
     public Timeline cutAt(long last) {
         return new Timeline(

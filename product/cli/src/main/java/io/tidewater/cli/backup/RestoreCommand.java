@@ -1,5 +1,6 @@
 package io.tidewater.cli.backup;
 
+import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
 import io.tidewater.cli.command.Action;
@@ -72,7 +73,7 @@ public final class RestoreCommand extends Action {
             long rows,
             long objectsWritten,
             long bytesWritten,
-            List<Loss> losses) {}
+            List<Loss> losses, List<CursorAhead> cursorsAhead) {}
 
     @Override
     public Exit run(Terminal terminal) {
@@ -94,7 +95,7 @@ public final class RestoreCommand extends Action {
                     outcome.result().rows(),
                     shop.progress().objects(),
                     shop.progress().bytes(),
-                    outcome.result().losses());
+                    outcome.result().losses(), outcome.result().cursorsAhead());
             report(terminal, report, describe(report, to, job.written(shop)));
             return outcome.finished() ? Exit.DONE : Exit.FAILED;
         }
@@ -112,6 +113,11 @@ public final class RestoreCommand extends Action {
         if (report.losses.size() > LOSSES_SHOWN) {
             lines.add("  and " + Units.number(report.losses.size() - LOSSES_SHOWN) + " more, which --json lists");
         }
+        if (!report.cursorsAhead.isEmpty()) {
+            lines.add("These jobs have read further than their input was restored, and will fail with bad_position:");
+            report.cursorsAhead.stream().map(RestoreCommand::describe).forEach(lines::add);
+            lines.add("To set them going without doubling rows, see \"After a restore\" in docs/batch-jobs.md.");
+        }
         String contents = Words.counted(report.tables, "table") + " and " + Words.counted(report.rows, "row")
                 + (report.asOfMillis == null ? "" : ", as of " + Units.instant(report.asOfMillis));
         if (report.finished) {
@@ -122,6 +128,13 @@ public final class RestoreCommand extends Action {
             lines.add("Put back what is missing and run it again, or add --yes to go on with " + contents + ".");
         }
         return String.join("\n", lines);
+    }
+
+    private static String describe(CursorAhead ahead) {
+        String input = ahead.input() == null
+                ? "no restored table"
+                : ahead.input() + (ahead.inputPosition() == null ? "" : ", which is restored up to " + ahead.inputPosition());
+        return "  %s \"%s\" of %s is at %s of %s".formatted(ahead.kind(), ahead.name(), ahead.table(), ahead.cursor(), input);
     }
 
     private static String describe(Loss loss) {

@@ -147,7 +147,7 @@ public final class Backup implements Source.Sink {
                 .thenCompose(_ -> runs.finish(
                         begun,
                         begun.entry().source(),
-                        new RunResult(tables.sum(), rows.sum(), parts.get(), List.of(), source.logEnds())))
+                        new RunResult(tables.sum(), rows.sum(), parts.get(), List.of(), source.logEnds(), List.of())))
                 .thenCompose(finished -> clearUp(runs, finished).thenApply(_ -> finished));
     }
 

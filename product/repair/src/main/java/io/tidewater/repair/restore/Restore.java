@@ -44,6 +44,7 @@ public final class Restore implements Source.Sink {
     private final NewCluster cluster;
     private final Workshop shop;
     private final FirstStates states;
+private final Cursors cursors = new Cursors();
     private final Set<Loss> losses = ConcurrentHashMap.newKeySet();
     private final LongAdder tables = new LongAdder();
     private final LongAdder rows = new LongAdder();
@@ -172,8 +173,7 @@ public final class Restore implements Source.Sink {
                 tables.sum(),
                 rows.sum(),
                 0,
-                losses.stream().sorted(Comparator.comparing(Loss::what)).toList(),
-                List.of());
+                losses.stream().sorted(Comparator.comparing(Loss::what)).toList(), List.of(), cursors.ahead());
     }
 
     @Override
@@ -201,6 +201,7 @@ public final class Restore implements Source.Sink {
 
     private void add(TableMove.Moved moved) {
         states.add(moved);
+cursors.add(moved.image());
         tables.increment();
         rows.add(moved.rows());
         shop.countTable();

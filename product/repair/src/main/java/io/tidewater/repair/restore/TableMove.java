@@ -75,7 +75,7 @@ final class TableMove implements BaseCopier.Target {
     }
 
     private CompletableFuture<Moved> move(TableImage source) {
-        Timeline branched = source.base().timeline().branched(source.definition(), cluster.createdAtMillis());
+        Timeline branched = source.base().timeline().restoredFrom(source.definition());
         var old = new TableImage(source.definition(), source.base().on(branched), source.tablets());
         return moveBase(old)
                 .exceptionallyCompose(failure -> fallBack(old, lost(failure)).thenCompose(this::moveBase))
