@@ -1,4 +1,5 @@
 This entry describes commit 6928d7d3, which was never released. Its code and figures are of that commit, and not of the main line.
+[Stamps and timelines](stamps-and-timelines.md) is what was built from it.
 
 # The rows since a receipt
 

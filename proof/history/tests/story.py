@@ -98,6 +98,7 @@ class Story(dict[str, Event]):
         self._add("filtered version", "version", receipt("v2", 3), rows(FIRST, SECOND) | picked)
         self._add("pinned", "pinned", receipt("v1", 1), version("v1", 1))
         self._add("version again", "version", receipt("v2", 3), rows(FIRST, SECOND))
+        self._add("since", "since", receipt("v2", 3) | {"earlier": "v1"}, rows(SECOND))
         self._scan("base scan", FIRST, SECOND, base_only=True)
         self._add("resumed", "checkpoint", TABLE | {"resumed": True}, self._progress("v2", 3))
         self._add("forged", "watch", TABLE | {"forged": True}, error("bad_ticket"))

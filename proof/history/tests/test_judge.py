@@ -80,6 +80,8 @@ LIES: list[tuple[str, str, Lie]] = [
     ("StockFiltersKeepTheirRows", "a file's bounds are wrong", says("filtered version", picked_batches=[])),
     ("VersionsNeverChange", "a pinned name moves", replies("pinned", version("v3", 3))),
     ("VersionsNeverChange", "two reads differ", replies("version again", rows(FIRST))),
+    ("SinceGivesExactlyTheNewRows", "an old batch comes again", replies("since", rows(FIRST, SECOND))),
+    ("SinceGivesExactlyTheNewRows", "a new batch is skipped", replies("since", rows())),
     ("BaseNeverGoesBack", "the catalog is behind", replies("look-up", version("v1", 1))),
     ("MergeCommitsAtMostOnce", "a generation is added again", snapshot(2, added="0:3-3")),
     ("MergeCommitsAtMostOnce", "one snapshot adds it twice", snapshot(1, added="0:2-3,0:3-3")),

@@ -80,6 +80,15 @@ def versions_never_change(facts: Facts) -> Cases:
                 yield f"{read.event} holds {rows} rows, but its snapshot says {counts[location]}"
 
 
+def since_gives_exactly_the_new_rows(facts: Facts) -> Cases:
+    held = {event.request["metadata_location"]: event.reply["batches"] for event in facts.of("version", "rows")}
+    for event in facts.of("since", "rows"):
+        earlier, later = held.get(event.request["earlier"]), held.get(event.request["metadata_location"])
+        if earlier is not None and later is not None:
+            exact = sorted(earlier + event.reply["batches"]) == sorted(later)
+            yield None if exact else f"{event} and its position's {len(earlier)} batches are not the {len(later)}"
+
+
 def base_never_goes_back(facts: Facts) -> Cases:
     counts = _row_counts(facts)
     for table in facts.tables.values():

@@ -36,6 +36,7 @@ CHECKS: dict[str, list[Callable[[Facts], Cases]]] = {
         checkpoints.stock_readers_can_read,
         checkpoints.stock_filters_keep_their_rows,
         checkpoints.versions_never_change,
+        checkpoints.since_gives_exactly_the_new_rows,
         checkpoints.base_never_goes_back,
         history.look_ups_show_every_merge,
         history.history_is_kept_by_time,

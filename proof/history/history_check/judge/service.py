@@ -26,6 +26,7 @@ ANSWERS = {
     "split_shard": {"done"},
     "scan": {"rows", "no_such_table"},
     "sample": {"rows", "no_such_table"},
+    "since": {"rows", "no_such_table"},
     "count": {"count", "no_such_table"},
     "lookup": {"version", "no_such_table"},
     "merged_lookup": {"version"},

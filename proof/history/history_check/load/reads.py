@@ -42,6 +42,12 @@ def scan_pinned(client: Client, receipt: Json) -> Json:
     return client.fetch("version", receipt, f"/v1/tables/{pinned_name(receipt)}/scan", {"format": "jsonl"}, _scanned)
 
 
+def scan_since(client: Client, receipt: Json, earlier: Json) -> Json:
+    request = receipt | {"earlier": earlier["metadata_location"]}
+    body = {"since": earlier["position"]}
+    return client.fetch("since", request, f"/v1/tables/{pinned_name(receipt)}/scan", body, _scanned)
+
+
 def list_tables(client: Client, namespace: str) -> Json:
     """Whole from the catalog, or in pages from the catalog or the table route. Each page may come from another node."""
     catalog = f"/iceberg/v1/namespaces/{namespace}/tables"

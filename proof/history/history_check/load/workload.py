@@ -85,6 +85,7 @@ class Workload:
         self._abandoned = self._table("abandoned", 2)
         self._saved: deque[Ticket] = deque(maxlen=50)
         self._receipts: list[Json] = []
+        self._followed: dict[str, list[Json]] = {}
         self._actors = Actors(client)
 
     def run(
@@ -170,6 +171,7 @@ class Workload:
         self._actors.repeat("splits", 1, 1.5 * self._load.seconds / (self._splits + 1), self._split)
         self._actors.repeat("asking for the routes", 1, 0.5, partial(self._client.impatiently, Client.attempt, ROUTES))
         self._actors.repeat("reading receipts", 2, 0.3, self._read_receipt)
+        self._actors.repeat("reading the new rows", 1, 1, self._read_new_rows)
         self._actors.repeat("checkpoints by the table routes", 2, 1, self._checkpoint_by_route)
         self._actors.repeat("listings", 1, 0.5, partial(self._client.impatiently, reads.list_tables, self._namespace))
         self._actors.repeat("scans with a limit", 1, 1, self._sample)
@@ -271,6 +273,17 @@ class Workload:
             receipt = random.choice([readable[-1], readable[-1], random.choice(readable), readable[0]])
             self._client.spawn(partial(reads.look_up_pinned, self._client, receipt))
             self._read_version(receipt)
+
+    def _read_new_rows(self) -> None:
+        """Reads a busy table's newest receipt since any earlier one that it has read."""
+        table = random.choice(self._busy)
+        receipts = [receipt for receipt in self._receipts if receipt["table_id"] == table.id]
+        if receipts:
+            newest = max(receipts, key=lambda receipt: sum(receipt["published"]))
+            self._read_version(newest)
+            followed = self._followed.setdefault(table.id, [])
+            followed.append(newest)
+            self._client.impatiently(reads.scan_since, newest, random.choice(followed))
 
     def _read_version(self, receipt: Json) -> None:
         if self._versions.available and random.random() < 0.7:
