@@ -134,8 +134,9 @@ def test_a_restore_names_the_jobs_that_are_ahead_and_the_manual_recovers_them(fr
         tw.create_table(rebuilt, IDS)
         section = (ROOT / "docs/batch-jobs.md").read_text().partition("## After a restore")[2]
         recovery = re.findall("(?s)```python\n(.*?)```", section)[0]
+        names = {"tidewater": tw, "transform": lambda rows: rows, "restored": ahead[2]["input_position"]}
         for _ in range(2):
-            exec(recovery, {"tidewater": tw, "transform": lambda rows: rows, "restored": ahead[2]["input_position"]})
+            exec(recovery, names)  # noqa: S102 - the manual's own code
 
         produce(tw, 40)
         for table in outputs:

@@ -1,8 +1,8 @@
 package io.tidewater.api.table;
 
-import java.util.List;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
 import java.util.regex.Matcher;
@@ -26,7 +26,10 @@ public record Position(long number, long timeline) {
 
     /** A job with several inputs keeps all their positions in one cursor, as JSON for example. */
     public static List<Position> allIn(String cursor) {
-        return WORD.matcher(cursor).results().flatMap(word -> parse(word.group()).stream()).toList();
+        return WORD.matcher(cursor)
+                .results()
+                .flatMap(word -> parse(word.group()).stream())
+                .toList();
     }
 
     /** White space around it is ignored, since a position is often kept in a file. */

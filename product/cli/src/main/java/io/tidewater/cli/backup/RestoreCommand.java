@@ -1,6 +1,5 @@
 package io.tidewater.cli.backup;
 
-import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.text.Words;
 import io.tidewater.cli.command.Action;
@@ -9,6 +8,7 @@ import io.tidewater.cli.command.StoreFlags;
 import io.tidewater.cli.terminal.Terminal;
 import io.tidewater.cli.terminal.Units;
 import io.tidewater.core.format.ShardStriping;
+import io.tidewater.core.format.backup.CursorAhead;
 import io.tidewater.core.format.backup.Loss;
 import io.tidewater.repair.copy.Source;
 import io.tidewater.repair.copy.Workshop;
@@ -73,7 +73,8 @@ public final class RestoreCommand extends Action {
             long rows,
             long objectsWritten,
             long bytesWritten,
-            List<Loss> losses, List<CursorAhead> cursorsAhead) {}
+            List<Loss> losses,
+            List<CursorAhead> cursorsAhead) {}
 
     @Override
     public Exit run(Terminal terminal) {
@@ -95,7 +96,8 @@ public final class RestoreCommand extends Action {
                     outcome.result().rows(),
                     shop.progress().objects(),
                     shop.progress().bytes(),
-                    outcome.result().losses(), outcome.result().cursorsAhead());
+                    outcome.result().losses(),
+                    outcome.result().cursorsAhead());
             report(terminal, report, describe(report, to, job.written(shop)));
             return outcome.finished() ? Exit.DONE : Exit.FAILED;
         }
@@ -133,8 +135,10 @@ public final class RestoreCommand extends Action {
     private static String describe(CursorAhead ahead) {
         String input = ahead.input() == null
                 ? "no restored table"
-                : ahead.input() + (ahead.inputPosition() == null ? "" : ", which is restored up to " + ahead.inputPosition());
-        return "  %s \"%s\" of %s is at %s of %s".formatted(ahead.kind(), ahead.name(), ahead.table(), ahead.cursor(), input);
+                : ahead.input()
+                        + (ahead.inputPosition() == null ? "" : ", which is restored up to " + ahead.inputPosition());
+        return "  %s \"%s\" of %s is at %s of %s"
+                .formatted(ahead.kind(), ahead.name(), ahead.table(), ahead.cursor(), input);
     }
 
     private static String describe(Loss loss) {

@@ -42,12 +42,20 @@ final class Cursors {
         for (Saved saved : cursors) {
             Kept kept = timelines.get(saved.position.timeline());
             if (kept == null || !kept.span.holds(saved.position)) {
-                ahead.add(new CursorAhead(saved.table, saved.kind, saved.name, saved.position.toString(),
+                ahead.add(new CursorAhead(
+                        saved.table,
+                        saved.kind,
+                        saved.name,
+                        saved.position.toString(),
                         kept == null ? null : kept.table,
-                        kept == null || kept.span.last().number() < 0 ? null : kept.span.last().toString()));
+                        kept == null || kept.span.last().number() < 0
+                                ? null
+                                : kept.span.last().toString()));
             }
         }
-        ahead.sort(Comparator.comparing(CursorAhead::table).thenComparing(CursorAhead::kind).thenComparing(CursorAhead::name));
+        ahead.sort(Comparator.comparing(CursorAhead::table)
+                .thenComparing(CursorAhead::kind)
+                .thenComparing(CursorAhead::name));
         return ahead;
     }
 }

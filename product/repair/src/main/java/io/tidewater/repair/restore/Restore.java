@@ -44,7 +44,7 @@ public final class Restore implements Source.Sink {
     private final NewCluster cluster;
     private final Workshop shop;
     private final FirstStates states;
-private final Cursors cursors = new Cursors();
+    private final Cursors cursors = new Cursors();
     private final Set<Loss> losses = ConcurrentHashMap.newKeySet();
     private final LongAdder tables = new LongAdder();
     private final LongAdder rows = new LongAdder();
@@ -173,7 +173,9 @@ private final Cursors cursors = new Cursors();
                 tables.sum(),
                 rows.sum(),
                 0,
-                losses.stream().sorted(Comparator.comparing(Loss::what)).toList(), List.of(), cursors.ahead());
+                losses.stream().sorted(Comparator.comparing(Loss::what)).toList(),
+                List.of(),
+                cursors.ahead());
     }
 
     @Override
@@ -201,7 +203,7 @@ private final Cursors cursors = new Cursors();
 
     private void add(TableMove.Moved moved) {
         states.add(moved);
-cursors.add(moved.image());
+        cursors.add(moved.image());
         tables.increment();
         rows.add(moved.rows());
         shop.countTable();

@@ -158,8 +158,7 @@ class FixtureTest {
                         client.checkpoint(table.name()), ScanRequest.all().withSince(position))
                 .readAll()
                 .rows();
-        int later = client.listStreams(table.name()).size()
-                + (table.name().equals(Sample.COMPACTED) ? COMMITS_FOR_A_ROUND : 0);
+        long later = client.count(table.name(), ScanRequest.all().withWhere("id = -1"));
         assertThat(rows)
                 .map(row -> ((Number) row.get("id")).longValue())
                 .hasSize((int) (table.rows() - table.baseRows() + later))

@@ -11,4 +11,9 @@ import org.jspecify.annotations.Nullable;
  * @param inputPosition the last position of that table's that still works; absent if there is none
  */
 public record CursorAhead(
-        TableName table, String kind, String name, String cursor, @Nullable TableName input, @Nullable String inputPosition) {}
+        TableName table,
+        String kind,
+        String name,
+        String cursor,
+        @Nullable TableName input,
+        @Nullable String inputPosition) {}

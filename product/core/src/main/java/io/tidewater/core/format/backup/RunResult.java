@@ -10,4 +10,5 @@ import java.util.List;
  * @param logEnds how far a backup has read each shard
  * @param cursorsAhead those that a restore has found
  */
-public record RunResult(long tables, long rows, int parts, List<Loss> losses, List<LogEnd> logEnds, List<CursorAhead> cursorsAhead) {}
+public record RunResult(
+        long tables, long rows, int parts, List<Loss> losses, List<LogEnd> logEnds, List<CursorAhead> cursorsAhead) {}
