@@ -10,7 +10,7 @@ import tidewater
 
 
 def pinned(receipt: tidewater.Receipt) -> duckdb.DuckDBPyRelation:
-    # To have the node read less, use receipt.scan(columns, where=...).to_duckdb().
+    # A query fetches only the columns and row groups that it reads.
     return receipt.to_duckdb()
 
 

@@ -21,13 +21,18 @@
       <version>${project.version}</version>
     </dependency>
     <dependency>
+      <groupId>io.tidewater</groupId>
+      <artifactId>tidewater-parquet</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
       <groupId>io.netty</groupId>
       <artifactId>netty-codec-http</artifactId>
     </dependency>
   </dependencies>
 
   <profiles>
-    <!-- One jar for Spark and Flink, which bring their own Netty and Jackson. -->
+    <!-- One jar for Spark and Flink, which bring their own Netty, Jackson and Parquet. Native code finds zstd-jni by name, so that stays put. -->
     <profile>
       <id>release</id>
       <build>
@@ -56,6 +61,14 @@
                     <relocation>
                       <pattern>com.fasterxml.jackson</pattern>
                       <shadedPattern>io.tidewater.shaded.jackson</shadedPattern>
+                    </relocation>
+                    <relocation>
+                      <pattern>org.apache.parquet</pattern>
+                      <shadedPattern>io.tidewater.shaded.parquet</shadedPattern>
+                    </relocation>
+                    <relocation>
+                      <pattern>shaded.parquet.org.apache.thrift</pattern>
+                      <shadedPattern>io.tidewater.shaded.thrift</shadedPattern>
                     </relocation>
                   </relocations>
                   <filters>

@@ -52,7 +52,9 @@ def test_the_client_jar_writes_on_jdk_17_and_spark_reads_it(cluster: DevCluster,
     [jar] = (ROOT / "product/client/target").glob("tidewater-client-*-shaded.jar")
     with zipfile.ZipFile(jar) as archive:
         packages = {tuple(name.split("/")[:3]) for name in archive.namelist() if name.endswith(".class")}
-    assert packages == {("io", "tidewater", package) for package in ("api", "protocol", "client", "shaded")}
+    ours = {("io", "tidewater", package) for package in ("api", "protocol", "parquet", "client", "shaded")}
+    # Native code finds zstd-jni's classes by name, so they cannot be relocated.
+    assert packages == ours | {("com", "github", "luben")}
     cluster.run("table", "create", "web.clicks", "--columns", "id long not null, url string")
     env = cluster.env | SPARK_ENV | {"PYTHONPATH": str(ROOT / "python/src")}
     tools = Path(sys.prefix) / "bin"

@@ -5,6 +5,7 @@ import signal
 import subprocess
 from functools import partial
 from pathlib import Path
+from random import Random
 
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -20,10 +21,14 @@ def has_ended(pid: int) -> bool:
 
 def test_a_scan_carries_on_through_a_rolling_restart(dev: DevCluster, tmp_path: Path) -> None:
     file = tmp_path / "rows.parquet"
-    pq.write_table(pa.table({"id": range(ROWS), "padding": ["x" * 1000] * ROWS}), file)
+    pq.write_table(
+        pa.table({"id": range(ROWS), "padding": [Random(id).randbytes(500).hex() for id in range(ROWS)]}), file
+    )
     dev.run("table", "create", "big.rows", "--like", file)
     dev.run("append", "big.rows", file)
     dev.run("checkpoint", "big.rows")
+    # By signed URLs, the scan would have all that it needs of the node before the first stop.
+    dev.env["TIDEWATER_FILES"] = "node"
     one_node = dev.env["TIDEWATER_URL"].split(",")[0]
     scan = dev.spawn("scan", "big.rows", "--format", "csv", "--url", one_node, stdout=subprocess.PIPE)
     assert scan.stdout and scan.stdout.readline() == b"id,padding\n"

@@ -5,6 +5,7 @@ import subprocess
 from collections.abc import Iterator
 from dataclasses import dataclass
 from pathlib import Path
+from urllib.request import urlopen
 
 import pytest
 
@@ -22,6 +23,14 @@ def known(reason: str) -> pytest.MarkDecorator:
 class Cluster:
     directory: Path
     urls: list[str]
+
+    def rows_that_were(self, way: str) -> int:
+        """Of all scans so far: decoded, copied or linked."""
+        name, total = f"tidewater_scan_rows_{way}_total ".encode(), 0
+        for url in self.urls:
+            with urlopen(f"{url}/metrics") as lines:
+                total += next(int(float(line[len(name) :])) for line in lines if line.startswith(name))
+        return total
 
 
 @pytest.fixture(scope="module")
@@ -46,4 +55,11 @@ def cluster(tmp_path_factory: pytest.TempPathFactory, request: pytest.FixtureReq
 @pytest.fixture
 def tw(cluster: Cluster) -> Iterator[tidewater.Client]:
     with tidewater.connect() as client:
+        yield client
+
+
+@pytest.fixture
+def of_rows(cluster: Cluster) -> Iterator[tidewater.Client]:
+    """A client for which the nodes decode every file."""
+    with tidewater.connect(files="off") as client:
         yield client

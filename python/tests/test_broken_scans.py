@@ -88,7 +88,7 @@ def test_but_fails_if_a_new_value_needs_the_wider_type(
 
 @pytest.mark.parametrize("replaced", [False, True])
 def test_a_scan_whose_version_is_gone_says_why(
-    tw: Client, table: str, cut: Any, monkeypatch: pytest.MonkeyPatch, replaced: bool
+    tw: Client, of_rows: Client, table: str, cut: Any, monkeypatch: pytest.MonkeyPatch, replaced: bool
 ) -> None:
     begin = _scan._Download.__init__
 
@@ -98,7 +98,7 @@ def test_a_scan_whose_version_is_gone_says_why(
 
     monkeypatch.setattr(_scan._Download, "__init__", with_an_expired_version)
     tw.checkpoint(table)
-    reader = tw.scan(table).to_reader()
+    reader = of_rows.scan(table).to_reader()
     reader.read_next_batch()
     if replaced:
         tw.drop_table(table)

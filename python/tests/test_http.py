@@ -75,12 +75,21 @@ def node() -> Iterator[Node]:
         runner.run(server.cleanup())
 
 
+END_BYTES = 13
+
+
+def frame(kind: bytes, payload: bytes) -> bytes:
+    return kind + len(payload).to_bytes(4) + payload
+
+
 def arrow_stream(*batches: list[int]) -> bytes:
-    schema, sink = pa.schema({"id": "int64"}), pa.BufferOutputStream()
-    with pa.ipc.new_stream(sink, schema) as writer:
-        for ids in batches:
-            writer.write_batch(pa.record_batch({"id": ids}, schema))
-    return bytes(sink.getvalue())
+    schema = pa.schema({"id": "int64"})
+    messages = [schema, *(pa.record_batch({"id": ids}, schema) for ids in batches)]
+    return (
+        frame(b"S", b'{"type": "struct", "fields": [{"id": 1, "name": "id", "required": false, "type": "long"}]}')
+        + b"".join(frame(b"A", message.serialize().to_pybytes()) for message in messages)
+        + frame(b"E", sum(map(len, batches)).to_bytes(8))
+    )
 
 
 def test_a_refused_connection_gives_the_nodes_own_reason(node: Node) -> None:
@@ -100,21 +109,19 @@ def test_a_scan_that_is_cut_anywhere_carries_on(node: Node) -> None:
     whole = arrow_stream(unmerged, [], *base)
     with tidewater.connect(node.url) as tw:
         for length in range(0, len(whole), 4):
-            # How many of the base table's batches have arrived whole, if the marker has. 8 bytes end a stream.
-            done = [count for count in range(3) if len(arrow_stream(unmerged, [], *base[:count])) - 8 <= length]
+            # How many of the base table's batches have arrived whole, if the marker has.
+            done = [count for count in range(3) if len(arrow_stream(unmerged, [], *base[:count])) - END_BYTES <= length]
             node.scans = [(200, whole[:length]), (200, arrow_stream(*base[done[-1] :]) if done else whole)]
 
             assert tw.scan("web.clicks").to_arrow()["id"].to_pylist() == [2, 3, 4, 1]
-            assert node.scan_queries[-1] == (f"resume=T&skip={[0, 2, 3][done[-1]]}" if done else "resume=start")
+            resumed = f"resume=T&skip={[0, 2, 3][done[-1]]}" if done else "resume=start"
+            assert node.scan_queries[-1] == resumed + "&files=store"
 
 
-@pytest.mark.parametrize(
-    ("kind", "payload", "said"),
-    [(b"X", b'{"result": "error", "code": "corrupt", "message": "damaged"}', "damaged"), (b"E", bytes(8), "cut off")],
-)
-def test_a_scan_that_is_always_cut_raises(node: Node, kind: bytes, payload: bytes, said: str) -> None:
-    cut, native = (200, arrow_stream()[:-8]), (200, kind + len(payload).to_bytes(4) + payload)
-    node.scans = [(200, arrow_stream([1], [], [2])[:-8]), *[cut] * 5, native, *[cut] * 6]
+@pytest.mark.parametrize(("code", "said"), [("corrupt", "damaged"), ("unavailable", "unreadable")])
+def test_a_scan_that_its_node_always_ends_raises(node: Node, code: str, said: str) -> None:
+    failure = frame(b"X", json.dumps({"result": "error", "code": code, "message": said}).encode())
+    node.scans = [(200, arrow_stream([1], [], [2])[:-END_BYTES]), *[(200, arrow_stream()[:-END_BYTES] + failure)] * 6]
     with tidewater.connect(node.url) as tw, pytest.raises(TidewaterError, match=said):
         tw.scan("web.clicks").to_arrow()
 

@@ -3,6 +3,7 @@
 from pathlib import Path
 
 import pyarrow as pa
+import pytest
 from test_exits import run
 
 from tidewater import Client
@@ -18,16 +19,18 @@ JOB = """
         return await read(download, most)
 
     _scan._Download._read = slowly
-    print(len(duckdb.from_arrow(tidewater.checkpoint(TABLE)).limit(2).fetchall()), flush=True)
+    receipt = tidewater.connect(files="FILES").checkpoint(TABLE)
+    print(len(duckdb.from_arrow(receipt).limit(2).fetchall()), flush=True)
     """
 
 
-def test_a_job_ends_though_a_query_with_a_limit_is_still_reading_ahead(tw: Client, tmp_path: Path) -> None:
+@pytest.mark.parametrize("files", ["store", "off"])
+def test_a_job_ends_though_a_query_with_a_limit_is_still_reading_ahead(tw: Client, tmp_path: Path, files: str) -> None:
     rows = pa.table({"id": range(3_000_000), "other": range(3_000_000)})
-    table = tw.create_table("ahead.rows", rows).name
+    table = tw.create_table(f"ahead.{files}", rows).name
     with tw.stream(table, "job") as stream:
         stream.append(rows)
 
-    done = run(JOB, tmp_path, table)
+    done = run(JOB.replace("FILES", files), tmp_path, table)
 
     assert (done.returncode, done.stdout, done.stderr) == (0, "2\n", "")

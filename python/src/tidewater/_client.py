@@ -19,6 +19,7 @@ from ._parts import PartWriter, fitter_for
 from ._results import Receipt, Scan
 from ._router import Router
 from ._session import Session, Settings
+from ._store import FileSource, parse_source
 from ._stream import Stream
 from ._tables import StreamState, Table, Tables
 from ._timing import together
@@ -33,7 +34,7 @@ class Client:
 
     Methods block, riding out any change of owner, until they have a result or a `TidewaterError` that no retry would
     cure. Settings that are not given come from the `TIDEWATER_*` variables. `connect_timeout` bounds only the wait for
-    the first answer from any node.
+    the first answer from any node. `files` says where scans get a table's Parquet files: "store", "node" or "off".
     """
 
     def __init__(
@@ -43,7 +44,9 @@ class Client:
         token: str | None = None,
         ca_file: str | os.PathLike[str] | None = None,
         connect_timeout: float | None = 30.0,
+        files: FileSource | None = None,
     ) -> None:
+        self._files = files
         self._given = url, token, ca_file, connect_timeout
         self._current: Session | None = None
         self._closed = False
@@ -59,6 +62,7 @@ class Client:
             token and token.strip(),
             os.fspath(ca_file) if ca_file else os.environ.get("TIDEWATER_CA_FILE"),
             connect_timeout,
+            parse_source(self._files or os.environ.get("TIDEWATER_FILES") or "store"),
         )
 
     def _session(self) -> Session:

@@ -28,6 +28,7 @@ _RESULT_OF = {
     "list_transactions": "transactions",
     "delete_transaction": "done",
     "convert_rows": "converted",
+    "scan_table": "scanned",
     "seal": "sealed",
     "compact": "progress",
     "watch": "progress",

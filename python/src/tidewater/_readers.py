@@ -5,15 +5,32 @@ import os
 import threading
 import time
 from collections.abc import Iterator
+from typing import TYPE_CHECKING
 
 import pyarrow as pa
 
 from ._errors import ErrorCode, TidewaterError
 
+if TYPE_CHECKING:
+    import duckdb
+
 _LONGEST_LAST_READ = 30.0
 
 # A library's thread enters Python a few more times to let go of a reader, and nothing tells when it has done so.
 _LETTING_GO = 1.0
+
+
+def in_duckdb(table: pa.Table, connection: "duckdb.DuckDBPyConnection | None") -> "duckdb.DuckDBPyRelation":
+    import duckdb
+
+    # DuckDB would hand its filters to pyarrow, which judges NaN and -0.0 otherwise and leaves their rows out.
+    # No optimizer may move a filter past a volatile expression, so this one keeps them all in DuckDB.
+    columns = ", ".join(f"case when random() >= 0 then {name} end as {name}" for name in quoted(table.schema))
+    return duckdb.from_arrow(table, connection=connection).project(columns)
+
+
+def quoted(schema: pa.Schema) -> list[str]:
+    return ['"' + name.replace('"', '""') + '"' for name in schema.names]
 
 
 class AllOrFailure(Iterator[pa.RecordBatch]):

@@ -3,12 +3,14 @@
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
 from datetime import UTC, datetime
+from importlib.util import find_spec
 from typing import TYPE_CHECKING, Any, Self
 
 import pyarrow as pa
 
 from ._errors import ErrorCode, TidewaterError
 from ._protocol import Message
+from ._readers import in_duckdb
 from ._scan import count_rows, read_rows
 from ._session import Session
 
@@ -88,15 +90,15 @@ class Scan:
         return polars.DataFrame(self.to_arrow())
 
     def to_duckdb(self, connection: "duckdb.DuckDBPyConnection | None" = None) -> "duckdb.DuckDBPyRelation":
-        """Reads the rows once, into memory, as a relation of this connection or of DuckDB's default one."""
-        import duckdb
+        """A relation of this connection, or of DuckDB's default one.
 
-        table = self.to_arrow()
-        # DuckDB would hand its filters to pyarrow, which judges NaN and -0.0 otherwise and leaves their rows out.
-        # No optimizer may move a filter past a volatile expression, so this one keeps them all in DuckDB.
-        names = ['"' + name.replace('"', '""') + '"' for name in table.column_names]
-        columns = ", ".join(f"case when random() >= 0 then {name} end as {name}" for name in names)
-        return duckdb.from_arrow(table, connection=connection).project(columns)
+        A receipt's queries fetch only what they read, while the client is open. Other rows are read once, into memory.
+        """
+        if "@" in self.table and self.request["limit"] is None and find_spec("fsspec"):
+            from ._duckdb import relation_of
+
+            return relation_of(self._session(), self.table, self.request, connection)
+        return in_duckdb(self.to_arrow(), connection)
 
     def count(self) -> int:
         return count_rows(self._session(), self.table, self.request)
@@ -119,7 +121,7 @@ class Scan:
 class Receipt:
     """A version of a base table that holds every write acknowledged before its checkpoint began.
 
-    Its methods read exactly that version through a node. Any Iceberg reader can open `metadata_location` in the store
+    Its methods read exactly that version, with no keys. Any Iceberg reader can open `metadata_location` in the store
     until `readable_until`. `snapshot_id` is None for a table without rows. `position` is a short text that never
     expires: save it, and scan a later receipt `since` it.
     """

@@ -4,8 +4,8 @@ import asyncio
 import io
 import json
 import time
-from collections.abc import Coroutine, Iterator
-from contextlib import suppress
+from collections.abc import Callable, Coroutine, Generator, Iterator
+from contextlib import closing, suppress
 from functools import partial
 from random import Random
 from typing import Any, Self, TypeVar
@@ -19,10 +19,11 @@ from ._cluster import RouteTable
 from ._errors import ErrorCode, TidewaterError
 from ._held import HeldRows
 from ._http import READ_BYTES, connection_faults
-from ._probe import raise_failure_in
 from ._protocol import ROUTES, Message, position_of
 from ._readers import AllOrFailure
+from ._response import FilesFailed, Frames, Item, Part, Response, ScanError
 from ._session import Session
+from ._store import FileSource
 from ._tables import Tables
 from ._timing import RETRY
 from ._wire import as_json
@@ -31,9 +32,11 @@ T = TypeVar("T")
 
 _LIFE_CHECK = 2.0
 
-# A file that cannot be read breaks every response at the same place.
+# A file that cannot be read breaks every response at the same place. A broken connection is always tried again.
 _MOST_FRUITLESS_BREAKS = 5
-_FIRST_PROBE_BYTES = 16 << 20
+
+# A node sends rows, and no file, under a lower limit.
+_ROWS_ASKED_AGAIN = 1 << 16
 
 
 class _Download(io.RawIOBase):
@@ -78,14 +81,17 @@ class _Download(io.RawIOBase):
         super().close()
 
 
-class _UntilEndMarker(io.BufferedReader):
-    """Arrow takes the end of its input for the end of the rows. A whole stream ends with a marker before that."""
+class _Reply(io.BytesIO):
+    """A small scan comes whole in a call's reply, which needs no new connection."""
 
-    def read(self, size: int | None = -1, /) -> bytes:
-        data = super().read(size)
-        if size is not None and len(data) < size:
-            raise TidewaterError(ErrorCode.UNAVAILABLE, "the scan was cut off: run it again")
-        return data
+    def __init__(self, reply: Message) -> None:
+        super().__init__(reply["rows"])
+        self.token: str = reply["resume"]
+        self.table_id: str = reply["table_id"]
+
+
+async def _reply_to(session: Session, call: Message) -> Message:
+    return await session.router.call(call)
 
 
 def _choose(table: str, reply: Message, failures: int) -> str | None:
@@ -111,57 +117,73 @@ async def _while_alive(session: Session, address: str, step: Coroutine[Any, Any,
         task.cancel()
 
 
-class _Reading:
+class Reading:
     """A response has the rows that are not in the base table, an empty batch, and then the base table's rows.
 
     Only those can be asked for again from the middle. So the first are held back, and a break among them starts afresh.
+    Files that `keeps` takes are given as they are, and all else as batches.
     """
 
-    def __init__(self, session: Session, table: str, request: Message) -> None:
+    def __init__(
+        self,
+        session: Session,
+        table: str,
+        request: Message,
+        keeps: Callable[[Frames, Part], bool] = lambda frames, part: False,
+        resumed: tuple[str | None, int, FileSource] | None = None,
+    ) -> None:
         self._session = session
         self._table = table
-        self._request = request | {"format": "arrow"}
-        self._breaks = self._fruitless_breaks = self._base_rows = 0
-        self._token: str | None = None
+        self._request = request | {"format": "arrow_frames"}
+        self._keeps = keeps
+        self._breaks = self._fruitless_breaks = self._failures = 0
+        self._token, self._base_rows, self._files = resumed or (None, 0, session.store.source)
         self._may_start_afresh = True
-        self._probe_bytes = _FIRST_PROBE_BYTES
-        self._read_whole_natively = False
-        self._open()
-        self.schema = self._reader.schema
+        self._may_call = bool(request["base_only"]) and resumed is None and self._files != "off"
+        self.schema = self._open()
         self._table_id = self._download.table_id
 
-    def __iter__(self) -> Iterator[pa.RecordBatch]:
+    def __iter__(self) -> Generator[Item]:
         held = HeldRows(self.schema)
         try:
             while True:
                 try:
-                    batch = self._reader.read_next_batch()
-                except StopIteration:
-                    break
-                except TidewaterError as fault:
+                    item = self._response.next()
+                except (TidewaterError, FilesFailed) as fault:
                     self._reopen(fault)
                     if self._token is None:
                         held.clear()
                     continue
-                if batch.schema != self.schema:
-                    batch = self._in_first_schema(batch)
+                if item is None:
+                    break
+                if not isinstance(item, Part) and item.schema != self.schema:
+                    item = self._in_first_schema(item)
                 if self._token is not None:
-                    self._base_rows += batch.num_rows
-                    self._fruitless_breaks, self._read_whole_natively = 0, False
-                    yield batch
-                elif not batch.num_rows:
+                    self._base_rows += item.num_rows
+                    self._fruitless_breaks = self._failures = 0
+                    yield item
+                elif not item.num_rows:
                     self._token = self._download.token
                 else:
-                    held.add(batch)
+                    held.add(item)
                     while held.overflows:
                         self._may_start_afresh = False
                         yield held.take()
-            self._download.close()
+            self._close()
             while held:
                 yield held.take()
         finally:
-            self._download.close()
+            self._close()
             held.clear()
+
+    def part_at(self, position: int, files: FileSource) -> Part:
+        """Asks again for the part that began after so many of the base table's rows."""
+        request = self._request | {"limit": position + _ROWS_ASKED_AGAIN}
+        again = Reading(self._session, self._table, request, lambda frames, part: True, (self._token, position, files))
+        with closing(iter(again)) as items:
+            if not isinstance(part := next(items, None), Part):
+                raise TidewaterError(ErrorCode.UNAVAILABLE, f"the files of {self._table} have changed: scan it again")
+            return part
 
     def _in_first_schema(self, batch: pa.RecordBatch) -> pa.RecordBatch:
         """A response that began afresh has the columns that were added or widened meanwhile."""
@@ -173,9 +195,16 @@ class _Reading:
         message = f"the scan broke, and a column of {self._table} has changed: run it again"
         raise TidewaterError(ErrorCode.UNAVAILABLE, message)
 
-    def _begin(self, request: Message) -> _Download:
+    def _begin(self) -> _Download | _Reply:
+        if self._may_call:
+            self._may_call = False
+            table, _, version = self._table.partition("@")
+            call = {"op": "scan_table", "table": table, "version": version or None, "request": self._request}
+            if (reply := self._session.run(lambda: _reply_to(self._session, call))).get("resume"):
+                return _Reply(reply)
         query = "?resume=start" if self._token is None else f"?resume={self._token}&skip={self._base_rows}"
-        begin = partial(_Download.begin, self._session, self._table, request, query, self._breaks)
+        query += f"&files={self._files}"
+        begin = partial(_Download.begin, self._session, self._table, self._request, query, self._breaks)
         try:
             return self._session.run(begin)
         except TidewaterError as refusal:
@@ -183,24 +212,20 @@ class _Reading:
                 raise self._why_the_version_is_gone() from None
             raise
 
-    def _open(self) -> None:
+    def _open(self) -> pa.Schema:
         while True:
-            self._download = self._begin(self._request)
+            self._download = self._begin()
             try:
-                # Kept, because a reader that is dropped closes its download.
-                self._source = _UntilEndMarker(self._download, READ_BYTES)
-                self._reader = pa.ipc.open_stream(self._source)
-                return
+                frames = Frames(io.BufferedReader(self._download, READ_BYTES).read)
+                self._response = Response(self._session, frames, self._keeps)
+                return frames.schema
             except TidewaterError as fault:
+                self._download.close()
                 self._note_break(fault)
 
-    def _probe(self, fault: TidewaterError) -> None:
-        """Raises if it is the node that ends the responses. Each probe reads further, so one reaches the cause."""
-        if self._read_whole_natively:
-            raise fault
-        with _UntilEndMarker(self._begin(self._request | {"format": "native"}), READ_BYTES) as response:
-            self._read_whole_natively = raise_failure_in(response, self._probe_bytes)
-        self._probe_bytes *= 2
+    def _close(self) -> None:
+        self._download.close()
+        self._response.close()
 
     def _why_the_version_is_gone(self) -> TidewaterError:
         """A node cannot tell a version that has expired from one of a dropped table, but the table's id can."""
@@ -212,21 +237,25 @@ class _Reading:
     def _dropped(self) -> TidewaterError:
         return TidewaterError(ErrorCode.NO_SUCH_TABLE, f'table "{self._table}" was dropped during the scan')
 
-    def _reopen(self, fault: TidewaterError) -> None:
-        self._note_break(fault)
+    def _reopen(self, fault: TidewaterError | FilesFailed) -> None:
+        self._close()
+        if isinstance(fault, FilesFailed):
+            self._files = fault.next
+        else:
+            self._note_break(fault)
         self._open()
         if self._download.table_id != self._table_id:
             raise self._dropped()
 
     def _note_break(self, fault: TidewaterError) -> None:
-        self._download.close()
         self._breaks += 1
         self._fruitless_breaks += 1
         can_carry_on = self._token is not None or self._may_start_afresh
         if not (fault.code.retryable and can_carry_on):
             raise fault
-        if self._fruitless_breaks % (_MOST_FRUITLESS_BREAKS + 1) == 0:
-            self._probe(fault)
+        self._failures += isinstance(fault, ScanError)
+        if self._failures > _MOST_FRUITLESS_BREAKS:
+            raise fault
         if self._fruitless_breaks > 1:
             time.sleep(RETRY.after(self._fruitless_breaks - 1, Random()))
 
@@ -249,10 +278,11 @@ def _await_queued(session: Session, table: str, request: Message) -> None:
 
 def read_rows(session: Session, table: str, request: Message) -> pa.RecordBatchReader:
     _await_queued(session, table, request)
-    reading = _Reading(session, table, request)
+    reading = Reading(session, table, request)
 
     def up_to_the_limit(left: int) -> Iterator[pa.RecordBatch]:
         """A node holds each part of its response to the limit, but not the two together."""
+        batch: pa.RecordBatch
         for batch in reading:
             yield batch[:left]
             if (left := left - batch.num_rows) <= 0:

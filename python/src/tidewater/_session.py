@@ -19,6 +19,7 @@ from ._links import Links
 from ._outbox import Lost, Outbox, Queued
 from ._pipeline import Pipeline
 from ._router import Router
+from ._store import FileSource, Store
 
 T = TypeVar("T")
 
@@ -31,6 +32,7 @@ class Settings:
     token: str | None = field(repr=False)
     ca_file: str | None
     connect_timeout: float | None
+    files: FileSource = "store"
 
 
 def _closed() -> TidewaterError:
@@ -105,6 +107,7 @@ class Session:
             self.http = Http(settings.token, settings.ca_file)
         except OSError as unusable:
             raise TidewaterError(ErrorCode.BAD_REQUEST, f"cannot read {settings.ca_file}: {unusable}") from None
+        self.store = Store(settings.files, settings.ca_file)
         links = Links(self.http.dial)
         self.http.runs = links.lineage.runs
         self.router = Router(settings.seeds, links, Random(), settings.connect_timeout)
@@ -126,6 +129,7 @@ class Session:
             links.close(_closed())
             await asyncio.gather(*tasks, return_exceptions=True)
             await self.http.close()
+            await self.store.close()
 
     async def open_stream(self, table: str, name: str, epoch: int) -> Pipeline:
         pipeline = await Pipeline.open(self.router, table, name, epoch)
@@ -162,13 +166,16 @@ class Session:
                 self.post(reached.set)
                 reached.wait(seconds)
 
-    def start(self, begin: Callable[[], Coroutine[Any, Any, T]], timeout: float | None = None) -> Callable[[], T]:
-        """Starts a coroutine, and gives a function that waits for it and cancels it on a timeout or an interrupt."""
+    def submit(self, begin: Callable[[], Coroutine[Any, Any, T]]) -> concurrent.futures.Future[T]:
         self.check_may_wait()
         with self._lock:
             if self._closed:
                 raise _closed()
-            future = asyncio.run_coroutine_threadsafe(begin(), self._loop)
+            return asyncio.run_coroutine_threadsafe(begin(), self._loop)
+
+    def start(self, begin: Callable[[], Coroutine[Any, Any, T]], timeout: float | None = None) -> Callable[[], T]:
+        """Starts a coroutine, and gives a function that waits for it and cancels it on a timeout or an interrupt."""
+        future = self.submit(begin)
 
         def wait() -> T:
             try:

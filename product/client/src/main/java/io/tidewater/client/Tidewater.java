@@ -4,6 +4,7 @@ import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.checkpoint.Ticket;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.scan.FileSource;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
@@ -16,6 +17,7 @@ import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
 import io.tidewater.client.checkpoint.CheckpointListener;
 import io.tidewater.client.checkpoint.Checkpoints;
+import io.tidewater.client.files.Store;
 import io.tidewater.client.http.Endpoint;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
@@ -83,7 +85,7 @@ public final class Tidewater implements AutoCloseable {
                 new Streams(router, scheduler, writers),
                 new Transactions(router, scheduler),
                 new Checkpoints(router, scheduler, writers),
-                new Scans(router, transport, writers),
+                new Scans(router, transport, writers, new Store(settings.files, settings.http.caFile())),
                 router);
     }
 
@@ -255,6 +257,7 @@ public final class Tidewater implements AutoCloseable {
         private RouterOptions routing =
                 RouterOptions.defaults().withAppendLinger(APPEND_LINGER).withConnectTimeout(CONNECT_TIMEOUT);
         private UnaryOperator<Transport> wrapper = UnaryOperator.identity();
+        private FileSource files = FileSource.STORE;
         private boolean abandonWriters;
 
         private Builder(String urls) {
@@ -278,6 +281,12 @@ public final class Tidewater implements AutoCloseable {
         /** How long to wait for the first answer from any node: 30 s unless set, and without bound if null. */
         public Builder connectTimeout(@Nullable Duration timeout) {
             routing = routing.withConnectTimeout(timeout);
+            return this;
+        }
+
+        /** Where scans get a table's files: from the store unless set, and from a node if the store is out of reach. */
+        public Builder files(FileSource source) {
+            files = source;
             return this;
         }
 

@@ -24,6 +24,8 @@ import io.tidewater.lake.iceberg.Summary;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.parquet.FileSummary;
 import io.tidewater.lake.scan.Allowance;
+import io.tidewater.lake.scan.Handover;
+import io.tidewater.lake.scan.Piece;
 import io.tidewater.lake.scan.TableScan;
 import java.io.ByteArrayOutputStream;
 import java.nio.ByteBuffer;
@@ -222,8 +224,9 @@ final class TestTable {
             public void give(long bytes) {}
         };
         var batches = new ArrayList<RowBatch>();
-        scan.from(position, plenty)
-                .forEachRemaining(group -> group.forEachRemaining(rows -> batches.add(rows.batch())));
+        scan.from(position, plenty, Handover.NONE)
+                .forEachRemaining(
+                        group -> ((Piece.Decoded) group).rows().forEachRemaining(rows -> batches.add(rows.batch())));
         batches.removeIf(batch -> batch.rowCount() == 0);
         return batches;
     }

@@ -7,8 +7,14 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.StandardCharsets;
 import java.util.Arrays;
+import java.util.Collections;
+import java.util.List;
 import java.util.zip.CRC32C;
+import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
+import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
+import org.apache.parquet.format.TypeDefinedOrder;
 import org.apache.parquet.format.Util;
 import shaded.parquet.org.apache.thrift.TException;
 
@@ -21,7 +27,22 @@ public final class Footer {
     public static final int MAGIC_BYTES = MAGIC.length;
     static final int TRAILER_BYTES = Integer.BYTES + MAGIC.length;
 
+    /** parquet-java trusts the statistics of strings only if this has the form that it expects. */
+    private static final String CREATED_BY = "tidewater version 1.0.0 (build 1)";
+
     private Footer() {}
+
+    /** What the footer of a file with these row groups says. */
+    public static FileMetaData describe(List<SchemaElement> elements, List<RowGroup> groups) {
+        int leaves = (int) elements.stream().filter(SchemaElement::isSetType).count();
+        return new FileMetaData(
+                        1,
+                        elements,
+                        groups.stream().mapToLong(RowGroup::getNum_rows).sum(),
+                        groups)
+                .setCreated_by(CREATED_BY)
+                .setColumn_orders(Collections.nCopies(leaves, ColumnOrder.TYPE_ORDER(new TypeDefinedOrder())));
+    }
 
     /** Begins a file. */
     public static void writeMagic(OutputStream out) throws IOException {

@@ -173,7 +173,8 @@ public final class ParquetReader {
     }
 
     private Iterator<RowGroupReader> rowGroups(List<StoredField> selected, Schema schema) {
-        return Iterators.map(groups.iterator(), group -> new RowGroupReader(origin, group, selected, schema));
+        return Iterators.map(
+                groups.iterator(), group -> new RowGroupReader(origin, metadata.schema, group, selected, schema));
     }
 
     private static List<Field> fieldsOf(List<StoredField> stored) {

@@ -3,6 +3,7 @@ package io.tidewater.parquet;
 import io.tidewater.api.rows.Column;
 import io.tidewater.api.rows.Iterators;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.schema.Field;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.parquet.ParquetReader.Origin;
 import io.tidewater.parquet.StoredField.Primitive;
@@ -17,11 +18,15 @@ import java.util.List;
 import java.util.Map;
 import java.util.NoSuchElementException;
 import java.util.Objects;
+import java.util.Set;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
+import java.util.function.IntPredicate;
 import java.util.function.UnaryOperator;
+import java.util.stream.Collectors;
 import org.apache.parquet.format.ColumnMetaData;
 import org.apache.parquet.format.RowGroup;
+import org.apache.parquet.format.SchemaElement;
 import org.apache.parquet.format.Statistics;
 
 /** Some columns of one row group: where their bytes lie, and the batches that those bytes hold. */
@@ -32,6 +37,7 @@ public final class RowGroupReader {
     private static final int PARSED_CHUNK_BYTES = 512;
 
     private final Origin origin;
+    private final List<SchemaElement> elements;
     private final RowGroup group;
     private final List<StoredField> fields;
     private final List<Primitive> leaves;
@@ -43,8 +49,10 @@ public final class RowGroupReader {
         }
     }
 
-    RowGroupReader(Origin origin, RowGroup group, List<StoredField> fields, Schema schema) {
+    RowGroupReader(
+            Origin origin, List<SchemaElement> elements, RowGroup group, List<StoredField> fields, Schema schema) {
         this.origin = origin;
+        this.elements = elements;
         this.group = group;
         this.fields = fields;
         this.leaves = fields.stream().flatMap(field -> field.leaves().stream()).toList();
@@ -127,6 +135,19 @@ public final class RowGroupReader {
         });
     }
 
+    /** Those of its columns that are among the wanted. Only for files that Tidewater wrote. */
+    public Excerpt excerpt(Schema wanted) {
+        Set<Integer> ids = wanted.fields().stream().map(Field::id).collect(Collectors.toSet());
+        Set<Integer> held =
+                schema.fields().stream().map(Field::id).filter(ids::contains).collect(Collectors.toSet());
+        return origin.reading(() -> new Excerpt(elements, group, held));
+    }
+
+    /** Whether every field id in its file passes, at any depth, read or not. */
+    public boolean fileHasOnly(IntPredicate ids) {
+        return elements.stream().allMatch(element -> !element.isSetField_id() || ids.test(element.field_id));
+    }
+
     /** That of its batches. */
     public Schema schema() {
         return schema;
@@ -168,7 +189,7 @@ public final class RowGroupReader {
         return group.columns.get(leaf.column()).meta_data;
     }
 
-    private static Range rangeOf(ColumnMetaData chunk) {
+    static Range rangeOf(ColumnMetaData chunk) {
         long dictionary = chunk.dictionary_page_offset;
         long offset = dictionary > 0 && dictionary < chunk.data_page_offset ? dictionary : chunk.data_page_offset;
         return new Range(offset, Math.toIntExact(chunk.total_compressed_size));

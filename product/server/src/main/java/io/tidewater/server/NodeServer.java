@@ -21,6 +21,7 @@ import io.tidewater.server.calls.ConnectApi;
 import io.tidewater.server.calls.Gateway;
 import io.tidewater.server.catalog.CatalogApi;
 import io.tidewater.server.console.Console;
+import io.tidewater.server.files.FileUrls;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Connections;
 import io.tidewater.server.http.Dispatch;
@@ -54,8 +55,10 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 import java.util.concurrent.TimeUnit;
+import java.util.function.BiFunction;
 import java.util.function.Function;
 import java.util.function.IntFunction;
+import org.jspecify.annotations.Nullable;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -83,7 +86,7 @@ public final class NodeServer implements AutoCloseable {
             Bucket buckets = new ClusterBuckets(s3.stripes(), s3::beside)
                     .openOrCreate(settings.protocol().shards());
             s3.keepWarm();
-            return new Storage(buckets, s3.scheduler(NodeThreads::halt), s3::endpoint, s3.region());
+            return new Storage(buckets, s3.scheduler(NodeThreads::halt), s3::endpoint, s3.region(), s3::urlToRead);
         });
         LOG.info("Listening at {}, on the store {}", server.address, settings.get(Options.STORE));
         server.own(new WarmUp(settings, server.directory, server.node));
@@ -98,12 +101,17 @@ public final class NodeServer implements AutoCloseable {
                         new MemoryBucket(),
                         new ThreadScheduler("store", NodeThreads::halt),
                         _ -> Optional.empty(),
-                        "none"));
+                        "none",
+                        null));
     }
 
     /** The buckets, the thread that owns their retries and hedges, and how outside readers reach them. */
     private record Storage(
-            Bucket bucket, ExecutorScheduler scheduler, IntFunction<Optional<URI>> endpoints, String region) {}
+            Bucket bucket,
+            ExecutorScheduler scheduler,
+            IntFunction<Optional<URI>> endpoints,
+            String region,
+            @Nullable BiFunction<String, Duration, Optional<String>> signer) {}
 
     private static NodeServer start(ServerSettings settings, Function<Deque<AutoCloseable>, Storage> openStorage) {
         var opened = new ArrayDeque<AutoCloseable>();
@@ -175,8 +183,13 @@ public final class NodeServer implements AutoCloseable {
         var generations = new GenerationReader(store, cache, lake.blocks(), threads.bulk());
         endpoints.add(new ConnectApi(gateway::serviceFor, port).endpoint());
         endpoints.add(new CallsApi(gateway, threads.bulk()).endpoint());
-        endpoints.add(new ScanApi(client, new PinnedVersions(client, store, lake), lake, generations, threads.scans())
-                .endpoint());
+        var urls = new FileUrls(
+                settings.get(Options.SIGNED_URLS) ? storage.signer() : null, settings.get(Options.URL_LIFE));
+        var scans =
+                new ScanApi(client, new PinnedVersions(client, store, lake), lake, generations, urls, threads.scans());
+        gateway.answerScansWith(scans::answer);
+        metrics.watch(scans.counts());
+        endpoints.add(scans.endpoint());
         endpoints.addAll(new TablesApi(client).endpoints());
         endpoints.addAll(new StreamsApi(client, threads.bulk()).endpoints());
         endpoints.addAll(new TransactionsApi(client, threads.bulk()).endpoints());

@@ -239,6 +239,7 @@ paths:
       parameters:
         - {name: resume, in: query, description: 'start, or an earlier response''s Tidewater-Resume header', schema: {type: string}}
         - {name: skip, in: query, description: The base table's rows that have arrived, schema: {type: integer, minimum: 0}}
+        - {name: files, in: query, description: Where a reader of frames gets Parquet files, schema: {enum: [store, node, 'off']}}
       requestBody:
         content:
           application/json: {schema: {$ref: '#/components/schemas/ScanRequest'}}
@@ -395,6 +396,7 @@ components:
         - $ref: '#/components/schemas/ListTransactionsCall'
         - $ref: '#/components/schemas/DeleteTransactionCall'
         - $ref: '#/components/schemas/ConvertRowsCall'
+        - $ref: '#/components/schemas/ScanTableCall'
         - $ref: '#/components/schemas/SealCall'
         - $ref: '#/components/schemas/CompactCall'
         - $ref: '#/components/schemas/WatchCall'
@@ -546,6 +548,15 @@ components:
         set_aside: {type: boolean}
         unrounded: {type: boolean}
         rows: {type: string, contentEncoding: base64}
+    ScanTableCall:
+      type: object
+      description: Scans a base table in one reply, if it is small. The version is what follows the @ in a pinned name.
+      required: [op, table, request]
+      properties:
+        op: {const: scan_table}
+        table: {$ref: '#/components/schemas/TableName'}
+        version: {type: string}
+        request: {$ref: '#/components/schemas/ScanRequest'}
     SealCall:
       type: object
       description: Only tablet 0 may leave out table_id.
@@ -620,6 +631,7 @@ components:
         - $ref: '#/components/schemas/TransactionsReply'
         - $ref: '#/components/schemas/AppendedReply'
         - $ref: '#/components/schemas/ConvertedReply'
+        - $ref: '#/components/schemas/ScannedReply'
         - $ref: '#/components/schemas/SealedReply'
         - $ref: '#/components/schemas/ProgressReply'
         - $ref: '#/components/schemas/TabletReply'
@@ -697,6 +709,15 @@ components:
         rejected:
           type: array
           items: {type: object, properties: {row: {type: integer, format: int64}, message: {type: string}}}
+        rows: {type: string, contentEncoding: base64}
+    ScannedReply:
+      type: object
+      description: Without resume, the scan is too large for a call.
+      required: [result, rows]
+      properties:
+        result: {const: scanned}
+        table_id: {type: string}
+        resume: {type: string}
         rows: {type: string, contentEncoding: base64}
     SealedReply:
       type: object
@@ -930,7 +951,7 @@ components:
         count: {type: boolean}
         base_only: {type: boolean}
         since: {type: string, description: "An earlier receipt's position, or start. It needs a pinned name."}
-        format: {enum: [jsonl, csv, arrow, native]}
+        format: {enum: [jsonl, csv, arrow, files, native, arrow_frames]}
     NewTable:
       type: object
       description: Has either columns or schema.

@@ -3,6 +3,7 @@ package io.tidewater.server;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.scan.FileSource;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Type;
 import io.tidewater.blob.Ports;
@@ -13,9 +14,11 @@ import java.util.ArrayList;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.SplittableRandom;
 import java.util.stream.LongStream;
-import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 
 /** A scan outlives the node that began it. */
 class MovingScanTest {
@@ -25,16 +28,19 @@ class MovingScanTest {
     private static final int MERGED = 60_000;
 
     private static final int ALL = MERGED + 500;
-    private static final String PADDING = "x".repeat(1000);
+    private static final int PADDING_BYTES = 1000;
 
-    @Test
-    void scansCarryOnElsewhereThoughTheTableHasChanged(@TempDir Path dir) throws IOException {
+    @ParameterizedTest
+    @EnumSource
+    void scansCarryOnElsewhereThoughTheTableHasChanged(FileSource files, @TempDir Path dir) throws IOException {
         try (var cluster = new TestCluster(dir, Map.of())) {
             NodeServer first = cluster.startNode();
             TestCluster.awaitSettled(new Http(first.address()), 1);
             String later = "127.0.0.1:" + Ports.free();
-            try (var client = Tidewater.connect(first.address() + ",http://" + later)) {
-                client.createTable(TABLE, "id long, padding string");
+            try (var client = Tidewater.builder(first.address() + ",http://" + later)
+                    .files(files)
+                    .build()) {
+                client.createTable(TABLE, "id long, padding binary");
                 append(client, 0, MERGED);
                 client.checkpoint(TABLE);
                 append(client, MERGED, ALL);
@@ -68,7 +74,9 @@ class MovingScanTest {
             for (long start = from; start < to; start += 10_000) {
                 var rows = RowBatch.builder(stream.schema());
                 for (long id = start; id < Math.min(to, start + 10_000); id++) {
-                    rows.addRow(Map.of("id", id, "padding", PADDING));
+                    byte[] padding = new byte[PADDING_BYTES];
+                    new SplittableRandom(id).nextBytes(padding);
+                    rows.addRow(Map.of("id", id, "padding", padding));
                 }
                 stream.append(rows.build());
             }

@@ -27,9 +27,13 @@ public record ScanRequest(
         @Nullable String since) {
     /** How rows come back. */
     public enum Format {
-        /** See {@link ScanStream}. */
+        /** Frames, with batches in the native encoding. */
         NATIVE,
         ARROW,
+        /** Frames, with batches in Arrow's encoding. */
+        ARROW_FRAMES,
+        /** JSON Lines that name or hold Parquet files. */
+        FILES,
         JSONL,
         CSV;
 

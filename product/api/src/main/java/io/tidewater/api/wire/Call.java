@@ -6,6 +6,7 @@ import com.fasterxml.jackson.annotation.JsonValue;
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.cluster.NodeStatus;
 import io.tidewater.api.cluster.Route;
+import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.Merge;
 import io.tidewater.api.table.TableDefinition;
@@ -274,6 +275,16 @@ public sealed interface Call<R extends Reply> {
             this(table, tableId, tablet, withRows, false);
         }
     }
+
+    /**
+     * Scans a base table in one reply, if the rows lie in a few small files. That saves a job a connection, and the home's
+     * owner still has the files that it has just made.
+     *
+     * @param version the id in a receipt's pinned name; absent for the newest
+     */
+    @JsonTypeName("scan_table")
+    record ScanTable(TableName table, @Nullable String version, ScanRequest request)
+            implements ToTablet<Reply.Scanned> {}
 
     /**
      * Asks any node for the routes. With {@code doubted} routes it waits up to {@code waitMillis} for one of them to be

@@ -99,6 +99,18 @@ public sealed interface Reply {
     }
 
     /**
+     * What a resumable scan's response would hold, with its two headers.
+     *
+     * @param rows empty, and without the others, if the scan needs a request of its own
+     */
+    @JsonTypeName("scanned")
+    record Scanned(@Nullable String tableId, @Nullable String resume, byte[] rows) implements Reply {
+        public static Scanned tooLarge() {
+            return new Scanned(null, null, new byte[0]);
+        }
+    }
+
+    /**
      * One tablet's part of a ticket.
      *
      * @param receipt from the home, the current base table, which may cover the ticket already

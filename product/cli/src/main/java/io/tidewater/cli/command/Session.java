@@ -2,6 +2,7 @@ package io.tidewater.cli.command;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.scan.FileSource;
 import io.tidewater.api.table.TableName;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
@@ -44,6 +45,9 @@ public final class Session implements AutoCloseable {
         client = Tidewater.builder(flags.url(terminal))
                 .token(flags.token(terminal))
                 .caFile(flags.caFile(terminal))
+                .files(terminal.variable("TIDEWATER_FILES")
+                        .map(FileSource::parse)
+                        .orElse(FileSource.STORE))
                 .connectTimeout(CONNECT_TIMEOUT)
                 .abandonWritersAtEnd()
                 .build();

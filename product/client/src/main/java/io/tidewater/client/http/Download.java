@@ -2,6 +2,7 @@ package io.tidewater.client.http;
 
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
+import io.netty.handler.codec.http.DefaultHttpHeaders;
 import io.netty.handler.codec.http.EmptyHttpHeaders;
 import io.netty.handler.codec.http.HttpHeaders;
 import io.netty.handler.codec.http.HttpResponse;
@@ -12,6 +13,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.InputStream;
 import java.io.InterruptedIOException;
+import java.util.Map;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -41,6 +43,18 @@ public final class Download extends InputStream {
     Download(String address, Executor loop) {
         this.address = address;
         this.loop = loop;
+    }
+
+    /** A response that has come whole, in a call's reply. */
+    public static Download of(byte[] body, Map<String, String> headers) {
+        var download = new Download("a reply", Runnable::run);
+        var all = new DefaultHttpHeaders();
+        headers.forEach(all::set);
+        download.headers = all;
+        download.current = new ByteArrayInputStream(body);
+        download.accepted.complete(null);
+        download.receiver.onEnd();
+        return download;
     }
 
     Exchange exchange() {

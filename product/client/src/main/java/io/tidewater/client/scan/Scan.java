@@ -3,10 +3,14 @@ package io.tidewater.client.scan;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.scan.FileSource;
 import io.tidewater.api.scan.ScanRequest;
-import io.tidewater.api.scan.ScanStream;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.wire.ScanStream;
+import io.tidewater.client.files.FilesFailed;
+import io.tidewater.client.files.ResponseRows;
+import io.tidewater.client.files.Store;
 import io.tidewater.client.http.Download;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -31,10 +35,12 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     private final TableName table;
     private final ScanRequest request;
     private final Source source;
+    private final Store store;
     private final Schema schema;
     private final @Nullable String tableId;
     private final HeldRows held = new HeldRows();
     private volatile Response response;
+    private FileSource files;
     private Part part = Part.UNMERGED;
     private long baseRows;
     private long given;
@@ -49,6 +55,9 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     interface Source {
         Download open(String query, int breaks);
 
+        /** The same for the first time, by a call if the scan is small enough for one. */
+        Download call(String query);
+
         /** The same for the rest of a version of the table that has this id. */
         Download resume(String query, int breaks, @Nullable String tableId);
     }
@@ -59,20 +68,29 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
         HELD
     }
 
-    private record Response(Download download, ScanStream.Reader reader) {}
+    private record Response(Download download, ScanStream.Reader reader, ResponseRows rows) {
+        void close() {
+            download.close();
+            rows.close();
+        }
+    }
 
     /** Waits for the schema. */
-    Scan(TableName table, ScanRequest request, Source source) {
+    Scan(TableName table, ScanRequest request, Source source, Store store) {
         this.table = table;
         this.request = request;
         this.source = source;
-        this.response = begin(() -> source.open(queryFromStart(request), breaks));
+        this.store = store;
+        this.files = store.source();
+        boolean mayCall = files != FileSource.OFF && !request.count();
+        this.response = begin(
+                () -> mayCall && breaks == 0 ? source.call(queryFromStart()) : source.open(queryFromStart(), breaks));
         this.schema = response.reader.schema();
         this.tableId = response.download.header(ScanStream.TABLE_ID_HEADER);
     }
 
-    private static String queryFromStart(ScanRequest request) {
-        return request.count() ? "" : "?resume=start";
+    private String queryFromStart() {
+        return request.count() ? "" : "?resume=start&files=" + files.wireName();
     }
 
     static TidewaterException dropped(TableName table) {
@@ -165,7 +183,13 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     private @Nullable RowBatch receive() {
         while (true) {
             try {
-                return response.reader.next();
+                return response.rows.next();
+            } catch (FilesFailed failed) {
+                if (closed) {
+                    throw new TidewaterException(ErrorCode.BAD_REQUEST, "the scan was closed", failed);
+                }
+                files = failed.next();
+                carryOn();
             } catch (TidewaterException broken) {
                 if (!(part == Part.BASE || given == 0) || !mayTryAgain(response.download, broken)) {
                     throw broken;
@@ -186,13 +210,14 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
 
     private void carryOn() {
         Download before = response.download;
-        before.close();
+        response.close();
         if (part == Part.BASE) {
-            String query = "?resume=" + before.header(ScanStream.RESUME_HEADER) + "&skip=" + baseRows;
+            String query = "?resume=" + before.header(ScanStream.RESUME_HEADER) + "&skip=" + baseRows + "&files="
+                    + files.wireName();
             response = begin(() -> source.resume(query, breaks, tableId));
         } else {
             held.clear();
-            response = begin(() -> source.open(queryFromStart(request), breaks));
+            response = begin(() -> source.open(queryFromStart(), breaks));
         }
         if (!Objects.equals(tableId, response.download.header(ScanStream.TABLE_ID_HEADER))) {
             throw dropped(table);
@@ -203,7 +228,8 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
         while (true) {
             Download download = open.get();
             try {
-                return new Response(download, new ScanStream.Reader(download));
+                var reader = new ScanStream.Reader(download);
+                return new Response(download, reader, new ResponseRows(reader, store));
             } catch (TidewaterException broken) {
                 boolean again = mayTryAgain(download, broken);
                 download.close();
@@ -244,7 +270,7 @@ public final class Scan implements Iterable<RowBatch>, AutoCloseable {
     @Override
     public void close() {
         closed = true;
-        response.download.close();
+        response.close();
         held.close();
     }
 }

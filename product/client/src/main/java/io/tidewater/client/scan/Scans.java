@@ -10,6 +10,8 @@ import io.tidewater.api.table.TableName;
 import io.tidewater.api.time.Scheduler;
 import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.ScanStream;
+import io.tidewater.client.files.Store;
 import io.tidewater.client.http.Download;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.client.stream.OpenWriters;
@@ -20,6 +22,7 @@ import java.net.URLEncoder;
 import java.nio.charset.StandardCharsets;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
@@ -35,9 +38,11 @@ public final class Scans {
     private final HttpTransport transport;
     private final Scheduler scheduler;
     private final OpenWriters writers;
+    private final Store store;
 
     /** A scan of more than the base table first waits for the batches that these writers have queued for its table. */
-    public Scans(Router router, HttpTransport transport, OpenWriters writers) {
+    public Scans(Router router, HttpTransport transport, OpenWriters writers, Store store) {
+        this.store = store;
         this.writers = writers;
         this.router = router;
         this.transport = transport;
@@ -57,18 +62,31 @@ public final class Scans {
     /** Blocks until the scan has begun. {@code await} does the waiting, also whenever the scan must move to another node. */
     public Scan read(TableName table, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
         ScanRequest asked = request.withFormat(ScanRequest.Format.NATIVE);
-        return new Scan(table, asked, new Scan.Source() {
-            @Override
-            public Download open(String query, int breaks) {
-                return await.apply(
-                        breaks == 0 ? begin(table, asked, query) : Scans.this.open(table, asked, query, breaks));
-            }
+        return new Scan(
+                table,
+                asked,
+                new Scan.Source() {
+                    @Override
+                    public Download open(String query, int breaks) {
+                        return await.apply(
+                                breaks == 0
+                                        ? begin(table, asked, query)
+                                        : Scans.this.open(table, asked, query, breaks));
+                    }
 
-            @Override
-            public Download resume(String query, int breaks, @Nullable String tableId) {
-                return await.apply(Scans.this.resume(table, asked, query, breaks, tableId));
-            }
-        });
+                    @Override
+                    public Download resume(String query, int breaks, @Nullable String tableId) {
+                        return await.apply(Scans.this.resume(table, asked, query, breaks, tableId));
+                    }
+
+                    @Override
+                    public Download call(String query) {
+                        return asked.baseOnly()
+                                ? await.apply(callOrSend(table, null, pathOf(table.toString()) + query, asked))
+                                : open(query, 0);
+                    }
+                },
+                store);
     }
 
     /** The same for exactly the version whose {@link PinnedName} has this id. */
@@ -76,17 +94,48 @@ public final class Scans {
             TableName table, String pin, ScanRequest request, Function<CompletableFuture<Download>, Download> await) {
         ScanRequest asked = request.withFormat(ScanRequest.Format.NATIVE);
         String path = pathOf(table.toString() + PinnedName.SEPARATOR + pin);
-        return new Scan(table, asked, new Scan.Source() {
-            @Override
-            public Download open(String query, int breaks) {
-                return await.apply(send(table, path + query, asked, breaks));
-            }
+        return new Scan(
+                table,
+                asked,
+                new Scan.Source() {
+                    @Override
+                    public Download open(String query, int breaks) {
+                        return await.apply(send(table, path + query, asked, breaks));
+                    }
 
-            @Override
-            public Download resume(String query, int breaks, @Nullable String tableId) {
-                return open(query, breaks);
-            }
-        });
+                    @Override
+                    public Download resume(String query, int breaks, @Nullable String tableId) {
+                        return open(query, breaks);
+                    }
+
+                    @Override
+                    public Download call(String query) {
+                        return await.apply(callOrSend(table, pin, path + query, asked));
+                    }
+                },
+                store);
+    }
+
+    /** A call needs no new connection, so it is tried first. */
+    private CompletableFuture<Download> callOrSend(
+            TableName table, @Nullable String pin, String path, ScanRequest request) {
+        return Operation.run(
+                router,
+                operation -> operation
+                        .call(new Call.ScanTable(table, pin, request))
+                        .thenCompose(reply -> {
+                            String resume = reply.resume();
+                            String tableId = reply.tableId();
+                            return resume == null || tableId == null
+                                    ? operation.adopt(send(table, path, request, 0))
+                                    : CompletableFuture.completedFuture(Download.of(
+                                            reply.rows(),
+                                            Map.of(
+                                                    ScanStream.RESUME_HEADER,
+                                                    resume,
+                                                    ScanStream.TABLE_ID_HEADER,
+                                                    tableId)));
+                        }));
     }
 
     /** A node cannot tell a version that has expired from one of a dropped table, but the table's id can. */

@@ -4,9 +4,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.scan.FileSource;
 import io.tidewater.api.scan.ScanRequest;
 import io.tidewater.api.table.TableName;
 import io.tidewater.client.fake.FakeClock;
+import io.tidewater.client.files.Store;
 import io.tidewater.client.http.HttpOptions;
 import io.tidewater.client.http.HttpTransport;
 import io.tidewater.client.routing.Transport;
@@ -28,7 +30,11 @@ class CancelledScanTest {
             return CompletableFuture.failedFuture(new TidewaterException(ErrorCode.UNAVAILABLE, "down"));
         };
         try (var transport = new HttpTransport(HttpOptions.defaults())) {
-            var opening = new Scans(new Router(List.of("a"), down, clock), transport, OpenWriters.abandonedAtEnd())
+            var opening = new Scans(
+                            new Router(List.of("a"), down, clock),
+                            transport,
+                            OpenWriters.abandonedAtEnd(),
+                            new Store(FileSource.STORE, null))
                     .open(TableName.parse("web.clicks"), ScanRequest.all());
             CompletableFuture.runAsync(() -> {}, transport.scheduler()).join();
             clock.runFor(Duration.ofSeconds(10));

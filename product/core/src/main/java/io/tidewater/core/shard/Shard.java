@@ -179,6 +179,7 @@ public final class Shard {
     private CompletableFuture<Reply> dispatch(Request request) {
         return switch (request.call()) {
             case Call.Append _ -> throw new IllegalArgumentException("an append comes as a delivery");
+            case Call.ScanTable _ -> throw new IllegalArgumentException("a scan is run by the node that receives it");
             case Call.OpenStream call -> streams.open(call, request.reply());
             case Call.ListStreams call -> streams.list(call);
             case Call.DeleteStream call -> streams.delete(call);

@@ -13,14 +13,11 @@ import java.io.OutputStream;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import org.apache.parquet.format.ColumnChunk;
 import org.apache.parquet.format.ColumnMetaData;
-import org.apache.parquet.format.ColumnOrder;
 import org.apache.parquet.format.FileMetaData;
 import org.apache.parquet.format.RowGroup;
-import org.apache.parquet.format.TypeDefinedOrder;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -39,9 +36,6 @@ public final class ParquetWriter {
 
     /** Iceberg's default. It keeps the manifests of very wide tables small. */
     private static final int SUMMARIZED_COLUMNS = 100;
-
-    /** parquet-java trusts the statistics of strings only if this has the form that it expects. */
-    private static final String CREATED_BY = "tidewater version 1.0.0 (build 1)";
 
     private final Schema schema;
     private final WrittenSchema written;
@@ -160,12 +154,8 @@ public final class ParquetWriter {
     /** Writes the remaining rows, and gives what the footer would say. */
     private FileMetaData finishRowGroups() throws IOException {
         flush();
-        long rows = rowGroups.stream().mapToLong(RowGroup::getNum_rows).sum();
-        var order = ColumnOrder.TYPE_ORDER(new TypeDefinedOrder());
         var elements = blanks == null ? written.elements() : BlankColumns.marked(written.elements(), highestFilledId);
-        return new FileMetaData(1, elements, rows, rowGroups)
-                .setCreated_by(CREATED_BY)
-                .setColumn_orders(Collections.nCopies(written.leaves().size(), order));
+        return Footer.describe(elements, rowGroups);
     }
 
     private void flush() throws IOException {

@@ -19,6 +19,7 @@ import java.util.Objects;
 import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.Function;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.apache.iceberg.DataFile;
@@ -26,7 +27,7 @@ import org.apache.iceberg.DataFile;
 /** A data file whose last bytes have been fetched: all of a small one, or the end of a large one. */
 public record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) {
     /** Bytes that take about as long to transfer as a second request takes to start. */
-    private static final int CHEAP_BYTES = 1 << 20;
+    static final int CHEAP_BYTES = 1 << 20;
 
     private static final int FOOTER_GUESS_BYTES = ParquetReader.SHORT_FOOTER_BYTES;
 
@@ -110,22 +111,29 @@ public record OpenFile(LakeStore store, String key, DataFile file, byte[] tail) 
 
     /** Fetches the group's columns. Decoding begins only when the result is taken. */
     public CompletableFuture<Supplier<Iterator<RowBatch>>> fetch(RowGroupReader group, Executor decoding) {
+        return fetch(group.ranges()).thenApply(stored -> () -> group.batches(stored, decoding));
+    }
+
+    /** Fetches these ranges, which are in order, and gives any range within one of them. */
+    CompletableFuture<Function<Range, ByteBuffer>> fetch(List<Range> ranges) {
         var parts = new TreeMap<Long, CompletableFuture<byte[]>>();
-        if (tail.length == file.fileSizeInBytes()) {
+        if (isWhole()) {
             parts.put(0L, CompletableFuture.completedFuture(tail));
         } else {
-            for (Range range : coalesce(group.ranges())) {
+            for (Range range : coalesce(ranges)) {
                 parts.put(range.offset(), fetchInPieces(range));
             }
         }
         return CompletableFuture.allOf(parts.values().toArray(CompletableFuture<?>[]::new))
-                .thenApply(_ -> () -> group.batches(
-                        range -> {
-                            var part = Objects.requireNonNull(parts.floorEntry(range.offset()));
-                            return ByteBuffer.wrap(
-                                    part.getValue().join(), (int) (range.offset() - part.getKey()), range.length());
-                        },
-                        decoding));
+                .thenApply(_ -> range -> {
+                    var part = Objects.requireNonNull(parts.floorEntry(range.offset()));
+                    return ByteBuffer.wrap(
+                            part.getValue().join(), (int) (range.offset() - part.getKey()), range.length());
+                });
+    }
+
+    boolean isWhole() {
+        return tail.length == size();
     }
 
     private CompletableFuture<byte[]> fetchInPieces(Range range) {

@@ -6,6 +6,8 @@ import io.tidewater.lake.iceberg.FileDetails;
 import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.stamp.FileStamps;
 import io.tidewater.parquet.RowGroupReader;
+import java.util.ArrayList;
+import java.util.List;
 import org.apache.iceberg.DataFile;
 import org.apache.iceberg.DataFiles;
 import org.apache.iceberg.FileFormat;
@@ -25,6 +27,7 @@ final class Pruner {
     private final ManifestEvaluator manifests;
     private final Evaluator partitions;
     private final InclusiveMetricsEvaluator statistics;
+    private final InclusiveMetricsEvaluator failing;
 
     Pruner(PartitionSpec spec, @Nullable Filter filter, long since) {
         this.since = since;
@@ -38,6 +41,16 @@ final class Pruner {
         manifests = ManifestEvaluator.forPartitionFilter(partition, spec, true);
         partitions = new Evaluator(spec.partitionType(), partition);
         statistics = new InclusiveMetricsEvaluator(spec.schema(), rows);
+        failing = new InclusiveMetricsEvaluator(
+                spec.schema(),
+                filter == null ? Expressions.alwaysFalse() : FilterExpressions.impliedBy(failing(filter)));
+    }
+
+    /** Holds for every row that does not pass: the filter is false for it, or unknown, which takes a null. */
+    private static Filter failing(Filter filter) {
+        var reasons = new ArrayList<Filter>(List.of(new Filter.Not(filter)));
+        filter.fields().forEach(field -> reasons.add(new Filter.IsNull(field)));
+        return new Filter.Or(reasons);
     }
 
     boolean mayMatch(Manifest manifest) {
@@ -52,12 +65,20 @@ final class Pruner {
     }
 
     boolean mayMatch(RowGroupReader group) {
-        return !filtered
-                || statistics.eval(DataFiles.builder(PartitionSpec.unpartitioned())
-                        .withPath("row group")
-                        .withFormat(FileFormat.PARQUET)
-                        .withFileSizeInBytes(0)
-                        .withMetrics(FileDetails.metrics(group.rowCount(), group.summaries()))
-                        .build());
+        return !filtered || statistics.eval(asFile(group));
+    }
+
+    /** Whether its statistics show that every row passes. */
+    boolean allMatch(RowGroupReader group) {
+        return !filtered || !failing.eval(asFile(group));
+    }
+
+    private static DataFile asFile(RowGroupReader group) {
+        return DataFiles.builder(PartitionSpec.unpartitioned())
+                .withPath("row group")
+                .withFormat(FileFormat.PARQUET)
+                .withFileSizeInBytes(0)
+                .withMetrics(FileDetails.metrics(group.rowCount(), group.summaries()))
+                .build();
     }
 }

@@ -10,6 +10,7 @@ import io.tidewater.lake.iceberg.Manifest;
 import io.tidewater.lake.iceberg.Manifests;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.lake.stamp.FileStamps;
+import io.tidewater.parquet.Excerpt;
 import io.tidewater.parquet.ParquetReader;
 import io.tidewater.parquet.RowGroupReader;
 import java.util.ArrayList;
@@ -42,6 +43,9 @@ public final class TableScan {
     /** The slice, and its text. */
     private static final int COPIES_OF_A_SLICE = 3;
 
+    /** As fetched, as a file, and in the response. */
+    private static final int COPIES_OF_AN_EXCERPT = 3;
+
     private final LakeStore store;
     private final Executor decoding;
     private final PartitionSpec spec;
@@ -53,6 +57,7 @@ public final class TableScan {
     private final Schema needed;
     private final long neededRowBytes;
     private final Pruner pruner;
+    private final Excerpts excerpts;
 
     /** The rows that passed, which may be none, of those before the position {@code end}. */
     public record Rows(RowBatch batch, long end) {}
@@ -60,10 +65,20 @@ public final class TableScan {
     /** A manifest, a file or a row group, and the position of its first row. */
     private record Placed<T>(T part, long start) {}
 
-    /** @param newRows which of its rows were added after {@code since}; absent if all were */
+    /**
+     * @param newRows which of its rows were added after {@code since}; absent if all were
+     * @param excerpt present if the scan's reader decodes it
+     */
     private record Group(
-            OpenFile file, RowGroupReader reader, @Nullable BitSet newRows) {
-        long sizeBytes() {
+            OpenFile file,
+            RowGroupReader reader,
+            @Nullable BitSet newRows,
+            @Nullable Excerpt excerpt) {
+        long sizeBytes(Handover.Form form) {
+            if (excerpt != null) {
+                return reader.footerBytes()
+                        + (Excerpts.isCopied(excerpt, file, form) ? COPIES_OF_AN_EXCERPT * excerpt.pageBytes() : 0);
+            }
             return reader.footerBytes()
                     + reader.ranges().stream()
                             .mapToLong(RowGroupReader.Range::length)
@@ -100,6 +115,7 @@ public final class TableScan {
         this.needed = new Schema(List.copyOf(fields));
         this.neededRowBytes = Projections.rowBytes(needed.fields());
         this.pruner = new Pruner(spec, filter, since);
+        this.excerpts = new Excerpts(spec, projection, pruner);
     }
 
     /** The position after the last row. It reads nothing. */
@@ -112,10 +128,10 @@ public final class TableScan {
 
     /**
      * The row groups from a position on. This iterator blocks for the store and for memory, which the caller takes back
-     * when it drops the iterator. A group's own iterator only computes.
+     * when it drops the iterator.
      */
-    public Iterator<Iterator<Rows>> from(long position, Allowance memory) {
-        return new Reading(position, memory).groups();
+    public Iterator<Piece> from(long position, Allowance memory, Handover handover) {
+        return new Reading(position, memory, handover).groups();
     }
 
     private long listedRows() {
@@ -144,35 +160,57 @@ public final class TableScan {
     private final class Reading {
         private final long from;
         private final Allowance memory;
+        private final Handover handover;
+        private long countedBytes;
         private long decodingBytes;
         private long footerBytes;
 
-        Reading(long from, Allowance memory) {
+        Reading(long from, Allowance memory, Handover handover) {
+            this.handover = handover;
             this.from = from;
             this.memory = memory;
         }
 
-        Iterator<Iterator<Rows>> groups() {
-            var listed = new ReadAhead<>(
-                    wanted(manifests, 0, Manifest::rows, pruner::mayMatch, manifest -> manifest),
-                    manifest -> manifest.part.length(),
-                    this::fetchFiles,
-                    memory);
+        Iterator<Piece> groups() {
+            var lists = new ArrayList<Placed<Manifest>>();
+            wanted(manifests, 0, Manifest::rows, pruner::mayMatch, manifest -> manifest)
+                    .forEachRemaining(lists::add);
+            lists.forEach(manifest -> count(manifest.part.length()));
+            var listed =
+                    new ReadAhead<>(lists.iterator(), manifest -> manifest.part.length(), this::fetchFiles, memory);
             var files = Iterators.flatMap(
                     List.of(Iterators.flatMap(listed, some -> some), wantedFiles(extra, listedRows()))
                             .iterator(),
                     some -> some);
             var opened = new ReadAhead<>(
                     files, file -> OpenFile.bytesToOpen(file.part) + bytesOfStamps(file.part), this::open, memory);
-            var fetched = new ReadAhead<Placed<Group>, Supplier<Iterator<Rows>>>(
+            var fetched = new ReadAhead<>(
                     Iterators.flatMap(opened, Supplier::get),
-                    group -> group.part.sizeBytes(),
-                    group -> group.part
-                            .file
-                            .fetch(group.part.reader, decoding)
-                            .thenApply(batches -> () -> decode(group, batches)),
+                    group -> group.part.sizeBytes(handover.form()),
+                    this::fetch,
                     memory);
             return Iterators.map(fetched, Supplier::get);
+        }
+
+        private void count(long bytes) {
+            countedBytes += bytes;
+            if (countedBytes > handover.mostBytes()) {
+                throw new Handover.TooLarge();
+            }
+        }
+
+        private CompletableFuture<Supplier<Piece>> fetch(Placed<Group> placed) {
+            Group group = placed.part;
+            if (group.excerpt == null) {
+                return group.file
+                        .fetch(group.reader, decoding)
+                        .thenApply(batches -> () -> new Piece.Decoded(decode(placed, batches)));
+            }
+            long rows = handover.form() == Handover.Form.WHOLE_FILES
+                    ? group.file.file().recordCount()
+                    : group.reader.rowCount();
+            return Excerpts.fetch(group.excerpt, group.file, handover.form())
+                    .thenApply(content -> () -> new Piece.Stored(placed.start, placed.start + rows, content.get()));
         }
 
         private CompletableFuture<Iterator<Placed<DataFile>>> fetchFiles(Placed<Manifest> manifest) {
@@ -191,6 +229,7 @@ public final class TableScan {
         }
 
         private CompletableFuture<Supplier<Iterator<Placed<Group>>>> open(Placed<DataFile> file) {
+            count(file.part.fileSizeInBytes());
             return OpenFile.open(store, file.part)
                     .thenComposeAsync(
                             open -> isWhollyNew(file.part)
@@ -221,6 +260,21 @@ public final class TableScan {
         }
 
         private Iterator<Placed<Group>> groupsOf(OpenFile file, long start, @Nullable BitSet newRows) {
+            if (handover.form() != Handover.Form.WHOLE_FILES) {
+                return groupsOf(file, start, newRows, handover.form() != Handover.Form.ROWS);
+            }
+            var handed = new AtomicLong();
+            groupsOf(file, start, newRows, true)
+                    .forEachRemaining(
+                            group -> handed.addAndGet(group.part.excerpt == null ? 0 : group.part.reader.rowCount()));
+            // The first row group stands for its whole file.
+            return handed.get() == file.file().recordCount()
+                    ? Iterators.limit(groupsOf(file, start, newRows, true), 1)
+                    : groupsOf(file, start, newRows, false);
+        }
+
+        private Iterator<Placed<Group>> groupsOf(
+                OpenFile file, long start, @Nullable BitSet newRows, boolean mayHandOver) {
             var at = new AtomicLong();
             return Iterators.flatMap(file.parseFooter().rowGroups(needed), group -> {
                 long first = at.getAndAdd(group.rowCount());
@@ -231,7 +285,11 @@ public final class TableScan {
                         start + first,
                         RowGroupReader::rowCount,
                         reader -> (own == null || !own.isEmpty()) && pruner.mayMatch(reader),
-                        reader -> new Group(file, reader, whollyNew ? null : own));
+                        reader -> new Group(
+                                file,
+                                reader,
+                                whollyNew ? null : own,
+                                mayHandOver && whollyNew ? excerpts.of(reader) : null));
             });
         }
 

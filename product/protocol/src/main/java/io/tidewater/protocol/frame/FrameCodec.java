@@ -79,12 +79,9 @@ public final class FrameCodec {
                     .putLong(appended.nextOffset())
                     .array());
         } else if (frame instanceof Frame.Answer answer && answer.reply() instanceof Reply.Converted converted) {
-            byte[] reply = encode(new Reply.Converted(converted.rejected(), NOTHING));
-            out.accept(start(REPLY_WITH_ROWS, answer.id(), Integer.BYTES + reply.length, converted.rows().length)
-                    .putInt(reply.length)
-                    .put(reply)
-                    .array());
-            out.accept(converted.rows());
+            encodeWithRows(answer, converted.rows(), out);
+        } else if (frame instanceof Frame.Answer answer && answer.reply() instanceof Reply.Scanned scanned) {
+            encodeWithRows(answer, scanned.rows(), out);
         } else if (frame instanceof Frame.Answer answer) {
             encodeAnswer(answer.id(), encode(answer.reply()), out);
         } else if (frame instanceof Frame.Request request) {
@@ -137,11 +134,7 @@ public final class FrameCodec {
                 case PING -> new Frame.Ping(id);
                 case HELLO -> read(body, Frame.Hello.class);
                 case REPLY -> new Frame.Answer(id, read(body, Reply.class));
-                case REPLY_WITH_ROWS ->
-                    new Frame.Answer(
-                            id,
-                            new Reply.Converted(
-                                    read(headOf(body), Reply.Converted.class).rejected(), rowsOf(body)));
+                case REPLY_WITH_ROWS -> new Frame.Answer(id, withRows(read(headOf(body), Reply.class), rowsOf(body)));
                 case APPENDED -> new Frame.Answer(id, new Reply.Appended(fields.getLong()));
                 case GO -> new Frame.Go(id);
                 case ALLOWANCE -> new Frame.Allowance(fields.getInt());
@@ -178,6 +171,21 @@ public final class FrameCodec {
                 request.id(),
                 false,
                 Reply.Failure.of(ErrorCode.BAD_REQUEST, "only convert_rows may be followed by rows"));
+    }
+
+    private static Reply withRows(Reply reply, byte[] rows) {
+        return reply instanceof Reply.Scanned scanned
+                ? new Reply.Scanned(scanned.tableId(), scanned.resume(), rows)
+                : new Reply.Converted(((Reply.Converted) reply).rejected(), rows);
+    }
+
+    private void encodeWithRows(Frame.Answer answer, byte[] rows, Consumer<byte[]> out) {
+        byte[] reply = encode(withRows(answer.reply(), NOTHING));
+        out.accept(start(REPLY_WITH_ROWS, answer.id(), Integer.BYTES + reply.length, rows.length)
+                .putInt(reply.length)
+                .put(reply)
+                .array());
+        out.accept(rows);
     }
 
     private static byte[] headOf(byte[] body) {

@@ -74,7 +74,7 @@ public record Grant(Map<String, Role> roles) {
             case Call.DescribeTable _, Call.ListStreams _, Call.ReadTablet _ -> Role.READ;
             case Call.OpenTransaction _, Call.CommitParts _, Call.DeleteTransaction _ -> Role.WRITE;
             case Call.ListTransactions _ -> Role.READ;
-            case Call.Seal _, Call.Compact _, Call.Watch _ -> Role.READ;
+            case Call.Seal _, Call.Compact _, Call.Watch _, Call.ScanTable _ -> Role.READ;
             default -> Role.ADMIN;
         };
     }

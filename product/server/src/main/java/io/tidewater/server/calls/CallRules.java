@@ -106,6 +106,7 @@ public final class CallRules {
             case Call.ListStreams list -> tableId(list.tableId());
             case Call.Seal seal -> tableId(seal.tableId());
             case Call.Compact compact -> tableId(compact.tableId());
+            case Call.ScanTable scan -> text("version", scan.version(), MAX_SHORT_TEXT);
             case Call.ReadTablet read -> tableId(read.tableId());
             default -> {}
         }

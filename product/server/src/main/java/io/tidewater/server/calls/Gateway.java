@@ -9,9 +9,11 @@ import io.tidewater.core.runtime.Sender;
 import io.tidewater.formats.RowConverter;
 import io.tidewater.protocol.routing.Caller;
 import io.tidewater.server.access.Grant;
+import io.tidewater.server.http.Requester;
 import io.tidewater.server.metrics.Latencies;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
 import java.util.function.Supplier;
 import org.jspecify.annotations.Nullable;
 
@@ -24,11 +26,17 @@ public final class Gateway {
     private final Latencies latencies;
     private final SharedDescribes describes = new SharedDescribes();
     private final Executor conversions;
+    private volatile BiFunction<Requester, Call.ScanTable, Reply.Scanned> scans = (_, _) -> Reply.Scanned.tooLarge();
 
     public Gateway(Node node, Latencies latencies, Executor conversions) {
         this.conversions = conversions;
         this.node = node;
         this.latencies = latencies;
+    }
+
+    /** Scans make calls of their own, so what runs them is made after this. It may block. */
+    public void answerScansWith(BiFunction<Requester, Call.ScanTable, Reply.Scanned> scanner) {
+        scans = scanner;
     }
 
     /** Takes calls to their owners, wherever they are, and answers {@code unavailable} if that takes too long. */
@@ -104,6 +112,9 @@ public final class Gateway {
 
     /** With {@code direct}, a call for another node's shard is answered {@code moved}. */
     CompletableFuture<? extends Reply> submit(Call<?> call, Grant grant, boolean direct) {
+        if (call instanceof Call.ScanTable scan) {
+            return checked(call, grant, () -> BlockingCall.run(grant, sender -> scans.apply(sender, scan)));
+        }
         if (call instanceof Call.Routed<?> routed && (!direct || isPartialListing(call, grant))) {
             return callerFor(grant).call(routed);
         }

@@ -144,6 +144,7 @@ public final class ReplyMemory {
                                 .mapToLong(
                                         row -> (long) ITEM_BYTES + row.message().length())
                                 .sum();
+            case Reply.Scanned scanned -> scanned.rows().length;
             case Reply.Routes routes -> 2L * ITEM_BYTES * routes.routes().size();
             case Reply.Status status ->
                 ITEM_BYTES * (8L * status.nodes().size() + 6L * status.routes().size());

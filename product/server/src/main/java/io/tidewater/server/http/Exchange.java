@@ -36,7 +36,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /** One request, from its headers to its answer or its sender's leaving. Public methods work from any thread. */
-public final class Exchange {
+public final class Exchange implements Requester {
     private static final Logger LOG = LoggerFactory.getLogger(Exchange.class);
     private static final byte[] EMPTY = {};
 
@@ -85,6 +85,7 @@ public final class Exchange {
         this.share = budget.shareOf(this);
     }
 
+    @Override
     public Grant grant() {
         return grant;
     }
@@ -197,7 +198,7 @@ public final class Exchange {
         return future;
     }
 
-    /** Blocks for the future's value. Throws {@link CancellationException} as soon as the sender leaves. */
+    @Override
     public <T> T await(CompletableFuture<T> future) {
         try {
             return Futures.await(tie(future));

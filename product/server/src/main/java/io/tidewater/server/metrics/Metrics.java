@@ -13,6 +13,7 @@ import io.tidewater.api.wire.Reply;
 import io.tidewater.core.runtime.Budget;
 import io.tidewater.core.runtime.Counters;
 import io.tidewater.server.cache.DiskPackCache;
+import io.tidewater.server.files.ScanCounts;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Connections;
 import io.tidewater.store.StoreCounts;
@@ -78,6 +79,12 @@ public final class Metrics {
                 "store_failures",
                 "Requests that failed in another way or timed out",
                 () -> store.get().failures());
+    }
+
+    public void watch(ScanCounts scans) {
+        counter("scan_rows_decoded", "Rows that this node decoded for scans", scans.decoded()::sum);
+        counter("scan_rows_copied", "Rows that it sent as Parquet", scans.copied()::sum);
+        counter("scan_rows_linked", "Rows for which it gave a signed URL", scans.linked()::sum);
     }
 
     public void watch(DiskPackCache cache) {

@@ -1,57 +1,57 @@
 package io.tidewater.server.scan;
 
-import io.tidewater.api.checkpoint.PinnedName;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
+import io.tidewater.api.scan.FileSource;
 import io.tidewater.api.scan.ScanRequest;
-import io.tidewater.api.scan.ScanStream;
-import io.tidewater.api.table.TableDefinition;
-import io.tidewater.api.table.TableName;
+import io.tidewater.api.scan.ScanRequest.Format;
+import io.tidewater.api.wire.Call;
 import io.tidewater.api.wire.Reply;
+import io.tidewater.api.wire.ScanStream;
 import io.tidewater.core.pack.GenerationReader;
-import io.tidewater.core.table.ScanFailures;
-import io.tidewater.core.table.ScanPlan;
 import io.tidewater.formats.FileFormat;
 import io.tidewater.formats.batch.BatchWriter;
 import io.tidewater.lake.IcebergLake;
-import io.tidewater.protocol.routing.Operation;
+import io.tidewater.lake.scan.Handover;
+import io.tidewater.lake.scan.Handover.Form;
 import io.tidewater.server.access.Role;
-import io.tidewater.server.calls.SharedLookUps;
 import io.tidewater.server.calls.StrictReader;
+import io.tidewater.server.files.FileLines;
+import io.tidewater.server.files.FileUrls;
+import io.tidewater.server.files.Frames;
+import io.tidewater.server.files.ReplyBuffer;
+import io.tidewater.server.files.ScanCounts;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Endpoint;
 import io.tidewater.server.http.Exchange;
 import io.tidewater.server.http.Handler;
+import io.tidewater.server.http.Requester;
 import io.tidewater.server.http.ResponseStream;
 import io.tidewater.server.tables.ClientLogic;
 import io.tidewater.server.tables.PinnedVersions;
 import io.tidewater.server.tables.PinnedVersions.Name;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Objects;
-import java.util.concurrent.CompletableFuture;
+import java.util.Optional;
 import java.util.concurrent.Executor;
-import java.util.regex.Matcher;
-import java.util.regex.Pattern;
 
-/** {@code POST /v1/tables/{table}/scan}. */
+/** {@code POST /v1/tables/{table}/scan}, and the call that does the same for a small scan. */
 public final class ScanApi {
     /** How long a scan waits for the memory that stalled readers hold, before one of them is cut off. */
     private static final Duration PATIENCE = Duration.ofSeconds(2);
 
+    /** Of files and manifests. A reply shares its connection with appends and checkpoints, and must not hold them up. */
+    private static final long MOST_STORED_FOR_A_CALL = 1 << 20;
+
+    private static final int LONGEST_REPLY_BYTES = 2 << 20;
     private static final String START = "start";
-    private static final Pattern TOKEN = Pattern.compile("(\\d{1,9})\\.(.+)");
 
-    private final ClientLogic client;
-    private final PinnedVersions pinned;
+    private final Locator locator;
+    private final FileUrls urls;
     private final TableScan.Resources node;
-
-    /** A plan carries a copy of the rows that are only in the log, so scans of one table share it. */
-    private final SharedLookUps<PlanKey, ScanPlan> plans = new SharedLookUps<>();
-
-    private record PlanKey(TableName table, boolean baseOnly) {}
 
     /** A scan takes one of the threads for a batch at a time. Together, scans keep to a quarter of the heap. */
     public ScanApi(
@@ -59,183 +59,163 @@ public final class ScanApi {
             PinnedVersions pinned,
             IcebergLake lake,
             GenerationReader generations,
+            FileUrls urls,
             Executor threads) {
-        this.client = client;
-        this.pinned = pinned;
+        this.locator = new Locator(client, pinned, lake);
+        this.urls = urls;
         this.node = new TableScan.Resources(
-                lake, generations, threads, new ScanMemory(Runtime.getRuntime().maxMemory() / 4, PATIENCE));
+                lake,
+                generations,
+                threads,
+                new ScanMemory(Runtime.getRuntime().maxMemory() / 4, PATIENCE),
+                new ScanCounts());
     }
 
     public Endpoint endpoint() {
         return Endpoint.of("POST", "/v1/tables/{table}/scan", Handler.waiting(this::scan));
     }
 
+    public ScanCounts counts() {
+        return node.counts();
+    }
+
+    /** It blocks. */
+    public Reply.Scanned answer(Requester sender, Call.ScanTable call) {
+        ScanRequest request = call.request().withBaseOnly(true);
+        Format format = Objects.requireNonNullElse(request.format(), Format.NATIVE);
+        require(
+                Frames.carry(format) && !request.count(),
+                "scan_table gives rows, in the format native or arrow_frames");
+        var name = new Name(call.table(), call.version());
+        try (var lease = node.memory().lease(sender::await)) {
+            Sources sources = locator.locate(sender, name, request, lease);
+            var scan = new TableScan(sender, request, sources, node, lease);
+            var out = new ReplyBuffer(LONGEST_REPLY_BYTES);
+            try {
+                var frames = new Frames(out, scan.schema(), format, urls);
+                scan.connect(frames, new Handover(Form.COPIES, MOST_STORED_FOR_A_CALL), null);
+                scan.writeResumably();
+                frames.stream().finish();
+                return new Reply.Scanned(sources.table().id(), Locator.tokenOf(sources), out.toByteArray());
+            } catch (Handover.TooLarge _) {
+                return Reply.Scanned.tooLarge();
+            } catch (TidewaterException e) {
+                throw locator.explain(sender, name, e);
+            } catch (IOException e) {
+                throw new UncheckedIOException(e);
+            }
+        }
+    }
+
     private Answer scan(Exchange exchange) throws IOException {
-        exchange.grant().require(Role.READ, nameIn(exchange).table().namespace());
+        Name name = nameIn(exchange);
+        exchange.grant().require(Role.READ, name.table().namespace());
         ScanRequest request = StrictReader.JSON.read(exchange.takeBody(), ScanRequest.class);
-        var format = Objects.requireNonNullElse(request.format(), ScanRequest.Format.JSONL);
+        Format format = Objects.requireNonNullElse(request.format(), Format.JSONL);
         String resume = exchange.parameters().text("resume").orElse(null);
-        boolean binary = format == ScanRequest.Format.NATIVE || format == ScanRequest.Format.ARROW;
-        if (resume == null ? exchange.parameters().text("skip").isPresent() : request.count() || !binary) {
-            throw new TidewaterException(
-                    ErrorCode.BAD_REQUEST, "skip needs resume, which is for rows in the native or the Arrow format");
-        }
-        if (request.since() != null && nameIn(exchange).pin() == null) {
-            throw new TidewaterException(
-                    ErrorCode.BAD_REQUEST,
-                    "since needs a receipt: checkpoint the table, and scan the receipt's pinned name");
-        }
+        boolean binary = Frames.carry(format) || format == Format.ARROW;
+        require(
+                resume == null ? exchange.parameters().text("skip").isEmpty() : binary && !request.count(),
+                "skip needs resume, which is for rows in the native or the Arrow format");
+        require(format != Format.FILES || request.limit() == null, "a list of files takes no limit");
+        Handover handover = Handover.of(formOf(exchange, format));
         try (var lease = node.memory().lease(exchange::await)) {
             Sources sources = resume == null || resume.equals(START)
-                    ? locate(exchange, request, lease)
-                    : locateAgain(exchange, request, resume);
+                    ? locator.locate(exchange, name, request, lease)
+                    : locator.locateAgain(exchange, name, request, resume);
             var scan = new TableScan(exchange, request, sources, node, lease);
             try {
-                if (request.count() && format != ScanRequest.Format.NATIVE) {
+                if (request.count() && !Frames.carry(format)) {
                     return Answer.json(Map.of("count", scan.count()));
                 }
                 ResponseStream out = exchange.stream(contentTypeOf(format));
                 if (resume != null) {
-                    out.setHeader(ScanStream.RESUME_HEADER, sources.table().schemaId() + "." + sources.pin());
+                    out.setHeader(ScanStream.RESUME_HEADER, Locator.tokenOf(sources));
                     out.setHeader(ScanStream.TABLE_ID_HEADER, sources.table().id());
                 }
-                return format == ScanRequest.Format.NATIVE
-                        ? writeNative(exchange, scan, request.count(), out)
-                        : write(exchange, scan, FileFormat.valueOf(format.name()), out);
+                switch (format) {
+                    case NATIVE, ARROW_FRAMES -> writeFrames(exchange, scan, request, handover, out);
+                    case FILES -> writeLines(scan, handover, out);
+                    case ARROW, JSONL, CSV -> write(exchange, scan, FileFormat.valueOf(format.name()), out);
+                }
+                return out.end();
             } catch (TidewaterException e) {
-                throw explain(exchange, e);
+                throw locator.explain(exchange, name, e);
             }
         }
     }
 
-    private static String contentTypeOf(ScanRequest.Format format) {
+    private Form formOf(Exchange exchange, Format format) {
+        Optional<FileSource> asked = exchange.parameters().text("files").map(FileSource::parse);
+        require(
+                asked.isEmpty() || Frames.carry(format),
+                "the parameter files is for the formats native and arrow_frames");
+        if (format == Format.FILES) {
+            return urls.areGiven() ? Form.WHOLE_FILES : Form.ROWS;
+        }
+        return switch (asked.orElse(FileSource.OFF)) {
+            case STORE -> urls.areGiven() ? Form.RANGES : Form.COPIES;
+            case NODE -> Form.COPIES;
+            case OFF -> Form.ROWS;
+        };
+    }
+
+    private static String contentTypeOf(Format format) {
         return switch (format) {
-            case NATIVE -> ScanStream.CONTENT_TYPE;
+            case NATIVE, ARROW_FRAMES -> ScanStream.CONTENT_TYPE;
             case ARROW -> Answer.ARROW;
-            case JSONL -> "application/jsonl";
+            case JSONL, FILES -> "application/jsonl";
             case CSV -> "text/csv; charset=utf-8";
         };
     }
 
-    /** A plan is not kept while its scan waits for memory: it takes memory too, and could outlive its packs. */
-    private Sources locate(Exchange exchange, ScanRequest request, ScanMemory.Lease lease) {
-        Name name = nameIn(exchange);
-        if (name.pin() != null) {
-            var version = pinned.fetch(exchange, name.table(), name.pin());
-            return new Sources(
-                    version.definition(),
-                    version.base(),
-                    name.pin(),
-                    List.of(),
-                    List.of(),
-                    version.sequenceOf(request.since()));
-        }
-        while (true) {
-            Sources sources = sourcesOf(exchange.await(plan(exchange, request.baseOnly())));
-            long bytes = sources.heldBytes();
-            if (lease.tryTake(Math.max(0, bytes - lease.held()))) {
-                lease.give(lease.held() - bytes);
-                return sources;
-            }
-            lease.take(2 * bytes - lease.held());
-        }
-    }
-
-    private static Sources sourcesOf(ScanPlan plan) {
-        Reply.Table table = plan.table();
-        String pin = PinnedName.idOf(table.receipt());
-        return new Sources(table.definition(), table.base(), pin, plan.merged(), plan.generations(), 0);
-    }
-
-    /** The base table that an earlier response began with, in that response's schema. */
-    private Sources locateAgain(Exchange exchange, ScanRequest request, String token) {
-        Matcher parts = TOKEN.matcher(token);
-        TableName table = nameIn(exchange).table();
-        if (parts.matches()) {
-            TableDefinition now =
-                    exchange.await(client.tables(exchange).describe(table)).definition();
-            var version = fetchAgain(exchange, parts.group(2));
-            int schemaId = Integer.parseInt(parts.group(1));
-            if (now.id().equals(version.definition().id()) && schemaId <= now.schemaId()) {
-                TableDefinition then = now.withSchemas(now.schemas().subList(0, schemaId + 1));
-                return new Sources(
-                        then,
-                        version.base(),
-                        parts.group(2),
-                        List.of(),
-                        List.of(),
-                        version.sequenceOf(request.since()));
-            }
-        }
-        throw new TidewaterException(
-                ErrorCode.BAD_REQUEST, "resume must be \"start\", or a scan's " + ScanStream.RESUME_HEADER + " header");
-    }
-
-    /** The code is a final one, because clients send a refused request again for as long as its code allows. */
-    private PinnedVersions.Version fetchAgain(Exchange exchange, String pin) {
-        Name name = nameIn(exchange);
-        try {
-            return pinned.fetch(exchange, name.table(), pin);
-        } catch (TidewaterException e) {
-            if (e.code() != ErrorCode.NO_SUCH_TABLE || name.pin() != null) {
-                throw e;
-            }
-            String why = " that the scan began on is gone: the scan outlived it, or the table was replaced";
-            throw new TidewaterException(e.code(), "the version of " + name.table() + why, e);
-        }
-    }
-
-    private CompletableFuture<ScanPlan> plan(Exchange exchange, boolean baseOnly) {
-        TableName table = nameIn(exchange).table();
-        return plans.get(
-                new PlanKey(table, baseOnly),
-                () -> Operation.run(client.caller(exchange), operation -> ScanPlan.fetch(operation, table, baseOnly)));
-    }
-
-    /** A table may be dropped during a scan. Planning again then fails, and says so. */
-    private TidewaterException explain(Exchange exchange, RuntimeException failure) {
-        try {
-            return exchange.await(ScanFailures.explain(failure, () -> plan(exchange, false), node.lake()));
-        } catch (TidewaterException onLookingAgain) {
-            return onLookingAgain;
-        }
-    }
-
     private static Name nameIn(Exchange exchange) {
-        return Name.parse(exchange.parameters().only("resume", "skip").path("table"));
+        return Name.parse(exchange.parameters().only("resume", "skip", "files").path("table"));
+    }
+
+    private static void require(boolean holds, String otherwise) {
+        if (!holds) {
+            throw new TidewaterException(ErrorCode.BAD_REQUEST, otherwise);
+        }
     }
 
     /** These formats cannot carry a failure, so one that comes midway cuts the connection. */
-    private static Answer write(Exchange exchange, TableScan scan, FileFormat format, ResponseStream out)
+    private static void write(Exchange exchange, TableScan scan, FileFormat format, ResponseStream out)
             throws IOException {
         BatchWriter writer = format.writer(out, scan.schema());
-        writeRows(exchange, scan, writer::write, out);
+        scan.connect(writer::write, Handover.NONE, out);
+        writeRows(exchange, scan);
         writer.finish();
-        return out.end();
     }
 
-    private Answer writeNative(Exchange exchange, TableScan scan, boolean count, ResponseStream out)
+    private void writeLines(TableScan scan, Handover handover, ResponseStream out) throws IOException {
+        var lines = new FileLines(out, scan.schema(), urls);
+        scan.connect(lines, handover, out);
+        scan.writeAll();
+        lines.finish();
+    }
+
+    private void writeFrames(
+            Exchange exchange, TableScan scan, ScanRequest request, Handover handover, ResponseStream out)
             throws IOException {
-        var writer = new ScanStream.Writer(out, scan.schema());
+        var frames = new Frames(out, scan.schema(), Objects.requireNonNull(request.format()), urls);
         try {
-            if (count) {
-                writer.finishWithCount(scan.count());
+            if (request.count()) {
+                frames.stream().finishWithCount(scan.count());
             } else {
-                writeRows(exchange, scan, writer::write, out);
-                writer.finish();
+                scan.connect(frames, handover, out);
+                writeRows(exchange, scan);
+                frames.stream().finish();
             }
         } catch (RuntimeException e) {
             if (!out.underWay()) {
                 throw e;
             }
-            writer.fail(explain(exchange, e));
+            frames.stream().fail(locator.explain(exchange, nameIn(exchange), e));
         }
-        return out.end();
     }
 
-    private static void writeRows(Exchange exchange, TableScan scan, TableScan.Sink sink, ResponseStream out)
-            throws IOException {
-        scan.connect(sink, out);
+    private static void writeRows(Exchange exchange, TableScan scan) throws IOException {
         switch (exchange.parameters().text("resume").orElse(null)) {
             case null -> scan.writeAll();
             case START -> scan.writeResumably();

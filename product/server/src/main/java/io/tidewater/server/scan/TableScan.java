@@ -12,7 +12,11 @@ import io.tidewater.api.table.Generation;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.pack.UnmergedRows;
 import io.tidewater.lake.IcebergLake;
-import io.tidewater.server.http.Exchange;
+import io.tidewater.lake.scan.Handover;
+import io.tidewater.lake.scan.Piece;
+import io.tidewater.server.files.Output;
+import io.tidewater.server.files.ScanCounts;
+import io.tidewater.server.http.Requester;
 import io.tidewater.server.http.ResponseStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -34,19 +38,18 @@ final class TableScan {
     /** Blocks are decoded a few megabytes at a time, unless one batch was larger. */
     private static final long MOST_BYTES_AT_ONCE = 40 << 20;
 
+    /** Under a lower limit, most of a row group would be sent and decoded in vain. */
+    private static final long FEWEST_ROWS_IN_FILES = 1 << 16;
+
     private static final int COPIES_WHILE_DECODING = 4;
 
     /** What all of a node's scans share. */
-    record Resources(IcebergLake lake, GenerationReader generations, Executor threads, ScanMemory memory) {}
-
-    /** Encodes the rows into the response. */
-    interface Sink {
-        void accept(RowBatch batch) throws IOException;
-    }
+    record Resources(
+            IcebergLake lake, GenerationReader generations, Executor threads, ScanMemory memory, ScanCounts counts) {}
 
     private record Fetch(Generation generation, CompletableFuture<UnmergedRows.Batches> batches) {}
 
-    private final Exchange exchange;
+    private final Requester sender;
     private final Sources plan;
     private final Resources node;
     private final ScanMemory.Lease lease;
@@ -55,14 +58,15 @@ final class TableScan {
     private final long limit;
 
     // The scan threads use these in turn with the calling thread, which waits for each step.
-    private Sink sink = _ -> {};
+    private @Nullable Output output;
+    private Handover handover = Handover.NONE;
     private @Nullable ResponseStream out;
     private long delivered;
     private long toSkip;
 
     /** The lease already holds the plan's {@link Sources#heldBytes}. */
-    TableScan(Exchange exchange, ScanRequest request, Sources plan, Resources node, ScanMemory.Lease lease) {
-        this.exchange = exchange;
+    TableScan(Requester sender, ScanRequest request, Sources plan, Resources node, ScanMemory.Lease lease) {
+        this.sender = sender;
         this.plan = plan;
         this.node = node;
         this.lease = lease;
@@ -92,7 +96,7 @@ final class TableScan {
                                     .storedRows());
         }
         deliverAll(fetchGenerations());
-        deliverFiles(plan.base(), plan.merged(), none, 0);
+        deliverFiles(plan.base(), plan.merged(), none, 0, Handover.NONE);
         return delivered;
     }
 
@@ -100,9 +104,10 @@ final class TableScan {
         return filter == null && plan.since() == 0;
     }
 
-    /** Says where the rows go. Call it before any of the following. */
-    void connect(Sink encoder, ResponseStream response) {
-        sink = encoder;
+    /** Says where the rows go, and how the base table's files may. Call it before any of the following. */
+    void connect(Output encoder, Handover taken, @Nullable ResponseStream response) {
+        output = encoder;
+        handover = limit < FEWEST_ROWS_IN_FILES ? new Handover(Handover.Form.ROWS, taken.mostBytes()) : taken;
         out = response;
     }
 
@@ -112,8 +117,8 @@ final class TableScan {
      */
     void writeAll() {
         Queue<Fetch> held = fetchGenerations();
-        held.forEach(fetch -> exchange.await(fetch.batches()));
-        deliverFiles(plan.base(), plan.merged(), schema, 0);
+        held.forEach(fetch -> sender.await(fetch.batches()));
+        deliverFiles(plan.base(), plan.merged(), schema, 0, handover);
         deliverAll(held);
     }
 
@@ -124,10 +129,15 @@ final class TableScan {
     void writeResumably() throws IOException {
         Queue<Fetch> held = fetchGenerations();
         if (!plan.merged().isEmpty()) {
-            deliverFiles(new BaseTable(plan.base().metadataKey(), null, null, false), plan.merged(), schema, 0);
+            deliverFiles(
+                    new BaseTable(plan.base().metadataKey(), null, null, false),
+                    plan.merged(),
+                    schema,
+                    0,
+                    Handover.NONE);
         }
         deliverAll(held);
-        sink.accept(RowBatch.empty(schema));
+        Objects.requireNonNull(output).write(RowBatch.empty(schema));
         writeBase(0);
     }
 
@@ -136,22 +146,26 @@ final class TableScan {
         lease.give(lease.held());
         delivered = Math.min(skip, limit);
         toSkip = takesEveryRow() ? 0 : skip;
-        deliverFiles(plan.base(), List.of(), schema, skip - toSkip);
+        deliverFiles(plan.base(), List.of(), schema, skip - toSkip, handover);
     }
 
-    private void deliverFiles(BaseTable base, List<DataFile> merged, Schema columns, long start) {
+    private void deliverFiles(BaseTable base, List<DataFile> merged, Schema columns, long start, Handover taken) {
         if (delivered == limit) {
             return;
         }
         var files = node.lake.scan(plan.table(), base, merged, columns, filter, plan.since());
         long kept = lease.held();
-        var cursor = new FileCursor(position -> files.from(position, lease), start);
-        while (delivered < limit && cursor.nextGroup()) {
-            while (delivered < limit && work(() -> cursor.step(this::deliver))) {
-                send(() -> {
-                    cursor.letGo();
-                    return kept;
-                });
+        var cursor = new FileCursor(position -> files.from(position, lease, taken), start);
+        LongSupplier letGo = () -> {
+            cursor.letGo();
+            return kept;
+        };
+        while (delivered < limit && cursor.nextGroup(this::deliver)) {
+            if (!cursor.isDecoding()) {
+                send(letGo);
+            }
+            while (delivered < limit && cursor.isDecoding() && work(() -> cursor.step(this::deliver))) {
+                send(letGo);
             }
         }
         lease.give(lease.held() - kept);
@@ -181,12 +195,12 @@ final class TableScan {
     }
 
     private void deliver(Fetch fetch) {
-        UnmergedRows.Batches batches = exchange.await(fetch.batches());
+        UnmergedRows.Batches batches = sender.await(fetch.batches());
         long kept = lease.held();
         long working = kept
                 + Math.max(
                         COPIES_WHILE_DECODING * Math.min(fetch.generation().bytes(), MOST_BYTES_AT_ONCE),
-                        exchange.await(CompletableFuture.supplyAsync(batches::mostSlotBytes, node.threads)));
+                        sender.await(CompletableFuture.supplyAsync(batches::mostSlotBytes, node.threads)));
         BooleanSupplier step = () -> {
             if (!batches.hasNext()) {
                 return false;
@@ -214,8 +228,25 @@ final class TableScan {
         toSkip -= from;
         delivered += rows;
         try {
+            if (rows > 0 && output != null) {
+                output.write(batch.slice(from, from + rows));
+                node.counts.decoded().add(rows);
+            }
+        } catch (IOException e) {
+            throw new UncheckedIOException(e);
+        }
+    }
+
+    private void deliver(Piece.Stored piece, long passed) {
+        long left = piece.end() - piece.start() - passed;
+        long skipped = Math.min(left, toSkip);
+        long rows = Math.min(left - skipped, limit - delivered);
+        toSkip -= skipped;
+        delivered += rows;
+        try {
             if (rows > 0) {
-                sink.accept(batch.slice(from, from + rows));
+                Objects.requireNonNull(output).write(piece, passed + skipped, passed + skipped + rows);
+                (piece.content() instanceof Piece.Copied ? node.counts.copied() : node.counts.linked()).add(rows);
             }
         } catch (IOException e) {
             throw new UncheckedIOException(e);
@@ -223,7 +254,7 @@ final class TableScan {
     }
 
     private boolean work(BooleanSupplier step) {
-        return exchange.await(CompletableFuture.supplyAsync(step::getAsBoolean, node.threads));
+        return sender.await(CompletableFuture.supplyAsync(step::getAsBoolean, node.threads));
     }
 
     /** Waits for the reader. If it is behind while others want memory, {@code letGo} frees some and says what is left. */

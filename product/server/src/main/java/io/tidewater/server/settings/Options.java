@@ -90,6 +90,16 @@ public final class Options {
             Kind.COUNT,
             "16",
             "Threads that decode and encode for scans. A scan takes one for a batch at a time.");
+    public static final Setting<Boolean> SIGNED_URLS = add(
+            "signed-urls",
+            Kind.BOOLEAN,
+            "true",
+            "Whether a scan may send a job to the store for a table's files. If not, they pass through the node.");
+    public static final Setting<Duration> URL_LIFE = add(
+            "url-life",
+            Kind.DURATION,
+            "5m",
+            "How long a signed URL reads its file. A client that is later asks for another.");
     public static final Setting<Duration> DRAIN_TIMEOUT = add(
             "drain-timeout",
             Kind.DURATION,

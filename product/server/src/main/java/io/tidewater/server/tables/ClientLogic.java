@@ -12,15 +12,16 @@ import io.tidewater.protocol.routing.Ids;
 import io.tidewater.server.calls.Gateway;
 import io.tidewater.server.http.Answer;
 import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.Requester;
 
 /** The Java client's own logic, run for the life of one request with the rights of its sender. */
 public record ClientLogic(Gateway gateway, Scheduler scheduler) {
-    public Caller caller(Exchange exchange) {
-        return gateway.callerFor(exchange.grant());
+    public Caller caller(Requester sender) {
+        return gateway.callerFor(sender.grant());
     }
 
-    public Tables tables(Exchange exchange) {
-        return new Tables(caller(exchange), scheduler);
+    public Tables tables(Requester sender) {
+        return new Tables(caller(sender), scheduler);
     }
 
     public Checkpoints checkpoints(Exchange exchange) {

@@ -20,7 +20,7 @@ import io.tidewater.lake.iceberg.Snapshot;
 import io.tidewater.lake.object.CheckedKeys;
 import io.tidewater.lake.object.LakeStore;
 import io.tidewater.server.calls.ReplyMemory;
-import io.tidewater.server.http.Exchange;
+import io.tidewater.server.http.Requester;
 import io.tidewater.store.ObjectStore;
 import java.util.List;
 import java.util.Map;
@@ -72,25 +72,27 @@ public final class PinnedVersions {
     }
 
     /**
-     * The sender chooses the key, and a table's id, so the file must prove to be this table's by where it lies. It comes
-     * from the store and not from the lake's cache, which could outlive the files that it names.
+     * The sender chooses the key, and a table's id, so the file must prove to be this table's by where it lies. Unless
+     * it is the newest, it comes from the store: the lake's cache could outlive the files that it names.
      */
-    public Version fetch(Exchange exchange, TableName table, String pin) {
-        Reply.Table current = exchange.await(client.tables(exchange).describe(table));
+    public Version fetch(Requester sender, TableName table, String pin) {
+        Reply.Table current = sender.await(client.tables(sender).describe(table));
         TableDefinition now = current.definition();
         String folders = TableFolders.of(now).stem();
         String key = PinnedName.metadataKey(pin)
                 .filter(named -> named.startsWith(folders) || !named.startsWith(TableFolders.ALL))
-                .filter(named -> isInABucket(exchange, named))
+                .filter(named -> isInABucket(sender, named))
                 .orElseThrow(() -> unknown(table));
-        byte[] json = exchange.await(files.share(
+        byte[] json = sender.await(files.share(
                 key,
                 () -> MetadataFiles.inTurn(
                         table,
                         2 * ReplyMemory.sizeOf(current),
-                        () -> store.find(key)
-                                .thenApply(
-                                        found -> CheckedKeys.verify(key, found.orElseThrow(() -> unknown(table)))))));
+                        () -> key.equals(current.base().metadataKey())
+                                ? lake.metadataJson(key)
+                                : store.find(key)
+                                        .thenApply(found ->
+                                                CheckedKeys.verify(key, found.orElseThrow(() -> unknown(table)))))));
         Head metadata = heads.get(json, _ -> Metadata.parse(key, json, Head.class));
         if (!metadata.tableUuid().equals(now.id()) || metadata.currentSchemaId() > now.schemaId()) {
             throw unknown(table);
@@ -107,22 +109,22 @@ public final class PinnedVersions {
                 json,
                 Metadata.positionIn(metadata.properties()).orElseGet(() -> base.position(now)),
                 current.base());
-        if (!key.startsWith(folders) && !isInHistory(exchange, version, current.base())) {
+        if (!key.startsWith(folders) && !isInHistory(sender, version, current.base())) {
             throw unknown(table);
         }
         return version;
     }
 
     /** This node may not have heard of an added bucket yet, and only the store can say that there is none. */
-    private boolean isInABucket(Exchange exchange, String key) {
+    private boolean isInABucket(Requester sender, String key) {
         if (store.buckets().numberOf(key).isEmpty()) {
-            exchange.await(AddedBucket.learnAll(store));
+            sender.await(AddedBucket.learnAll(store));
         }
         return store.buckets().numberOf(key).isPresent();
     }
 
     /** Format 1 put files in no table's folder. Such a version must show nothing that the table itself does not reach. */
-    private boolean isInHistory(Exchange exchange, Version version, BaseTable current) {
+    private boolean isInHistory(Requester sender, Version version, BaseTable current) {
         String list = version.base().manifestListKey();
         if (list == null) {
             Metadata metadata = Metadata.parse(version.base().metadataKey(), version.metadataJson());
@@ -130,7 +132,7 @@ public final class PinnedVersions {
         }
         // A copy, because other readers may share a cached future, and this one's leaving cancels it.
         return list.equals(current.manifestListKey())
-                || exchange.await(lake.keysOf(current).copy()).contains(list);
+                || sender.await(lake.keysOf(current).copy()).contains(list);
     }
 
     private static TidewaterException unknown(TableName table) {

@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.schema.Schema;
+import io.tidewater.lake.scan.Piece;
 import io.tidewater.lake.scan.TableScan.Rows;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -18,14 +19,14 @@ class FileCursorTest {
     private static final long START = 7;
 
     /** One row group, read as the lake reads it: every batch comes, without its rows before the position. */
-    private static Iterator<Iterator<Rows>> groupsFrom(long position) {
+    private static Iterator<Piece> groupsFrom(long position) {
         var batches = new ArrayList<Rows>();
         for (long end = BATCH_ROWS; end <= ROWS; end += BATCH_ROWS) {
             var rows = RowBatch.builder(Schema.parse("id long"));
             LongStream.range(Math.max(position, end - BATCH_ROWS), end).forEach(rows::addRow);
             batches.add(new Rows(rows.build(), end));
         }
-        return List.of(batches.iterator()).iterator();
+        return List.<Piece>of(new Piece.Decoded(batches.iterator())).iterator();
     }
 
     @ParameterizedTest
@@ -35,7 +36,7 @@ class FileCursorTest {
         var ids = new ArrayList<Object>();
 
         int batches = 0;
-        while (cursor.nextGroup()) {
+        while (cursor.nextGroup((_, _) -> {})) {
             while (cursor.step(batch -> batch.rows().forEach(row -> ids.add(row.get("id"))))) {
                 if (++batches == letGoAfterBatches) {
                     cursor.letGo();

@@ -1,18 +1,19 @@
-package io.tidewater.api.scan;
+package io.tidewater.api.wire;
 
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.rows.BatchCodec;
 import io.tidewater.api.rows.RowBatch;
+import io.tidewater.api.scan.FilePart;
 import io.tidewater.api.schema.Schema;
-import io.tidewater.api.wire.Reply;
-import io.tidewater.api.wire.Wire;
 import java.io.DataInputStream;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.nio.ByteBuffer;
+import java.util.Arrays;
+import java.util.function.Function;
 import org.jspecify.annotations.Nullable;
 
 /**
@@ -20,7 +21,7 @@ import org.jspecify.annotations.Nullable;
  * error and never a short result.
  *
  * <pre>
- * stream = schema batch... (end | count | error)
+ * stream = schema (batch | part)... (end | count | error)
  * frame  = kind:byte length:int32 payload      big-endian
  * </pre>
  */
@@ -38,6 +39,12 @@ public final class ScanStream {
 
     /** See {@link BatchCodec}. */
     private static final byte BATCH = 'B';
+
+    /** In place of a batch: one message of an Arrow stream, the first of which is its schema. */
+    private static final byte ARROW = 'A';
+
+    /** The length of a {@link FilePart}'s JSON as an int32, that JSON with empty {@code bytes}, and the bytes. */
+    private static final byte PART = 'P';
 
     /** The number of rows sent, as an int64. */
     private static final byte END = 'E';
@@ -63,6 +70,23 @@ public final class ScanStream {
         public void write(RowBatch batch) throws IOException {
             frame(BATCH, BatchCodec.encodeToBuffer(batch));
             rows += batch.rowCount();
+        }
+
+        public void writeArrow(byte[] message, int rowCount) throws IOException {
+            frame(ARROW, message);
+            rows += rowCount;
+        }
+
+        public void write(FilePart part) throws IOException {
+            byte[] head = Wire.JSON.writeValueAsBytes(part.withBytes(new byte[0]));
+            out.write(ByteBuffer.allocate(1 + 2 * Integer.BYTES)
+                    .put(PART)
+                    .putInt(Integer.BYTES + head.length + part.bytes().length)
+                    .putInt(head.length)
+                    .array());
+            out.write(head);
+            out.write(part.bytes());
+            rows += part.to() - part.from();
         }
 
         public void finish() throws IOException {
@@ -113,8 +137,15 @@ public final class ScanStream {
             return schema;
         }
 
-        /** The next batch, or null after the last. */
+        /** The next batch of a response that was asked for without files, or null after the last. */
         public @Nullable RowBatch next() {
+            return next(batch -> batch, part -> {
+                throw malformed("it has a file that was not asked for");
+            });
+        }
+
+        /** What is made of the next batch or part, or null after the last. */
+        public <T> @Nullable T next(Function<RowBatch, T> ofBatch, Function<FilePart, T> ofPart) {
             if (ended) {
                 return null;
             }
@@ -122,7 +153,12 @@ public final class ScanStream {
             if (frame.kind() == BATCH) {
                 RowBatch batch = BatchCodec.decode(schema, frame.payload());
                 rows += batch.rowCount();
-                return batch;
+                return ofBatch.apply(batch);
+            }
+            if (frame.kind() == PART) {
+                FilePart part = partIn(frame.payload());
+                rows += part.to() - part.from();
+                return ofPart.apply(part);
             }
             if (frame.kind() == SCHEMA || frame.payload().length != Long.BYTES) {
                 throw malformed("it has a misplaced frame");
@@ -149,7 +185,13 @@ public final class ScanStream {
             try {
                 byte kind = in.readByte();
                 int length = in.readInt();
-                if (length < 0 || (kind != SCHEMA && kind != BATCH && kind != END && kind != COUNT && kind != ERROR)) {
+                if (length < 0
+                        || (kind != SCHEMA
+                                && kind != BATCH
+                                && kind != PART
+                                && kind != END
+                                && kind != COUNT
+                                && kind != ERROR)) {
                     throw malformed("it has an unknown frame");
                 }
                 // This allocates as bytes arrive, so a wrong length costs no memory.
@@ -165,6 +207,18 @@ public final class ScanStream {
                 throw parse(frame, Reply.Failure.class).toException();
             }
             return frame;
+        }
+
+        private static FilePart partIn(byte[] payload) {
+            int length = payload.length < Integer.BYTES
+                    ? -1
+                    : ByteBuffer.wrap(payload).getInt();
+            if (length < 0 || length > payload.length - Integer.BYTES) {
+                throw malformed("a file's frame is too short");
+            }
+            int end = Integer.BYTES + length;
+            return parse(new Frame(PART, Arrays.copyOfRange(payload, Integer.BYTES, end)), FilePart.class)
+                    .withBytes(Arrays.copyOfRange(payload, end, payload.length));
         }
 
         private static <T> T parse(Frame frame, Class<T> type) {

@@ -1,4 +1,4 @@
-package io.tidewater.api.scan;
+package io.tidewater.api.wire;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
