@@ -41,7 +41,9 @@ public final class TransactionWriter {
         this.rows = transactions.newPart(table, next.token());
     }
 
-    public Schema schema() {
+    public TableDefinition table() { return table; }
+
+public Schema schema() {
         return table.schema();
     }
 

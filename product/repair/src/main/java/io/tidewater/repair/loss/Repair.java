@@ -1,5 +1,7 @@
 package io.tidewater.repair.loss;
 
+import io.tidewater.core.format.snapshot.SavedTransaction;
+
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.cluster.NodeStatus;
@@ -107,7 +109,7 @@ public final class Repair {
         review.requireSparable(review.unsafe(cut));
         Set<TableName> tables = tablesIn(cut.stream());
         Set<TableName> stopped = tabletsIn(shards.stream())
-                .filter(tablet -> tablet.streams().anyStopped())
+                .filter(tablet -> tablet.streams().anyStopped() || tablet.transactions().entries().stream().anyMatch(SavedTransaction::stopped))
                 .map(tablet -> tablet.ref().table())
                 .collect(Collectors.toCollection(TreeSet::new));
         if (shards.stream().noneMatch(DamagedLog::isBarred)) {

@@ -1,5 +1,9 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.StagedBatch;
+
+import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.core.pack.GenerationReader;
@@ -38,7 +42,9 @@ final class Archive implements PackCache {
         return versions.computeIfAbsent(key, _ -> Metadata.decode(bytesOf(key)));
     }
 
-    long[] idsIn(List<String> dataFiles) {
+    List<DataFile> filesOf(StagedBatch staged) { return FileList.decode(staged.listKey(), bytesOf(staged.listKey())); }
+
+long[] idsIn(List<String> dataFiles) {
         return dataFiles.stream()
                 .flatMapToLong(key -> Arrays.stream(ToyLake.idsIn(bytesOf(key))))
                 .toArray();

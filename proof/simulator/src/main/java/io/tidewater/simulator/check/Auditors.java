@@ -95,10 +95,10 @@ public final class Auditors {
                         table.id(),
                         durable.idsIn(name),
                         firstLostStep,
-                        (stream, storedAt) -> plan.holed().contains(name)
+                        (tablet, storedAt) -> plan.holed().contains(name)
                                 || (storedAt >= firstLostStep
                                         && shard.contains(HashSpace.positionOf(
-                                                name, HashSpace.tabletOf(stream, table.tablets())))));
+                                                name, tablet))));
             }
             if (plan.holed().contains(name) || plan.ahead().contains(name)) {
                 world.coverage().count("streams were stopped");

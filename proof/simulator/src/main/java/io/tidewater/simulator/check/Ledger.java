@@ -1,5 +1,7 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.core.shard.state.Tablet;
+
 import static io.tidewater.simulator.check.Batch.MOST_ROWS;
 import static io.tidewater.simulator.check.Batch.NEVER;
 
@@ -27,6 +29,7 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
     private final World world;
     private final Losses losses;
+private final Commits commits;
     private final Positions positions;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Session> sessions = new ArrayList<>();
@@ -36,6 +39,7 @@ public final class Ledger {
     public Ledger(World world) {
         this.world = world;
         this.losses = new Losses(world);
+this.commits = new Commits(world, this);
         this.positions = new Positions(world, losses);
     }
 
@@ -43,7 +47,9 @@ public final class Ledger {
         return positions;
     }
 
-    public Losses losses() {
+    public Commits commits() { return commits; }
+
+public Losses losses() {
         return losses;
     }
 
@@ -85,20 +91,22 @@ public final class Ledger {
     }
 
     /** The rows that the store would give a node that started now. */
-    void stored(String tableId, long[] ids) {
+    void stored(Tablet home, long[] ids) {
+String tableId = home.definition().id();
         BitSet held = batchesIn(tableId, ids, "the store");
         requireNoneLost(held, "the store");
         held.stream().mapToObj(batches::get).forEach(batch -> batch.storedAt = Math.min(batch.storedAt, world.steps()));
         require(Promise.AcknowledgedRowsAppearOnce, tableId, held, batch -> batch.storedAt != NEVER, "the store");
+commits.check(home, tableId, held, NEVER, "the store");
     }
 
     /**
      * A loss has been accepted, and the table is left with these rows.
      *
      * @param firstLostStep when the first of the lost objects was stored
-     * @param mayGo whether the operator was warned that rows of this stream, stored at this step, might go
+     * @param mayGo whether the operator was warned that rows of this tablet, stored at this step, might go
      */
-    void left(String tableId, long[] ids, long firstLostStep, BiPredicate<String, Long> mayGo) {
+    void left(String tableId, long[] ids, long firstLostStep, BiPredicate<Integer, Long> mayGo) {
         var held = new BitSet();
         Arrays.stream(ids).forEach(id -> held.set((int) (id / MOST_ROWS)));
         for (Batch batch : batchesOf(tableId)) {
@@ -110,7 +118,7 @@ public final class Ledger {
                 // If it was acknowledged, that was after a drop which the loss has undone.
                 batch.acknowledgedAt = NEVER;
             } else if (batch.isSurelyStored() && !held.get(batch.number)) {
-                if (!mayBeDropped(tableId) && !mayGo.test(batch.session.opened.name(), batch.storedAt)) {
+                if (!mayBeDropped(tableId) && !mayGo.test(batch.session.tablet, batch.storedAt)) {
                     world.fail(
                             Promise.AcknowledgedRowsAppearOnce.broken("accept-loss gave up " + batch + " unannounced"));
                 }
@@ -234,10 +242,11 @@ public final class Ledger {
             }
         }
         held.stream().mapToObj(batches::get).forEach(batch -> {
-            if (rows.nextClearBit((int) batch.firstId()) < batch.firstId() + batch.rows) {
-                world.fail(Promise.BatchesAreAtomic.broken(holder + " holds only a part of " + batch));
+            Promise atomic = batch.session.transaction ? Promise.CommitsAreAtomic : Promise.BatchesAreAtomic;
+if (rows.nextClearBit((int) batch.firstId()) < batch.firstId() + batch.rows) {
+                world.fail(atomic.broken(holder + " holds only a part of " + batch));
             } else if (batch.previous != null && !batch.previous.isLost() && !held.get(batch.previous.number)) {
-                world.fail(Promise.BatchesAreAtomic.broken(holder + " holds " + batch + " but not the one before it"));
+                world.fail(atomic.broken(holder + " holds " + batch + " but not the one before it"));
             }
         });
         return held;

@@ -6,7 +6,7 @@ public enum Promise {
     BatchesAreAtomic,
     NoInventedRows,
     ReadsNeverGoBack,
-    OffsetsAreExact,
+    OffsetsAreExact, CommitsAreAtomic, CursorsMatchCommits, FencedCommitsStoreNothing,
     CheckpointCoversEarlierWrites,
     ReceiptsStayReadable,
     SinceGivesExactlyTheNewRows,

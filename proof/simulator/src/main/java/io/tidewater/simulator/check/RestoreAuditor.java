@@ -1,5 +1,8 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.StagedBatch;
+
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
@@ -86,7 +89,12 @@ public final class RestoreAuditor {
         var files = new ArrayList<>(
                 Metadata.decode(bytesOf(home.home().base().metadataKey())).files());
         var rows = new ArrayList<Long>();
-        boolean published = true;
+        for (StagedBatch staged : home.staged().batches()) {
+ long found = FileList.decode(staged.listKey(), bytesOf(staged.listKey())).stream().mapToLong(file -> ToyLake.idsIn(bytesOf(file.key())).length).sum();
+ require(found == staged.rows(), staged + " was restored with " + found + " rows");
+ world.coverage().count("a staged batch was restored");
+}
+boolean published = true;
         for (Tablet tablet : tablets) {
             long inBase = home.home().published().get(tablet.index());
             published &= inBase == tablet.generations().sealedThrough();
@@ -128,7 +136,8 @@ public final class RestoreAuditor {
         checkPositions(Objects.requireNonNull(homes.get(table.id)), oldId, began);
         var streams = new TreeMap<String, StreamState>();
         table.streams.forEach(stream -> streams.put(stream.name(), stream));
-        ledger.batchesOf(oldId).stream()
+        ledger.commits().check(Objects.requireNonNull(homes.get(table.id)), oldId, held, began, "a restored table");
+ledger.batchesOf(oldId).stream().filter(batch -> !batch.session.transaction)
                 .sorted(Comparator.comparingLong(batch -> WriterTokens.counterIn(batch.session.opened.token())))
                 .collect(Collectors.groupingBy(batch -> batch.session.opened.name(), TreeMap::new, Collectors.toList()))
                 .forEach((name, sent) -> checkStream(streams.get(name), sent, held, began));

@@ -1,5 +1,8 @@
 package io.tidewater.simulator.check;
 
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.StagedBatch;
+
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
@@ -70,11 +73,11 @@ final class StoreAuditor implements SimulatedStore.Observer {
         });
     }
 
-    /** Uploads that no table uses, and lists of what is still to be deleted. */
+    /** Uploads that no table uses, parts that are still staged, and lists of what is still to be deleted. */
     List<String> garbage() {
         return objects.keySet().stream()
                 .filter(key -> key.startsWith(Keys.UPLOADS) || key.startsWith(Keys.TRASH))
-                .filter(key -> keysInUse.values().stream().noneMatch(keys -> keys.contains(key)))
+                .filter(key -> key.endsWith(FileList.SUFFIX) || keysInUse.values().stream().noneMatch(keys -> keys.contains(key)))
                 .toList();
     }
 
@@ -124,7 +127,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
         if (home == null || home.isDropped()) {
             keysInUse.remove(name);
         } else {
-            ledger.stored(home.definition().id(), idsIn(name));
+            ledger.stored(home, idsIn(name));
         }
     }
 
@@ -155,6 +158,7 @@ final class StoreAuditor implements SimulatedStore.Observer {
             }
         }
         keys.addAll(files);
+for (StagedBatch staged : home.staged().batches()) { keys.add(staged.listKey()); archive.filesOf(staged).forEach(file -> keys.add(file.key())); }
         keys.stream().filter(key -> !objects.containsKey(key)).findAny().ifPresent(key -> {
             throw Promise.AcknowledgedRowsAppearOnce.broken(name + " needs " + key + ", which is not in the store");
         });

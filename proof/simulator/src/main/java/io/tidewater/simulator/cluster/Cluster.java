@@ -168,7 +168,9 @@ public final class Cluster {
         unencodable.add(table);
     }
 
-    boolean isUnencodable(TableDefinition table) {
+    public boolean cannotEncode(TableName table) { return unencodable.contains(table); }
+
+boolean isUnencodable(TableDefinition table) {
         return unencodable.contains(table.name());
     }
 

@@ -141,7 +141,7 @@ public final class ToyLake implements Lake {
                         added.add(new Metadata.Added(merge.tablet(), merge.from(), merge.to()));
                     }
                 }
-                case TableChange.Commit _ -> staged.forEach(batch -> batch.forEach(file -> files.add(file.key())));
+                case TableChange.Commit _ -> staged.forEach(batch -> batch.forEach(add));
                 case TableChange.Alter _ -> {
                     schemaId++;
                     outdated = !files.isEmpty();

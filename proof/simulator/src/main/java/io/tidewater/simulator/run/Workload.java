@@ -1,8 +1,12 @@
 package io.tidewater.simulator.run;
 
+import io.tidewater.api.time.Futures;
+
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import io.tidewater.simulator.check.Batch;
+import io.tidewater.simulator.cluster.Holder;
 import io.tidewater.simulator.check.Losses;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Client;
@@ -26,7 +30,7 @@ final class Workload {
 
     private enum Action {
         APPEND(40),
-        OPEN(6),
+        OPEN(6), OPEN_TRANSACTION(4), COMMIT(10),
         CHECKPOINT(10),
         SEAL(3),
         FINISH_SAVED_TICKET(3),
@@ -49,7 +53,9 @@ final class Workload {
 
     private record Held(Client client, Client.Writer writer) {}
 
-    private record Created(String tableId, long step) {}
+    private record Idle(Client client, Holder holder, long openedAt) {}
+
+private record Created(String tableId, long step) {}
 
     private final Cluster cluster;
     private final World world;
@@ -59,6 +65,7 @@ final class Workload {
     private final double meanGapMillis;
     private final List<Client> clients = new ArrayList<>();
     private final List<Held> writers = new ArrayList<>();
+private final List<Idle> holders = new ArrayList<>();
     private final List<Client.SavedTicket> tickets = new ArrayList<>();
     private final List<Operation> unfinished = new ArrayList<>();
     private final Map<TableName, Created> created = new HashMap<>();
@@ -155,6 +162,8 @@ final class Workload {
         switch (action) {
             case APPEND -> append(client, table);
             case OPEN -> open(client, table);
+case OPEN_TRANSACTION -> openTransaction(client, table);
+case COMMIT -> commit(client, table);
             case CHECKPOINT -> track(action, client, table, client.checkpoint(table));
             case SEAL -> track(action, client, table, client.seal(table), tickets::add);
             case FINISH_SAVED_TICKET -> {
@@ -178,6 +187,7 @@ final class Workload {
                 client.host().kill();
                 clients.remove(client);
                 writers.removeIf(held -> held.client.equals(client));
+holders.removeIf(idle -> idle.client.equals(client));
                 addClient();
             }
             case PAUSE_CLIENT -> {
@@ -203,6 +213,44 @@ final class Workload {
                 writers.removeFirst();
             }
         });
+    }
+
+    /** It takes the streams' names, which must not matter to either. */
+    private void openTransaction(Client client, TableName table) {
+        String name = cluster.auditors().ledger().losses().streamName(table, dice.between(0, 1));
+        long began = world.steps();
+        track(Action.OPEN_TRANSACTION, client, table, Holder.open(cluster, client, table, name), holder -> rest(new Idle(client, holder, began)));
+    }
+
+    private void rest(Idle idle) {
+        holders.add(idle);
+        if (holders.size() > MOST_WRITERS) {
+            holders.removeFirst();
+        }
+    }
+
+    private void commit(Client otherwiseOpener, TableName otherwiseTable) {
+        if (holders.isEmpty()) {
+            openTransaction(otherwiseOpener, otherwiseTable);
+            return;
+        }
+        Idle idle = dice.chance(0.5) ? holders.getLast() : dice.pick(holders);
+        holders.remove(idle);
+        CompletableFuture<Long> committed = dice.chance(0.25) ? commitParts(idle) : idle.holder.commit(dice.pick(List.of(0, 1, 3, 5, 12, 40)));
+        track(Action.COMMIT, idle.client, idle.holder.table(), idle.openedAt, committed, _ -> rest(idle));
+    }
+
+    /** One task is run twice, and its first part is left out. */
+    private CompletableFuture<Long> commitParts(Idle idle) {
+        Holder holder = idle.holder;
+        int staged = dice.between(1, 12);
+        int rows = staged + dice.between(0, 2);
+        Batch commit = holder.prepare(rows);
+        return Futures.all(List.of(
+                        holder.stage(idle.client, holder.prepare(2), 0, 2),
+                        holder.stage(idle.client, commit, 0, staged / 2),
+                        holder.stage(idle.client, commit, staged / 2, staged)))
+                .thenCompose(parts -> holder.append(commit, staged, rows).thenCompose(_ -> holder.commit(commit, parts.subList(1, 3))));
     }
 
     private void append(Client otherwiseOpener, TableName otherwiseTable) {
@@ -270,6 +318,12 @@ final class Workload {
                         || known.step >= named
                         || cluster.auditors().ledger().mayBeDropped(known.tableId);
             }
+            case TRANSACTION_FENCED, COMMIT_FORGOTTEN -> action == Action.COMMIT || losses.hasStoppedStreams(table);
+            // Staged rows are encoded before they are acknowledged.
+case LIMIT_EXCEEDED -> action == Action.COMMIT && cluster.cannotEncode(table);
+case NO_SUCH_TRANSACTION -> undone;
+            // Parts are kept for only a few seconds here.
+            case NO_SUCH_PART -> action == Action.COMMIT;
             case TABLE_EXISTS -> action == Action.CREATE;
             case SCHEMA_CONFLICT -> action == Action.ADD_COLUMN;
             // An open whose answer was lost is fenced if another writer opens before it is repeated.

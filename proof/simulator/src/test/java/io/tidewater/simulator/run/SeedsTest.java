@@ -59,7 +59,7 @@ class SeedsTest {
                                 "replied moved",
                                 "replied replaying",
                                 "replied offset_gap",
-                                "replied stream_fenced",
+                                "replied stream_fenced", "replied transaction_fenced", "replied no_such_part", "a staged batch was restored", "finished COMMIT",
                                 "replied schema_conflict",
                                 "finished CHECKPOINT",
                                 "finished FINISH_SAVED_TICKET",

@@ -60,8 +60,10 @@ public final class LargeBatches {
     public CompletableFuture<Outcome> submit(LogRecord.Append append, Tablet tablet) {
         boolean large = append.rows() > 0 && append.batch().length >= leastBytes;
         var key = new StreamKey(tablet.ref(), append.stream());
+// A job waits for its commit, as it does for a seal.
+ShardLog.Pace pace = append.commit() ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER;
         if (!large && (turns.isEmpty() || !turns.containsKey(key))) {
-            return context.log().submit(append, ShardLog.Pace.GATHER);
+            return context.log().submit(append, pace);
         }
         CompletableFuture<Void> submitted = Futures.pending();
         CompletableFuture<Void> turn = Objects.requireNonNullElseGet(turns.put(key, submitted), Futures::done);
@@ -69,7 +71,7 @@ public final class LargeBatches {
         // Not at once, or a long queue behind one batch would nest as deep as it is long.
         Runnable endTurn = () -> context.env().loop().execute(() -> submitted.complete(null));
         Function<LogRecord, CompletableFuture<Outcome>> log = record -> turn.thenCompose(_ -> {
-            CompletableFuture<Outcome> outcome = context.log().submit(record, ShardLog.Pace.GATHER);
+            CompletableFuture<Outcome> outcome = context.log().submit(record, pace);
             endTurn.run();
             return outcome;
         });

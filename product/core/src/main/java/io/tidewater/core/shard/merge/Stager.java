@@ -46,27 +46,31 @@ public final class Stager {
      * one that takes longer than a call may wait would never end.
      */
     public CompletableFuture<Outcome> stage(LogRecord.Append batch, Tablet home) {
-        if (batch.rows() == 0) {
-            return Futures.completed(Outcome.DONE);
-        }
+        if (batch.rows() == 0) { return confirmed(Outcome.DONE); }
         if (!context.log().isOpen()) {
             return Futures.failed(context.log().moved());
         }
         var place = new Place(home, batch.stream(), batch.sequence());
-        Staging staging = underWay.get(place);
-        if (staging == null) {
-            staging = new Staging(batch, home);
-            underWay.put(place, staging);
-            long bytes = staging.bytes();
-            leases.rows().countWaiting(bytes);
-            staging.outcome.whenComplete((_, _) -> {
-                underWay.remove(place);
-                leases.rows().countWaiting(-bytes);
-                onStaged.accept(home);
-            });
-            leases.workers().enqueue(staging, context.dueNow(home.ref().table()));
+        Staging earlier = underWay.get(place);
+        if (earlier != null) {
+            return earlier.outcome.thenCompose(this::confirmed);
         }
+        var staging = new Staging(batch, home);
+        long bytes = staging.bytes();
+        underWay.put(place, staging);
+        leases.rows().countWaiting(bytes);
+        staging.outcome.whenComplete((_, _) -> {
+            underWay.remove(place);
+            leases.rows().countWaiting(-bytes);
+            onStaged.accept(home);
+        });
+        leases.workers().enqueue(staging, context.dueNow(home.ref().table()));
         return staging.outcome;
+    }
+
+    /** For a call that has no write of its own to prove the claim (rule R6). */
+    private CompletableFuture<Outcome> confirmed(Outcome outcome) {
+        return context.log().barrier(ShardLog.Pace.GATHER).thenApply(_ -> outcome);
     }
 
     private final class Staging implements Workers.Job {

@@ -22,7 +22,7 @@ import java.util.function.UnaryOperator;
 import java.util.stream.Collectors;
 import org.jspecify.annotations.Nullable;
 
-/** A table's transaction names, and the checks that make each commit count once, and only for the name's holder. */
+/** A table's transaction names, and the checks that make each commit count once, and only for the name's holder (rule R16). */
 public final class Transactions {
     // These are part of the format, since they decide what logged records come to.
     private static final int ENTRY_BYTES = 400;

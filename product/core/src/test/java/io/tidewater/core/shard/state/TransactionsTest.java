@@ -1,0 +1,182 @@
+package io.tidewater.core.shard.state;
+
+import io.tidewater.api.error.ErrorCode;
+import io.tidewater.api.schema.Schema;
+import io.tidewater.api.table.BaseTable;
+import io.tidewater.api.table.Generation;
+import io.tidewater.api.table.TableDefinition;
+import io.tidewater.api.table.TableName;
+import io.tidewater.api.transaction.Part;
+import io.tidewater.api.transaction.TransactionState;
+import io.tidewater.core.format.ShardId;
+import io.tidewater.core.format.record.LogObject;
+import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.SavedBase;
+import io.tidewater.core.format.record.SavedDigest;
+import io.tidewater.core.format.record.StagedBatch;
+import io.tidewater.core.format.record.StagedCommit;
+import io.tidewater.core.format.record.TabletRef;
+import io.tidewater.core.format.snapshot.SavedTransaction;
+import io.tidewater.core.format.snapshot.Snapshot;
+import java.time.Duration;
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+
+/** What a home's log makes of transactions' records. The state passes through a snapshot after each. */
+class TransactionsTest {
+    private static final ShardId SHARD = ShardId.root(0, 1);
+    private static final TableName NAME = TableName.parse("web.visits");
+    private static final TabletRef HOME = new TabletRef(NAME, "id", 0);
+
+    private Manifest manifest = new Manifest(Snapshot.empty(SHARD));
+    private long nowMillis;
+
+    TransactionsTest() {
+        log(new LogRecord.Create(new TableDefinition(NAME, "id", 1, List.of(Schema.parse("id long")), List.of()), new BaseTable("v0", null, null, false), 0));
+        hold(1);
+    }
+
+    @Test
+    void aRepeatIsAcknowledgedAndAnotherCommitWithItsNumberIsNot() {
+        assertThat(log(commit(1, 1, "a", 7))).isEqualTo(Outcome.DONE);
+        assertThat(log(commit(1, 1, "a", 7))).isEqualTo(Outcome.DONE);
+
+        assertRefused(commit(1, 1, "a", 8), ErrorCode.COMMIT_CONFLICT);
+        assertRefused(commit(1, 1, "b", 7), ErrorCode.COMMIT_CONFLICT);
+        assertRefused(commit(1, 1, "a", 0), ErrorCode.COMMIT_CONFLICT);
+        assertRefused(commit(1, 3, "c", 7), ErrorCode.COMMIT_CONFLICT);
+        assertThat(home().generations().unmerged()).extracting(Generation::rows).containsExactly(1L);
+    }
+
+    @Test
+    void aLateCopyOfACommitWithoutRowsDoesNotMoveTheCursorBack() {
+        log(commit(1, 1, "a", 0));
+        log(commit(1, 2, "b", 0));
+        log(commit(1, 1, "a", 0));
+
+        assertThat(job().state()).isEqualTo(new TransactionState("job", 1, 2, 0, "b"));
+    }
+
+    @Test
+    void aHolderThatIsForgottenIsNeverToldThatItsCommitFailed() {
+        for (int token = 1; token <= 130; token++) {
+            hold(token);
+            log(commit(token, token, "a", 0));
+        }
+        assertRefused(commit(2, 2, "a", 0), ErrorCode.COMMIT_FORGOTTEN);
+        assertThat(log(commit(3, 3, "a", 0))).isEqualTo(Outcome.DONE);
+        assertRefused(commit(3, 4, "a", 0), ErrorCode.TRANSACTION_FENCED);
+
+        nowMillis += Duration.ofHours(2).toMillis();
+        log(commit(130, 131, "a", 0));
+
+        assertThat(job().committers()).hasSize(8);
+        assertRefused(commit(3, 3, "a", 0), ErrorCode.COMMIT_FORGOTTEN);
+    }
+
+    @Test
+    void aSecondCopyOfABatchIsLeftToTheSweepForOrphans() {
+        log(new LogRecord.Staged(HOME, batch(0, "first"), 1));
+        assertThat(log(new LogRecord.Staged(HOME, batch(0, "second"), 2))).isEqualTo(Outcome.DONE);
+        log(new LogRecord.Unstaged(HOME, batch(0, "second"), List.of("file")));
+
+        assertThat(home().staged().batches()).containsExactly(batch(0, "first"));
+        assertThat(manifest.garbage().files()).isEmpty();
+    }
+
+    @Test
+    void aPartIsWholeOnlyWithExactlyItsBatches() {
+        log(new LogRecord.Staged(HOME, batch(1, "second"), 1));
+        assertThat(home().staged().whole(new Part("part", 1), 1)).isEmpty();
+        assertThat(home().staged().whole(new Part("part", 2), 1)).isEmpty();
+
+        log(new LogRecord.Staged(HOME, batch(0, "first"), 2));
+        assertThat(home().staged().whole(new Part("part", 1), 1)).isEmpty();
+        assertThat(home().staged().whole(new Part("part", 2), 1)).isPresent();
+    }
+
+    @Test
+    void aCommittedBatchCannotBeUnstaged() {
+        StagedBatch batch = batch(0, "list");
+        log(new LogRecord.Staged(HOME, batch, 1));
+        log(new LogRecord.Published(HOME, "v0", SavedBase.of(new BaseTable("v1", null, null, false)), List.of(), null, List.of(), List.of(2L), new StagedCommit("job", 1, 1, "a", List.of(batch))));
+
+        log(new LogRecord.Unstaged(HOME, batch, List.of("file")));
+
+        assertThat(job().rows()).isEqualTo(5);
+        assertThat(manifest.garbage().files()).containsExactly("list");
+    }
+
+    @Test
+    void theRationStopsGrowthAndNotTheNextRunOfAJob() {
+        log(new LogRecord.Staged(HOME, batch(0, "first"), 1));
+        log(new LogRecord.Ration(100L));
+
+        assertRefused(new LogRecord.Hold(HOME, "another", 9, 0), ErrorCode.LIMIT_EXCEEDED);
+        assertRefused(new LogRecord.Staged(HOME, batch(1, "second"), 2), ErrorCode.LIMIT_EXCEEDED);
+        hold(2);
+        assertRefused(commit(2, 1, "x".repeat(1000), 7), ErrorCode.LIMIT_EXCEEDED);
+        assertThat(log(commit(2, 1, "short", 7))).isEqualTo(Outcome.DONE);
+    }
+
+    @Test
+    void anAcceptedLossFencesTheHolderAndForgetsTheParts() {
+        log(commit(1, 1, "a", 7));
+        log(new LogRecord.Staged(HOME, batch(0, "first"), 1));
+
+        var _ = new Reconciler(List.of(manifest), Set.of(SHARD), 0);
+
+        assertThat(home().staged().isEmpty()).isTrue();
+        assertRefused(commit(1, 2, "b", 7), ErrorCode.TRANSACTION_FENCED);
+        hold(2);
+        assertThat(job().state()).isEqualTo(new TransactionState("job", 2, 1, 1, "a"));
+    }
+
+    @Test
+    void aNameWhoseRowsAreLostIsStoppedUntilItIsDeleted() {
+        log(commit(1, 1, "a", 7));
+        manifest = new Manifest(manifest.snapshot().withoutRows());
+
+        var _ = new Reconciler(List.of(manifest), Set.of(SHARD), 0);
+
+        assertRefused(new LogRecord.Hold(HOME, "job", 2, 0), ErrorCode.TRANSACTION_FENCED);
+        log(new LogRecord.Forget(HOME, "job", 0));
+        hold(2);
+        assertThat(job().state()).isEqualTo(new TransactionState("job", 2, 0, 0, null));
+    }
+
+    /** Of one row with that hash, or of none for 0. */
+    private static LogRecord commit(long token, long number, String cursor, long hash) {
+        return new LogRecord.Append(HOME, "job", token, 0, number, 0, cursor, hash == 0 ? 0 : 1, new byte[] {1}, hash == 0 ? null : new SavedDigest(hash, hash, hash), true);
+    }
+
+    private static StagedBatch batch(int index, String listKey) {
+        return new StagedBatch("part", index, 0, listKey, 5, 0);
+    }
+
+    private void hold(long token) {
+        assertThat(log(new LogRecord.Hold(HOME, "job", token, job().token()))).isInstanceOf(Outcome.Held.class);
+    }
+
+    private Tablet home() {
+        return manifest.find(HOME);
+    }
+
+    private SavedTransaction job() {
+        return home().transactions().named("job");
+    }
+
+    private void assertRefused(LogRecord record, ErrorCode code) {
+        assertThat(log(record)).isInstanceOfSatisfying(Outcome.Refused.class, refused -> assertThat(refused.code()).isEqualTo(code));
+    }
+
+    private Outcome log(LogRecord record) {
+        Outcome outcome = manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, 0, nowMillis, List.of(record))).getFirst();
+        Snapshot saved = manifest.snapshot();
+        manifest = new Manifest(Snapshot.decode(saved.key(), saved.encode()));
+        return outcome;
+    }
+}
