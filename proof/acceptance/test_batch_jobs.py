@@ -1,6 +1,5 @@
 """The whole batch job, and the other uses of transactions that docs/batch-jobs.md shows."""
 
-import json
 import multiprocessing
 import os
 import re
@@ -163,7 +162,9 @@ def test_the_shell_and_http_steps(small: DevCluster, client: tidewater.Client, t
     (tmp_path / "visits.jsonl").write_text('{"id": 1}\n')
     [script] = re.findall(r"```sh\n(.*?)```", whole_job.PAGE, re.DOTALL)
     env = {**CLEAN_ENV, **small.env, "PATH": f"{ROOT}:{os.environ['PATH']}"}
-    subprocess.run(["bash", "-euo", "pipefail", "-c", JQ + script], cwd=tmp_path, env=env, check=True, timeout=PATIENCE_S)
+    subprocess.run(
+        ["bash", "-euo", "pipefail", "-c", JQ + script], cwd=tmp_path, env=env, check=True, timeout=PATIENCE_S
+    )
     listed = small.json("transaction", "list", "web.visits")
     assert listed == [{"transaction": "sessionize", "commits": 3, "rows": 4, "cursor": "day-3"}]
     small.run("transaction", "delete", "web.visits", "sessionize", "--yes")

@@ -26,10 +26,10 @@ def run(large: bool) -> None:
 
     def transform(clicks: pl.DataFrame) -> pl.DataFrame:
         padding = "x" * ((9 << 20) // max(1, len(clicks))) if large else ""
-        marks = {"run": pl.lit(uuid.uuid4().hex), "of": len(clicks), "padding": pl.lit(padding)}
+        marks = {"run": pl.lit(uuid.uuid4().hex), "of": pl.lit(len(clicks)), "padding": pl.lit(padding)}
         return clicks.sample(fraction=1, shuffle=True).with_columns(**marks)
 
-    exec(JOB, {"tidewater": tidewater, "transform": transform})
+    exec(JOB, {"tidewater": tidewater, "transform": transform})  # noqa: S102
 
 
 def interrupted(url: str, large: bool, place: int, by: str) -> None:

@@ -157,25 +157,37 @@ class TokensAndTlsTest {
     @Test
     void aTransactionNeedsTheRightsOfAnAppend() {
         String pages = "/v1/tables/docs.pages";
-        String handle = admin.post(pages + "/transactions/job/open", "").ok().path("handle").asText();
-        String part = admin.post(pages + "/parts", Http.rows(0, 1)).ok().path("part").asText();
+        String handle = admin.post(pages + "/transactions/job/open", "")
+                .ok()
+                .path("handle")
+                .asText();
+        String part =
+                admin.post(pages + "/parts", Http.rows(0, 1)).ok().path("part").asText();
         for (Http other : List.of(reader, stranger.as(WEB_WRITER))) {
             assertThat(List.of(
                             other.post(pages + "/transactions/job/open", ""),
                             other.post(pages + "/transactions/job/commit?handle=" + handle, Http.rows(0, 1)),
                             other.post(pages + "/parts", Http.rows(0, 1)),
-                            other.post(pages + "/transactions/job/commit-parts", quoted("{'handle': '%s', 'parts': ['%s']}".formatted(handle, part))),
+                            other.post(
+                                    pages + "/transactions/job/commit-parts",
+                                    quoted("{'handle': '%s', 'parts': ['%s']}".formatted(handle, part))),
                             other.send("DELETE", pages + "/transactions/job", "")))
                     .extracting(Http.Response::code)
                     .containsOnly("forbidden");
         }
-        assertThat(reader.get(pages + "/transactions").ok().at("/transactions/0/commits").asText()).isEqualTo("0");
+        assertThat(reader.get(pages + "/transactions")
+                        .ok()
+                        .at("/transactions/0/commits")
+                        .asText())
+                .isEqualTo("0");
 
         Http writer = stranger.as(WEB_WRITER);
         String job = "/v1/tables/web.clicks/transactions/job";
         String own = writer.post(job + "/open", "").ok().path("handle").asText();
         writer.post("/v1/tables/web.clicks/parts", Http.rows(0, 1)).ok();
-        assertThat(writer.post(job + "/commit-parts", quoted("{'handle': '%s', 'parts': ['%s']}".formatted(own, part))).code()).isEqualTo("no_such_part");
+        assertThat(writer.post(job + "/commit-parts", quoted("{'handle': '%s', 'parts': ['%s']}".formatted(own, part)))
+                        .code())
+                .isEqualTo("no_such_part");
         writer.post(job + "/commit?cursor=a&handle=" + own, "").ok();
         writer.send("DELETE", job, "").ok();
     }

@@ -1,5 +1,8 @@
 package io.tidewater.server;
 
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import io.tidewater.api.checkpoint.Receipt;
 import io.tidewater.api.rows.RowBatch;
 import io.tidewater.api.rows.RowBatchBuilder;
@@ -8,6 +11,7 @@ import io.tidewater.api.schema.Schema;
 import io.tidewater.api.schema.Type;
 import io.tidewater.api.transaction.TransactionState;
 import io.tidewater.client.Tidewater;
+import io.tidewater.client.Transaction;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -19,10 +23,6 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.extension.ExtendWith;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-
-import io.tidewater.client.Transaction;
 
 /** Transactions on real nodes, from Java and over HTTP. */
 @ExtendWith(SharedCluster.Resolver.class)
@@ -63,9 +63,12 @@ class TransactionsTest {
                 out.commit(receipt.position());
             }
 
-            assertThat(ids("job.visits")).isEqualTo(LongStream.range(0, stored).boxed().toList());
+            assertThat(ids("job.visits"))
+                    .isEqualTo(LongStream.range(0, stored).boxed().toList());
         }
-        assertThat(tidewater.listTransactions("job.visits")).extracting(TransactionState::commits).containsExactly(5L);
+        assertThat(tidewater.listTransactions("job.visits"))
+                .extracting(TransactionState::commits)
+                .containsExactly(5L);
     }
 
     @ParameterizedTest
@@ -91,7 +94,8 @@ class TransactionsTest {
         var many = new ArrayList<>(rows(0, MANY));
         many.add(Map.of("id", "x"));
         try (var out = tidewater.transaction("job.bad", "job")) {
-            assertThatThrownBy(() -> out.append(many.subList(MANY - 1, MANY + 1))).hasMessageContaining("row 2");
+            assertThatThrownBy(() -> out.append(many.subList(MANY - 1, MANY + 1)))
+                    .hasMessageContaining("row 2");
             out.append(rows(0, 1));
             out.commit("a");
             assertThatThrownBy(() -> out.append(many)).hasMessageContaining("row " + (MANY + 1));
@@ -104,7 +108,8 @@ class TransactionsTest {
     void oneBatchPastTheLimitOfAnAppendIsStagedAndOnlyNamedPartsCount() {
         tidewater.createTable("job.parts", COLUMNS);
         String kept;
-        try (var part = tidewater.stage("job.parts"); var retried = tidewater.stage("job.parts")) {
+        try (var part = tidewater.stage("job.parts");
+                var retried = tidewater.stage("job.parts")) {
             RowBatchBuilder large = RowBatch.builder(part.schema());
             rows(0, 2 * MANY).forEach(large::addRow);
             part.append(large.build());
@@ -115,7 +120,8 @@ class TransactionsTest {
         try (var out = tidewater.transaction("job.parts", "job")) {
             out.commit("a", List.of(kept));
         }
-        assertThat(ids("job.parts")).isEqualTo(LongStream.range(0, 2 * MANY).boxed().toList());
+        assertThat(ids("job.parts"))
+                .isEqualTo(LongStream.range(0, 2 * MANY).boxed().toList());
     }
 
     @Test
@@ -127,7 +133,9 @@ class TransactionsTest {
             tidewater.widenColumn("job.floats", "score", Type.DOUBLE);
             out.commit(null);
         }
-        assertThat(tidewater.scan("job.floats").readAll().rows()).extracting(row -> row.get("score")).containsExactlyInAnyOrder(0.5, 0.1);
+        assertThat(tidewater.scan("job.floats").readAll().rows())
+                .extracting(row -> row.get("score"))
+                .containsExactlyInAnyOrder(0.5, 0.1);
     }
 
     @Test
@@ -136,7 +144,8 @@ class TransactionsTest {
         Http http = shared.first;
         http.createTable(table);
         String job = "/v1/tables/" + table + "/transactions/a%2Fb";
-        String first = job + "/commit?cursor=a&handle=" + http.post(job + "/open", "").ok().path("handle").asText();
+        String first = job + "/commit?cursor=a&handle="
+                + http.post(job + "/open", "").ok().path("handle").asText();
 
         assertThat(http.post(first, "{\"id\": \"x\"}").code()).isEqualTo("bad_rows");
         String next = http.post(first, Http.rows(0, 2)).ok().path("handle").asText();
@@ -144,8 +153,13 @@ class TransactionsTest {
         assertThat(http.post(first, Http.rows(2, 4)).code()).isEqualTo("commit_conflict");
 
         List<String> parts = Stream.of(Http.rows(2, 4), "", Http.rows(4, 6))
-                .map(rows -> http.post("/v1/tables/" + table + "/parts", rows).ok().path("part").toString()).toList();
-        Function<List<String>, Http.Response> commit = some -> http.post(job + "/commit-parts", "{\"handle\": \"" + next + "\", \"parts\": " + some + "}");
+                .map(rows -> http.post("/v1/tables/" + table + "/parts", rows)
+                        .ok()
+                        .path("part")
+                        .toString())
+                .toList();
+        Function<List<String>, Http.Response> commit =
+                some -> http.post(job + "/commit-parts", "{\"handle\": \"" + next + "\", \"parts\": " + some + "}");
         assertThat(commit.apply(List.of("null")).code()).isEqualTo("bad_request");
         commit.apply(parts.subList(0, 2)).ok();
         assertThat(http.post(job + "/open", "").ok().path("cursor").asText()).isEqualTo("a");
@@ -157,10 +171,15 @@ class TransactionsTest {
 
     private static List<Map<String, ?>> rows(long from, long to) {
         String note = "x".repeat(1000);
-        return LongStream.range(from, to).<Map<String, ?>>mapToObj(id -> Map.of("id", id, "note", note)).toList();
+        return LongStream.range(from, to)
+                .<Map<String, ?>>mapToObj(id -> Map.of("id", id, "note", note))
+                .toList();
     }
 
     private List<Long> ids(String table) {
-        return tidewater.scan(table).readAll().rows().stream().map(row -> (Long) row.get("id")).sorted().toList();
+        return tidewater.scan(table).readAll().rows().stream()
+                .map(row -> (Long) row.get("id"))
+                .sorted()
+                .toList();
     }
 }

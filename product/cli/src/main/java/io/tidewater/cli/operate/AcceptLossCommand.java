@@ -141,7 +141,8 @@ public final class AcceptLossCommand extends Action {
         }
         var fate = new StringBuilder("loses any rows that were written in the lost positions.");
         if (plan.holed().contains(table)) {
-            fate.append(" It has lost rows that its streams' offsets count, so those streams are stopped. So is any transaction that has committed rows.");
+            fate.append(
+                    " It has lost rows that its streams' offsets count, so those streams are stopped. So is any transaction that has committed rows.");
         }
         if (plan.ahead().contains(table)) {
             fate.append(" It also holds rows that its streams' offsets no longer count, so those streams are stopped.");

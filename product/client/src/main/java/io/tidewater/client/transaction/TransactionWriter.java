@@ -41,9 +41,11 @@ public final class TransactionWriter {
         this.rows = transactions.newPart(table, next.token());
     }
 
-    public TableDefinition table() { return table; }
+    public TableDefinition table() {
+        return table;
+    }
 
-public Schema schema() {
+    public Schema schema() {
         return table.schema();
     }
 

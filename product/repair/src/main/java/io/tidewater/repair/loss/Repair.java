@@ -1,7 +1,5 @@
 package io.tidewater.repair.loss;
 
-import io.tidewater.core.format.snapshot.SavedTransaction;
-
 import static io.tidewater.api.time.Futures.await;
 
 import io.tidewater.api.cluster.NodeStatus;
@@ -16,6 +14,7 @@ import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
 import io.tidewater.core.format.record.LogObject;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.core.format.snapshot.SavedTransaction;
 import io.tidewater.core.format.snapshot.Snapshot;
 import io.tidewater.core.log.HighWaterMarks;
 import io.tidewater.core.shard.state.BaseFiles;
@@ -109,7 +108,8 @@ public final class Repair {
         review.requireSparable(review.unsafe(cut));
         Set<TableName> tables = tablesIn(cut.stream());
         Set<TableName> stopped = tabletsIn(shards.stream())
-                .filter(tablet -> tablet.streams().anyStopped() || tablet.transactions().entries().stream().anyMatch(SavedTransaction::stopped))
+                .filter(tablet -> tablet.streams().anyStopped()
+                        || tablet.transactions().entries().stream().anyMatch(SavedTransaction::stopped))
                 .map(tablet -> tablet.ref().table())
                 .collect(Collectors.toCollection(TreeSet::new));
         if (shards.stream().noneMatch(DamagedLog::isBarred)) {

@@ -1,11 +1,10 @@
 package io.tidewater.simulator.check;
 
-import io.tidewater.core.format.record.FileList;
-import io.tidewater.core.format.record.StagedBatch;
-
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.pack.GenerationReader;
 import io.tidewater.core.port.PackCache;
 import io.tidewater.simulator.lake.Metadata;
@@ -42,9 +41,11 @@ final class Archive implements PackCache {
         return versions.computeIfAbsent(key, _ -> Metadata.decode(bytesOf(key)));
     }
 
-    List<DataFile> filesOf(StagedBatch staged) { return FileList.decode(staged.listKey(), bytesOf(staged.listKey())); }
+    List<DataFile> filesOf(StagedBatch staged) {
+        return FileList.decode(staged.listKey(), bytesOf(staged.listKey()));
+    }
 
-long[] idsIn(List<String> dataFiles) {
+    long[] idsIn(List<String> dataFiles) {
         return dataFiles.stream()
                 .flatMapToLong(key -> Arrays.stream(ToyLake.idsIn(bytesOf(key))))
                 .toArray();

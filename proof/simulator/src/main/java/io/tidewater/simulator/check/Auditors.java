@@ -96,9 +96,7 @@ public final class Auditors {
                         durable.idsIn(name),
                         firstLostStep,
                         (tablet, storedAt) -> plan.holed().contains(name)
-                                || (storedAt >= firstLostStep
-                                        && shard.contains(HashSpace.positionOf(
-                                                name, tablet))));
+                                || (storedAt >= firstLostStep && shard.contains(HashSpace.positionOf(name, tablet))));
             }
             if (plan.holed().contains(name) || plan.ahead().contains(name)) {
                 world.coverage().count("streams were stopped");

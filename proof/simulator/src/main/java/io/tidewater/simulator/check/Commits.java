@@ -49,10 +49,13 @@ public final class Commits {
     /** Rows for the commit that follows this cursor. They need never be committed. */
     public Batch prepare(Session holder, @Nullable String follows, int rows) {
         SequencedSet<Batch> earlier = chainTo(follows);
-        holder.last = earlier.stream().filter(batch -> batch.rows > 0).findFirst().orElse(null);
+        holder.last =
+                earlier.stream().filter(batch -> batch.rows > 0).findFirst().orElse(null);
         var commit = new Commit(ledger.send(holder, rows, true), follows);
         byCursor.put(commit.batch.cursor(), commit);
-        triedIn(holder.tableId).computeIfAbsent(holder.opened.name(), _ -> new ArrayList<>()).add(commit);
+        triedIn(holder.tableId)
+                .computeIfAbsent(holder.opened.name(), _ -> new ArrayList<>())
+                .add(commit);
         return commit.batch;
     }
 
@@ -60,7 +63,8 @@ public final class Commits {
     public void fenced(Batch commit, @Nullable Tablet home) {
         fenced.add(commit);
         if (home != null) {
-            requireNoneFenced(chainTo(home.transactions().named(commit.session.opened.name()).cursor()));
+            requireNoneFenced(chainTo(
+                    home.transactions().named(commit.session.opened.name()).cursor()));
         }
     }
 
@@ -72,13 +76,16 @@ public final class Commits {
                 return;
             }
             Set<Batch> chain = chainTo(state.cursor());
-            if (state.commits() != chain.size() || state.rows() != chain.stream().mapToLong(batch -> batch.rows).sum()) {
+            if (state.commits() != chain.size()
+                    || state.rows()
+                            != chain.stream().mapToLong(batch -> batch.rows).sum()) {
                 world.fail(Promise.CursorsMatchCommits.broken(holder + " has " + state + " after " + chain));
             }
             for (Commit commit : commits) {
                 Batch batch = commit.batch;
                 if (batch.rows > 0 && held.get(batch.number) != chain.contains(batch)) {
-                    world.fail(Promise.CursorsMatchCommits.broken(holder + (held.get(batch.number) ? " holds " : " lacks ") + batch + " beside " + state));
+                    world.fail(Promise.CursorsMatchCommits.broken(
+                            holder + (held.get(batch.number) ? " holds " : " lacks ") + batch + " beside " + state));
                 }
             }
             requireNoneFenced(chain);
@@ -87,13 +94,17 @@ public final class Commits {
     }
 
     private void requireNoneFenced(Set<Batch> chain) {
-        chain.stream().filter(fenced::contains).forEach(batch -> world.fail(Promise.FencedCommitsStoreNothing.broken(batch + " is stored, though its holder was told otherwise")));
+        chain.stream()
+                .filter(fenced::contains)
+                .forEach(batch -> world.fail(Promise.FencedCommitsStoreNothing.broken(
+                        batch + " is stored, though its holder was told otherwise")));
     }
 
     private void requireAcknowledged(List<Commit> commits, Set<Batch> chain, long began, String holder) {
         for (Commit commit : commits) {
             if (commit.batch.acknowledgedAt < began && !commit.batch.isLost() && !chain.contains(commit.batch)) {
-                world.fail(Promise.CursorsMatchCommits.broken(holder + " has a cursor that does not follow " + commit.batch));
+                world.fail(Promise.CursorsMatchCommits.broken(
+                        holder + " has a cursor that does not follow " + commit.batch));
             }
         }
     }

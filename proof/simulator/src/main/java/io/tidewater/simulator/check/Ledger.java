@@ -1,12 +1,11 @@
 package io.tidewater.simulator.check;
 
-import io.tidewater.core.shard.state.Tablet;
-
 import static io.tidewater.simulator.check.Batch.MOST_ROWS;
 import static io.tidewater.simulator.check.Batch.NEVER;
 
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
+import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.core.shard.state.WriterTokens;
 import io.tidewater.simulator.world.World;
 import java.util.ArrayList;
@@ -29,7 +28,7 @@ import org.jspecify.annotations.Nullable;
 public final class Ledger {
     private final World world;
     private final Losses losses;
-private final Commits commits;
+    private final Commits commits;
     private final Positions positions;
     private final List<Batch> batches = new ArrayList<>();
     private final List<Session> sessions = new ArrayList<>();
@@ -39,7 +38,7 @@ private final Commits commits;
     public Ledger(World world) {
         this.world = world;
         this.losses = new Losses(world);
-this.commits = new Commits(world, this);
+        this.commits = new Commits(world, this);
         this.positions = new Positions(world, losses);
     }
 
@@ -47,9 +46,11 @@ this.commits = new Commits(world, this);
         return positions;
     }
 
-    public Commits commits() { return commits; }
+    public Commits commits() {
+        return commits;
+    }
 
-public Losses losses() {
+    public Losses losses() {
         return losses;
     }
 
@@ -92,12 +93,12 @@ public Losses losses() {
 
     /** The rows that the store would give a node that started now. */
     void stored(Tablet home, long[] ids) {
-String tableId = home.definition().id();
+        String tableId = home.definition().id();
         BitSet held = batchesIn(tableId, ids, "the store");
         requireNoneLost(held, "the store");
         held.stream().mapToObj(batches::get).forEach(batch -> batch.storedAt = Math.min(batch.storedAt, world.steps()));
         require(Promise.AcknowledgedRowsAppearOnce, tableId, held, batch -> batch.storedAt != NEVER, "the store");
-commits.check(home, tableId, held, NEVER, "the store");
+        commits.check(home, tableId, held, NEVER, "the store");
     }
 
     /**
@@ -243,7 +244,7 @@ commits.check(home, tableId, held, NEVER, "the store");
         }
         held.stream().mapToObj(batches::get).forEach(batch -> {
             Promise atomic = batch.session.transaction ? Promise.CommitsAreAtomic : Promise.BatchesAreAtomic;
-if (rows.nextClearBit((int) batch.firstId()) < batch.firstId() + batch.rows) {
+            if (rows.nextClearBit((int) batch.firstId()) < batch.firstId() + batch.rows) {
                 world.fail(atomic.broken(holder + " holds only a part of " + batch));
             } else if (batch.previous != null && !batch.previous.isLost() && !held.get(batch.previous.number)) {
                 world.fail(atomic.broken(holder + " holds " + batch + " but not the one before it"));

@@ -1,8 +1,5 @@
 package io.tidewater.simulator.check;
 
-import io.tidewater.core.format.record.FileList;
-import io.tidewater.core.format.record.StagedBatch;
-
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
@@ -12,6 +9,8 @@ import io.tidewater.core.format.ClusterFile;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.ShardId;
 import io.tidewater.core.format.ShardMap;
+import io.tidewater.core.format.record.FileList;
+import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.log.Replay;
 import io.tidewater.core.pack.CheckedRange;
 import io.tidewater.core.pack.UnmergedRows;
@@ -90,11 +89,13 @@ public final class RestoreAuditor {
                 Metadata.decode(bytesOf(home.home().base().metadataKey())).files());
         var rows = new ArrayList<Long>();
         for (StagedBatch staged : home.staged().batches()) {
- long found = FileList.decode(staged.listKey(), bytesOf(staged.listKey())).stream().mapToLong(file -> ToyLake.idsIn(bytesOf(file.key())).length).sum();
- require(found == staged.rows(), staged + " was restored with " + found + " rows");
- world.coverage().count("a staged batch was restored");
-}
-boolean published = true;
+            long found = FileList.decode(staged.listKey(), bytesOf(staged.listKey())).stream()
+                    .mapToLong(file -> ToyLake.idsIn(bytesOf(file.key())).length)
+                    .sum();
+            require(found == staged.rows(), staged + " was restored with " + found + " rows");
+            world.coverage().count("a staged batch was restored");
+        }
+        boolean published = true;
         for (Tablet tablet : tablets) {
             long inBase = home.home().published().get(tablet.index());
             published &= inBase == tablet.generations().sealedThrough();
@@ -137,7 +138,8 @@ boolean published = true;
         var streams = new TreeMap<String, StreamState>();
         table.streams.forEach(stream -> streams.put(stream.name(), stream));
         ledger.commits().check(Objects.requireNonNull(homes.get(table.id)), oldId, held, began, "a restored table");
-ledger.batchesOf(oldId).stream().filter(batch -> !batch.session.transaction)
+        ledger.batchesOf(oldId).stream()
+                .filter(batch -> !batch.session.transaction)
                 .sorted(Comparator.comparingLong(batch -> WriterTokens.counterIn(batch.session.opened.token())))
                 .collect(Collectors.groupingBy(batch -> batch.session.opened.name(), TreeMap::new, Collectors.toList()))
                 .forEach((name, sent) -> checkStream(streams.get(name), sent, held, began));

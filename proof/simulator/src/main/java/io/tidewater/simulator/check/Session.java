@@ -1,7 +1,6 @@
 package io.tidewater.simulator.check;
 
 import io.tidewater.api.cluster.HashSpace;
-
 import io.tidewater.api.table.StreamState;
 import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
@@ -14,20 +13,23 @@ public final class Session {
     final String tableId;
     final long began;
     final StreamState opened;
-final boolean transaction;
-final int tablet;
+    final boolean transaction;
+    final int tablet;
 
     @Nullable
     Batch last;
 
     Session(TableDefinition table, long began, StreamState opened) {
-this(table, began, opened, false); }
+        this(table, began, opened, false);
+    }
 
-static Session ofTransaction(TableDefinition table, long began, String name) { return new Session(table, began, new StreamState(name, 0, 0, null, 0), true); }
+    static Session ofTransaction(TableDefinition table, long began, String name) {
+        return new Session(table, began, new StreamState(name, 0, 0, null, 0), true);
+    }
 
-private Session(TableDefinition table, long began, StreamState opened, boolean transaction) {
-this.transaction = transaction;
-this.tablet = transaction ? 0 : HashSpace.tabletOf(opened.name(), table.tablets());
+    private Session(TableDefinition table, long began, StreamState opened, boolean transaction) {
+        this.transaction = transaction;
+        this.tablet = transaction ? 0 : HashSpace.tabletOf(opened.name(), table.tablets());
         this.table = table.name();
         this.tableId = table.id();
         this.began = began;
@@ -35,13 +37,16 @@ this.tablet = transaction ? 0 : HashSpace.tabletOf(opened.name(), table.tablets(
     }
 
     boolean precedes(Session other) {
-        return !transaction && opened.name().equals(other.opened.name())
+        return !transaction
+                && opened.name().equals(other.opened.name())
                 && WriterTokens.counterIn(opened.token()) < WriterTokens.counterIn(other.opened.token());
     }
 
     @Override
     public String toString() {
- if (transaction) { return "transaction " + opened.name() + " of " + table + " from step " + began; }
+        if (transaction) {
+            return "transaction " + opened.name() + " of " + table + " from step " + began;
+        }
         return "stream " + opened.name() + " under token " + opened.token() + " in table " + tableId;
     }
 }

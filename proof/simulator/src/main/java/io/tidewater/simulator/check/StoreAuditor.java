@@ -1,8 +1,5 @@
 package io.tidewater.simulator.check;
 
-import io.tidewater.core.format.record.FileList;
-import io.tidewater.core.format.record.StagedBatch;
-
 import io.tidewater.api.table.DataFile;
 import io.tidewater.api.table.Generation;
 import io.tidewater.api.table.Merge;
@@ -10,8 +7,10 @@ import io.tidewater.api.table.TableDefinition;
 import io.tidewater.api.table.TableName;
 import io.tidewater.core.control.Trials;
 import io.tidewater.core.format.Keys;
+import io.tidewater.core.format.record.FileList;
 import io.tidewater.core.format.record.LogRecord;
 import io.tidewater.core.format.record.Outcome;
+import io.tidewater.core.format.record.StagedBatch;
 import io.tidewater.core.shard.state.Tablet;
 import io.tidewater.simulator.lake.Metadata;
 import io.tidewater.simulator.world.Host;
@@ -77,7 +76,8 @@ final class StoreAuditor implements SimulatedStore.Observer {
     List<String> garbage() {
         return objects.keySet().stream()
                 .filter(key -> key.startsWith(Keys.UPLOADS) || key.startsWith(Keys.TRASH))
-                .filter(key -> key.endsWith(FileList.SUFFIX) || keysInUse.values().stream().noneMatch(keys -> keys.contains(key)))
+                .filter(key -> key.endsWith(FileList.SUFFIX)
+                        || keysInUse.values().stream().noneMatch(keys -> keys.contains(key)))
                 .toList();
     }
 
@@ -158,7 +158,10 @@ final class StoreAuditor implements SimulatedStore.Observer {
             }
         }
         keys.addAll(files);
-for (StagedBatch staged : home.staged().batches()) { keys.add(staged.listKey()); archive.filesOf(staged).forEach(file -> keys.add(file.key())); }
+        for (StagedBatch staged : home.staged().batches()) {
+            keys.add(staged.listKey());
+            archive.filesOf(staged).forEach(file -> keys.add(file.key()));
+        }
         keys.stream().filter(key -> !objects.containsKey(key)).findAny().ifPresent(key -> {
             throw Promise.AcknowledgedRowsAppearOnce.broken(name + " needs " + key + ", which is not in the store");
         });

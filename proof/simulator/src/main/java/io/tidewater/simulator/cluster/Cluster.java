@@ -168,9 +168,11 @@ public final class Cluster {
         unencodable.add(table);
     }
 
-    public boolean cannotEncode(TableName table) { return unencodable.contains(table); }
+    public boolean cannotEncode(TableName table) {
+        return unencodable.contains(table);
+    }
 
-boolean isUnencodable(TableDefinition table) {
+    boolean isUnencodable(TableDefinition table) {
         return unencodable.contains(table.name());
     }
 

@@ -9,14 +9,13 @@ import io.tidewater.api.time.Futures;
 import io.tidewater.api.transaction.Part;
 import io.tidewater.client.transaction.PartWriter;
 import io.tidewater.client.transaction.TransactionWriter;
-import io.tidewater.simulator.check.Auditors;
-import java.util.List;
-import java.util.concurrent.CompletableFuture;
-
 import io.tidewater.client.transaction.Transactions;
+import io.tidewater.simulator.check.Auditors;
 import io.tidewater.simulator.check.Batch;
 import io.tidewater.simulator.check.Session;
 import io.tidewater.simulator.lake.Rows;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
 
 /** A client's open transaction, whose every outcome is checked against the promises. */
 public final class Holder {
@@ -37,7 +36,9 @@ public final class Holder {
 
     public static CompletableFuture<Holder> open(Cluster cluster, Client client, TableName table, String name) {
         long began = cluster.world().steps();
-        return libraryOf(client).open(table, name).thenApply(writer -> new Holder(cluster.auditors(), writer, name, began));
+        return libraryOf(client)
+                .open(table, name)
+                .thenApply(writer -> new Holder(cluster.auditors(), writer, name, began));
     }
 
     private static Transactions libraryOf(Client client) {

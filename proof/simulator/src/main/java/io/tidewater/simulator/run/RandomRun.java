@@ -118,7 +118,7 @@ public final class RandomRun {
                 .backlogBytes(dice.chance(0.1) ? 1_000 : 1L << 30)
                 .retention(dice.millis(200, 10_000))
                 .packRetention(dice.millis(100, 5_000))
-.partRetention(dice.millis(1_000, 30_000))
+                .partRetention(dice.millis(1_000, 30_000))
                 .sweepInterval(dice.millis(300, 5_000))
                 .failureTimeout(dice.millis(300, 3_000))
                 .build();

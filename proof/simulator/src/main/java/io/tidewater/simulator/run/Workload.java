@@ -1,16 +1,15 @@
 package io.tidewater.simulator.run;
 
-import io.tidewater.api.time.Futures;
-
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
 import io.tidewater.api.table.TableName;
+import io.tidewater.api.time.Futures;
 import io.tidewater.simulator.check.Batch;
-import io.tidewater.simulator.cluster.Holder;
 import io.tidewater.simulator.check.Losses;
 import io.tidewater.simulator.check.Promise;
 import io.tidewater.simulator.cluster.Client;
 import io.tidewater.simulator.cluster.Cluster;
+import io.tidewater.simulator.cluster.Holder;
 import io.tidewater.simulator.world.Dice;
 import io.tidewater.simulator.world.World;
 import java.util.ArrayList;
@@ -30,7 +29,9 @@ final class Workload {
 
     private enum Action {
         APPEND(40),
-        OPEN(6), OPEN_TRANSACTION(4), COMMIT(10),
+        OPEN(6),
+        OPEN_TRANSACTION(4),
+        COMMIT(10),
         CHECKPOINT(10),
         SEAL(3),
         FINISH_SAVED_TICKET(3),
@@ -55,7 +56,7 @@ final class Workload {
 
     private record Idle(Client client, Holder holder, long openedAt) {}
 
-private record Created(String tableId, long step) {}
+    private record Created(String tableId, long step) {}
 
     private final Cluster cluster;
     private final World world;
@@ -65,7 +66,7 @@ private record Created(String tableId, long step) {}
     private final double meanGapMillis;
     private final List<Client> clients = new ArrayList<>();
     private final List<Held> writers = new ArrayList<>();
-private final List<Idle> holders = new ArrayList<>();
+    private final List<Idle> holders = new ArrayList<>();
     private final List<Client.SavedTicket> tickets = new ArrayList<>();
     private final List<Operation> unfinished = new ArrayList<>();
     private final Map<TableName, Created> created = new HashMap<>();
@@ -162,8 +163,8 @@ private final List<Idle> holders = new ArrayList<>();
         switch (action) {
             case APPEND -> append(client, table);
             case OPEN -> open(client, table);
-case OPEN_TRANSACTION -> openTransaction(client, table);
-case COMMIT -> commit(client, table);
+            case OPEN_TRANSACTION -> openTransaction(client, table);
+            case COMMIT -> commit(client, table);
             case CHECKPOINT -> track(action, client, table, client.checkpoint(table));
             case SEAL -> track(action, client, table, client.seal(table), tickets::add);
             case FINISH_SAVED_TICKET -> {
@@ -187,7 +188,7 @@ case COMMIT -> commit(client, table);
                 client.host().kill();
                 clients.remove(client);
                 writers.removeIf(held -> held.client.equals(client));
-holders.removeIf(idle -> idle.client.equals(client));
+                holders.removeIf(idle -> idle.client.equals(client));
                 addClient();
             }
             case PAUSE_CLIENT -> {
@@ -219,7 +220,12 @@ holders.removeIf(idle -> idle.client.equals(client));
     private void openTransaction(Client client, TableName table) {
         String name = cluster.auditors().ledger().losses().streamName(table, dice.between(0, 1));
         long began = world.steps();
-        track(Action.OPEN_TRANSACTION, client, table, Holder.open(cluster, client, table, name), holder -> rest(new Idle(client, holder, began)));
+        track(
+                Action.OPEN_TRANSACTION,
+                client,
+                table,
+                Holder.open(cluster, client, table, name),
+                holder -> rest(new Idle(client, holder, began)));
     }
 
     private void rest(Idle idle) {
@@ -236,7 +242,8 @@ holders.removeIf(idle -> idle.client.equals(client));
         }
         Idle idle = dice.chance(0.5) ? holders.getLast() : dice.pick(holders);
         holders.remove(idle);
-        CompletableFuture<Long> committed = dice.chance(0.25) ? commitParts(idle) : idle.holder.commit(dice.pick(List.of(0, 1, 3, 5, 12, 40)));
+        CompletableFuture<Long> committed =
+                dice.chance(0.25) ? commitParts(idle) : idle.holder.commit(dice.pick(List.of(0, 1, 3, 5, 12, 40)));
         track(Action.COMMIT, idle.client, idle.holder.table(), idle.openedAt, committed, _ -> rest(idle));
     }
 
@@ -250,7 +257,8 @@ holders.removeIf(idle -> idle.client.equals(client));
                         holder.stage(idle.client, holder.prepare(2), 0, 2),
                         holder.stage(idle.client, commit, 0, staged / 2),
                         holder.stage(idle.client, commit, staged / 2, staged)))
-                .thenCompose(parts -> holder.append(commit, staged, rows).thenCompose(_ -> holder.commit(commit, parts.subList(1, 3))));
+                .thenCompose(parts -> holder.append(commit, staged, rows)
+                        .thenCompose(_ -> holder.commit(commit, parts.subList(1, 3))));
     }
 
     private void append(Client otherwiseOpener, TableName otherwiseTable) {
@@ -320,8 +328,8 @@ holders.removeIf(idle -> idle.client.equals(client));
             }
             case TRANSACTION_FENCED, COMMIT_FORGOTTEN -> action == Action.COMMIT || losses.hasStoppedStreams(table);
             // Staged rows are encoded before they are acknowledged.
-case LIMIT_EXCEEDED -> action == Action.COMMIT && cluster.cannotEncode(table);
-case NO_SUCH_TRANSACTION -> undone;
+            case LIMIT_EXCEEDED -> action == Action.COMMIT && cluster.cannotEncode(table);
+            case NO_SUCH_TRANSACTION -> undone;
             // Parts are kept for only a few seconds here.
             case NO_SUCH_PART -> action == Action.COMMIT;
             case TABLE_EXISTS -> action == Action.CREATE;

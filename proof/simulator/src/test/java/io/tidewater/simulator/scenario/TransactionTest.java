@@ -1,5 +1,8 @@
 package io.tidewater.simulator.scenario;
 
+import static io.tidewater.simulator.scenario.Story.ORDERS;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.api.cluster.HashSpace;
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.error.TidewaterException;
@@ -7,6 +10,9 @@ import io.tidewater.api.transaction.Part;
 import io.tidewater.api.wire.Call;
 import io.tidewater.core.format.Keys;
 import io.tidewater.core.format.record.LogRecord;
+import io.tidewater.simulator.check.Batch;
+import io.tidewater.simulator.cluster.Client;
+import io.tidewater.simulator.cluster.Holder;
 import io.tidewater.simulator.lake.ToyLake;
 import io.tidewater.simulator.world.Fate;
 import io.tidewater.simulator.world.StoreRequest;
@@ -19,13 +25,6 @@ import org.junit.jupiter.api.AutoClose;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
-import static org.assertj.core.api.Assertions.assertThat;
-
-import static io.tidewater.simulator.scenario.Story.ORDERS;
-import io.tidewater.simulator.check.Batch;
-import io.tidewater.simulator.cluster.Client;
-import io.tidewater.simulator.cluster.Holder;
-import io.tidewater.simulator.cluster.Machine;
 
 /** Commits that meet lost replies, rivals, takeovers and clean-up. */
 class TransactionTest {
@@ -123,7 +122,11 @@ class TransactionTest {
 
         open();
         story.await(story.client.addColumn(ORDERS));
-        story.await(story.client.router().call(new Call.SplitShard(HashSpace.positionOf(ORDERS, 0), story.manifest().shard().name())));
+        story.await(story.client
+                .router()
+                .call(new Call.SplitShard(
+                        HashSpace.positionOf(ORDERS, 0),
+                        story.manifest().shard().name())));
         story.write(1);
         story.pass(5);
         story.restartOwner();
@@ -167,7 +170,9 @@ class TransactionTest {
     void lateCopiesOfOpensFenceNobody() {
         var sent = new ArrayList<Call<?>>();
         var tap = story.cluster.network().hold(request -> {
-            request.calls().stream().filter(Call.OpenTransaction.class::isInstance).forEach(sent::add);
+            request.calls().stream()
+                    .filter(Call.OpenTransaction.class::isInstance)
+                    .forEach(sent::add);
             return false;
         });
         open();
@@ -187,9 +192,11 @@ class TransactionTest {
             quiet.await(Holder.open(quiet.cluster, quiet.client, ORDERS, "job").thenCompose(last -> last.commit(1)));
             quiet.pass(5);
             long before = quiet.manifest().position();
-            var uploads = quiet.when(request -> request.puts() && request.key().startsWith(Keys.UPLOADS), Fate.SUCCEEDS);
+            var uploads =
+                    quiet.when(request -> request.puts() && request.key().startsWith(Keys.UPLOADS), Fate.SUCCEEDS);
 
-            quiet.await(Holder.open(quiet.cluster, quiet.newClient(), ORDERS, "job").thenCompose(next -> next.commit(SMALL)));
+            quiet.await(Holder.open(quiet.cluster, quiet.newClient(), ORDERS, "job")
+                    .thenCompose(next -> next.commit(SMALL)));
 
             assertThat(quiet.manifest().position() - before).isEqualTo(2);
             assertThat(uploads.hits()).isZero();
@@ -209,7 +216,9 @@ class TransactionTest {
     }
 
     private long dataFiles() {
-        return story.cluster.store().objects().keySet().stream().filter(key -> key.endsWith(ToyLake.DATA_SUFFIX)).count();
+        return story.cluster.store().objects().keySet().stream()
+                .filter(key -> key.endsWith(ToyLake.DATA_SUFFIX))
+                .count();
     }
 
     private Predicate<StoreRequest> committing() {

@@ -60,8 +60,8 @@ public final class LargeBatches {
     public CompletableFuture<Outcome> submit(LogRecord.Append append, Tablet tablet) {
         boolean large = append.rows() > 0 && append.batch().length >= leastBytes;
         var key = new StreamKey(tablet.ref(), append.stream());
-// A job waits for its commit, as it does for a seal.
-ShardLog.Pace pace = append.commit() ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER;
+        // A job waits for its commit, as it does for a seal.
+        ShardLog.Pace pace = append.commit() ? ShardLog.Pace.NOW : ShardLog.Pace.GATHER;
         if (!large && (turns.isEmpty() || !turns.containsKey(key))) {
             return context.log().submit(append, pace);
         }

@@ -46,7 +46,9 @@ public final class Stager {
      * one that takes longer than a call may wait would never end.
      */
     public CompletableFuture<Outcome> stage(LogRecord.Append batch, Tablet home) {
-        if (batch.rows() == 0) { return confirmed(Outcome.DONE); }
+        if (batch.rows() == 0) {
+            return confirmed(Outcome.DONE);
+        }
         if (!context.log().isOpen()) {
             return Futures.failed(context.log().moved());
         }

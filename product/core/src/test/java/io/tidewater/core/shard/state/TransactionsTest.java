@@ -1,5 +1,7 @@
 package io.tidewater.core.shard.state;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import io.tidewater.api.error.ErrorCode;
 import io.tidewater.api.schema.Schema;
 import io.tidewater.api.table.BaseTable;
@@ -23,7 +25,6 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
 
 /** What a home's log makes of transactions' records. The state passes through a snapshot after each. */
 class TransactionsTest {
@@ -35,7 +36,10 @@ class TransactionsTest {
     private long nowMillis;
 
     TransactionsTest() {
-        log(new LogRecord.Create(new TableDefinition(NAME, "id", 1, List.of(Schema.parse("id long")), List.of()), new BaseTable("v0", null, null, false), 0));
+        log(new LogRecord.Create(
+                new TableDefinition(NAME, "id", 1, List.of(Schema.parse("id long")), List.of()),
+                new BaseTable("v0", null, null, false),
+                0));
         hold(1);
     }
 
@@ -102,7 +106,15 @@ class TransactionsTest {
     void aCommittedBatchCannotBeUnstaged() {
         StagedBatch batch = batch(0, "list");
         log(new LogRecord.Staged(HOME, batch, 1));
-        log(new LogRecord.Published(HOME, "v0", SavedBase.of(new BaseTable("v1", null, null, false)), List.of(), null, List.of(), List.of(2L), new StagedCommit("job", 1, 1, "a", List.of(batch))));
+        log(new LogRecord.Published(
+                HOME,
+                "v0",
+                SavedBase.of(new BaseTable("v1", null, null, false)),
+                List.of(),
+                null,
+                List.of(),
+                List.of(2L),
+                new StagedCommit("job", 1, 1, "a", List.of(batch))));
 
         log(new LogRecord.Unstaged(HOME, batch, List.of("file")));
 
@@ -150,7 +162,18 @@ class TransactionsTest {
 
     /** Of one row with that hash, or of none for 0. */
     private static LogRecord commit(long token, long number, String cursor, long hash) {
-        return new LogRecord.Append(HOME, "job", token, 0, number, 0, cursor, hash == 0 ? 0 : 1, new byte[] {1}, hash == 0 ? null : new SavedDigest(hash, hash, hash), true);
+        return new LogRecord.Append(
+                HOME,
+                "job",
+                token,
+                0,
+                number,
+                0,
+                cursor,
+                hash == 0 ? 0 : 1,
+                new byte[] {1},
+                hash == 0 ? null : new SavedDigest(hash, hash, hash),
+                true);
     }
 
     private static StagedBatch batch(int index, String listKey) {
@@ -170,11 +193,16 @@ class TransactionsTest {
     }
 
     private void assertRefused(LogRecord record, ErrorCode code) {
-        assertThat(log(record)).isInstanceOfSatisfying(Outcome.Refused.class, refused -> assertThat(refused.code()).isEqualTo(code));
+        assertThat(log(record))
+                .isInstanceOfSatisfying(
+                        Outcome.Refused.class,
+                        refused -> assertThat(refused.code()).isEqualTo(code));
     }
 
     private Outcome log(LogRecord record) {
-        Outcome outcome = manifest.apply(new LogObject(SHARD.name(), manifest.position() + 1, 0, nowMillis, List.of(record))).getFirst();
+        Outcome outcome = manifest.apply(
+                        new LogObject(SHARD.name(), manifest.position() + 1, 0, nowMillis, List.of(record)))
+                .getFirst();
         Snapshot saved = manifest.snapshot();
         manifest = new Manifest(Snapshot.decode(saved.key(), saved.encode()));
         return outcome;
